@@ -1,0 +1,1 @@
+"""Decentralized training by push-pull gradient tracking."""

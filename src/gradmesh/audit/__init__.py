@@ -1,0 +1,1 @@
+"""Conservation checks on the states that workers logged."""

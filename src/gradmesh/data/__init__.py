@@ -1,0 +1,1 @@
+"""Shard reading, feature encoding and synthetic data."""

@@ -1,0 +1,1 @@
+"""Vector operations on fixed-point ledgers."""

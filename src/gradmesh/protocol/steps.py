@@ -1,0 +1,56 @@
+"""The boundary between the protocol and local training."""
+
+from dataclasses import dataclass
+from typing import Protocol
+
+from gradmesh.arrays import FloatVector
+
+
+@dataclass(frozen=True, slots=True)
+class StepTask:
+    """The local steps of one round.
+
+    Attributes:
+        model: The mixed model. The solver owns this array and may update it in place.
+        correction: The vector to add to each minibatch gradient before the optimizer uses it.
+        schedule_round: The position on the cluster clock that selects the learning rate.
+        step_index: The number of minibatches consumed so far, which is the data position.
+        include_solver_state: Whether the result must carry the solver state for a checkpoint.
+    """
+
+    model: FloatVector
+    correction: FloatVector
+    schedule_round: int
+    step_index: int
+    include_solver_state: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class StepResult:
+    """The outcome of a `StepTask`. The protocol owns both arrays afterwards.
+
+    Attributes:
+        model: The model after the local steps.
+        gradient: The mean minibatch gradient of the round, without the correction.
+        loss: The mean minibatch loss of the round.
+        step_count: The number of minibatches consumed.
+        solver_state: The input of `LocalSolver.restore_state`, if the task asked for it.
+    """
+
+    model: FloatVector
+    gradient: FloatVector
+    loss: float
+    step_count: int
+    solver_state: bytes | None = None
+
+
+class LocalSolver(Protocol):
+    """Runs local steps on one worker's data."""
+
+    def run_steps(self, task: StepTask) -> StepResult:
+        """Run one round. A non-finite result is allowed, but must not corrupt the solver state."""
+        ...
+
+    def restore_state(self, solver_state: bytes) -> None:
+        """Load the state that an earlier `StepResult` carried."""
+        ...

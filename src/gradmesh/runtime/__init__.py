@@ -1,0 +1,1 @@
+"""Provisioning, the worker process and the local launcher."""

@@ -1,0 +1,1 @@
+"""The simulator, fault injection and the history checker."""

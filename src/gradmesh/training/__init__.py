@@ -1,0 +1,1 @@
+"""Models, optimizers, local steps and metrics."""

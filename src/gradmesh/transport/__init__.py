@@ -1,0 +1,1 @@
+"""Framing, certificates and mutual TLS connections."""
