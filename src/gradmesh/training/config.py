@@ -1,0 +1,67 @@
+"""The [model] and [training] tables of a job file.
+
+journal/optimizer-defaults.md has the measurements behind the defaults.
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+OptimizerName = Literal["sgd", "momentum", "adam", "adamw"]
+ScheduleName = Literal["linear", "cosine", "constant"]
+
+_PositiveInt = Annotated[int, Meta(ge=1)]
+_PositiveFloat = Annotated[float, Meta(gt=0, le=1e6)]
+_NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e6)]
+_Fraction = Annotated[float, Meta(ge=0, lt=1)]
+_FactoryName = Annotated[str, Meta(pattern=r"^[\w.]+:\w+$")]
+
+
+class ModelConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The model and its regularizer.
+
+    Attributes:
+        kind: The built-in model. Not used if `factory` is set.
+        hidden_sizes: The width of each hidden layer of the MLP.
+        embedding_size: The width of the MLP's embedding of one categorical value.
+        factory: "module:function", called with this config and the encoding to create a `Trainer`.
+        l2: Adds 0.5 * l2 * |weights|^2 to the objective. Biases are not penalized.
+    """
+
+    kind: Literal["logistic", "mlp"] = "logistic"
+    hidden_sizes: Annotated[tuple[_PositiveInt, ...], Meta(min_length=1)] = (32,)
+    embedding_size: _PositiveInt = 4
+    factory: _FactoryName | None = None
+    l2: _NonNegativeFloat = 1e-4
+
+
+class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The local optimizer and its schedule.
+
+    Attributes:
+        rounds: The length of the job on the cluster clock.
+        batch_size: The rows in one minibatch.
+        local_steps: The minibatches in one round.
+        optimizer: The update rule.
+        learning_rate: The peak learning rate. None selects the default of `optimizer`.
+        schedule: The decay of the learning rate. "constant" also disables the warm-up.
+        warmup_fraction: The fraction of `rounds` over which the learning rate rises to its peak.
+        momentum: The decay of the first moment, for every optimizer but "sgd".
+        beta2: The decay of Adam's second moment.
+        epsilon: Added to the root of Adam's second moment.
+        weight_decay: The decoupled decay of "adamw". It is not part of the objective.
+        seed: Selects the initial model, the minibatch order and the routing.
+    """
+
+    rounds: _PositiveInt = 2000
+    batch_size: _PositiveInt = 256
+    local_steps: _PositiveInt = 4
+    optimizer: OptimizerName = "adam"
+    learning_rate: _PositiveFloat | None = None
+    schedule: ScheduleName = "linear"
+    warmup_fraction: _Fraction = 0.02
+    momentum: _Fraction = 0.9
+    beta2: _Fraction = 0.999
+    epsilon: _PositiveFloat = 1e-3
+    weight_decay: _NonNegativeFloat = 0.01
+    seed: Annotated[int, Meta(ge=0)] = 0

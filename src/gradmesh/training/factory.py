@@ -1,0 +1,36 @@
+"""Creation of the `Trainer` that a [model] table names."""
+
+import pkgutil
+
+from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.errors import InputError
+from gradmesh.training.config import ModelConfig
+from gradmesh.training.logistic import LogisticTrainer
+from gradmesh.training.mlp import MlpTrainer
+from gradmesh.training.trainer import Trainer
+
+
+def create_trainer(model_config: ModelConfig, encoding: FeatureEncoding) -> Trainer:
+    """Create the trainer. This imports `model_config.factory`, so the config must be trusted."""
+    if model_config.factory is not None:
+        return _call_factory(model_config.factory, model_config, encoding)
+    if model_config.kind == "mlp":
+        return MlpTrainer(model_config, encoding)
+    return LogisticTrainer(model_config, encoding)
+
+
+def _call_factory(name: str, model_config: ModelConfig, encoding: FeatureEncoding) -> Trainer:
+    try:
+        factory = pkgutil.resolve_name(name)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise InputError(
+            f"model.factory = {name!r} cannot be imported: {error}. "
+            "Correct the name, or install the module or add its directory to PYTHONPATH."
+        ) from error
+    trainer = factory(model_config, encoding) if callable(factory) else None
+    if not isinstance(trainer, Trainer):
+        raise InputError(
+            f"model.factory = {name!r} must be a function that returns a Trainer: an object with "
+            "layout, create_parameters, compute_gradient and predict."
+        )
+    return trainer

@@ -1,0 +1,121 @@
+"""The model file: safetensors with named tensors, the model config and the feature encoding."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import safetensors
+import safetensors.numpy
+import xxhash
+
+from gradmesh.arrays import FloatVector
+from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.training.config import ModelConfig
+from gradmesh.training.factory import create_trainer
+from gradmesh.training.output_file import open_output_file
+from gradmesh.training.trainer import Trainer
+
+FORMAT_VERSION = "1"
+_KEY_PREFIX = "gradmesh."
+_VERSION_KEY = _KEY_PREFIX + "format_version"
+_MODEL_KEY = _KEY_PREFIX + "model"
+_ENCODING_KEY = _KEY_PREFIX + "encoding"
+_CHECKSUM_KEY = _KEY_PREFIX + "checksum"
+_REMEDY = "Name a file that `gradmesh train` or `gradmesh export` wrote, or export it again."
+
+
+@dataclass(frozen=True, slots=True)
+class SavedModel:
+    """The content of a model file, and the trainer that evaluates it."""
+
+    trainer: Trainer
+    parameters: FloatVector
+    model_config: ModelConfig
+    encoding: FeatureEncoding
+    metadata: dict[str, str]
+
+
+def save_model(
+    path: Path,
+    parameters: FloatVector,
+    model_config: ModelConfig,
+    encoding: FeatureEncoding,
+    metadata: dict[str, str] | None = None,
+) -> None:
+    """Write the model as float32, atomically and durably. `model_config` must be trusted."""
+    layout = create_trainer(model_config, encoding).layout
+    if parameters.shape != (layout.parameter_count,):
+        raise ValueError(
+            f"parameters has shape {parameters.shape}, expected ({layout.parameter_count},)"
+        )
+    parameters = np.ascontiguousarray(parameters, dtype=np.float32)
+    if not np.isfinite(parameters).all():
+        raise GradmeshError(f"{path}: not written, because the model has non-finite parameters.")
+    header = {
+        **(metadata or {}),
+        _VERSION_KEY: FORMAT_VERSION,
+        _MODEL_KEY: msgspec.json.encode(model_config).decode(),
+        _ENCODING_KEY: msgspec.json.encode(encoding).decode(),
+    }
+    header[_CHECKSUM_KEY] = _compute_checksum(header, parameters)
+    with open_output_file(path) as stream:
+        stream.write(safetensors.numpy.save(layout.split_vector(parameters), header))
+
+
+def load_model(path: Path, trusted_factory: str | None = None) -> SavedModel:
+    """Read a model file.
+
+    Importing a factory runs its code, so a model with a custom factory loads only if the user
+    named the same "module:function" as `trusted_factory`.
+    """
+    try:
+        with safetensors.safe_open(path, framework="numpy") as file:
+            header = file.metadata() or {}
+            _check_version(path, header)
+            tensors = file.get_tensors()
+        model_config = msgspec.json.decode(header[_MODEL_KEY], type=ModelConfig)
+        encoding = msgspec.json.decode(header[_ENCODING_KEY], type=FeatureEncoding)
+    except (OSError, KeyError, safetensors.SafetensorError, msgspec.DecodeError) as error:
+        raise InputError(f"{path}: cannot read the model: {error}. {_REMEDY}") from error
+    if model_config.factory not in (None, trusted_factory):
+        raise InputError(
+            f"{path}: the model needs the code of factory {model_config.factory!r}. If you trust "
+            f"that code, pass --factory {model_config.factory} (in Python, trusted_factory)."
+        )
+    trainer = create_trainer(model_config, encoding)
+    parameters = _join_tensors(path, tensors, trainer)
+    if header.get(_CHECKSUM_KEY) != _compute_checksum(header, parameters):
+        raise InputError(f"{path}: the checksum differs, so the model is corrupt. {_REMEDY}")
+    metadata = {key: value for key, value in header.items() if not key.startswith(_KEY_PREFIX)}
+    return SavedModel(trainer, parameters, model_config, encoding, metadata)
+
+
+def _check_version(path: Path, header: dict[str, str]) -> None:
+    version = header.get(_VERSION_KEY)
+    if version is None:
+        raise InputError(f"{path}: not a gradmesh model: {_VERSION_KEY} is missing. {_REMEDY}")
+    if version != FORMAT_VERSION:
+        raise InputError(
+            f"{path}: the model has format version {version!r}, expected {FORMAT_VERSION!r}. "
+            "Use the gradmesh release that wrote it."
+        )
+
+
+def _join_tensors(path: Path, tensors: dict[str, FloatVector], trainer: Trainer) -> FloatVector:
+    actual = {(name, tensor.shape) for name, tensor in tensors.items()}
+    expected = {(tensor.name, tensor.shape) for tensor in trainer.layout.tensors}
+    if actual != expected:
+        raise InputError(
+            f"{path}: the file has the tensors {sorted(actual - expected)}, but the model expects "
+            f"{sorted(expected - actual)}. Use the model code that the file was trained with."
+        )
+    ordered = [tensors[tensor.name].ravel() for tensor in trainer.layout.tensors]
+    return np.concatenate(ordered, dtype=np.float32)
+
+
+def _compute_checksum(header: dict[str, str], parameters: FloatVector) -> str:
+    digest = xxhash.xxh3_128((header[_MODEL_KEY] + header[_ENCODING_KEY]).encode())
+    digest.update(parameters.data)
+    return digest.hexdigest()

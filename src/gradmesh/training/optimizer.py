@@ -1,0 +1,65 @@
+"""Update rules on a flat parameter vector."""
+
+import numpy as np
+import safetensors.numpy
+
+from gradmesh.arrays import FloatVector
+from gradmesh.training.config import TrainingConfig
+from gradmesh.training.layout import ParameterLayout
+
+
+class Optimizer:
+    """SGD, SGD with momentum, Adam or AdamW. Moments take the dtype of the first direction."""
+
+    def __init__(self, config: TrainingConfig, layout: ParameterLayout) -> None:
+        self._config = config
+        self._step_count = 0
+        self._moments: dict[str, FloatVector] = {}
+        self._decay_rates = (
+            config.weight_decay * layout.create_penalty_mask()
+            if config.optimizer == "adamw"
+            else None
+        )
+
+    def apply_step(self, model: FloatVector, direction: FloatVector, learning_rate: float) -> None:
+        """Move `model` in place against `direction`, which must have a finite squared norm."""
+        config = self._config
+        self._step_count += 1
+        if config.optimizer == "sgd":
+            model -= learning_rate * direction
+            return
+        mean, mean_weight = self._update_moment("first", direction, config.momentum)
+        if config.optimizer == "momentum":
+            model -= (learning_rate / mean_weight) * mean
+            return
+        square, square_weight = self._update_moment("second", direction * direction, config.beta2)
+        if self._decay_rates is not None:
+            model -= learning_rate * self._decay_rates * model
+        # The bias corrections are applied to scalars, which saves two passes over the vector.
+        root_weight = square_weight**0.5
+        update = np.sqrt(square)
+        update += config.epsilon * root_weight
+        np.divide(mean, update, out=update)
+        update *= learning_rate * root_weight / mean_weight
+        model -= update
+
+    def serialize_state(self) -> bytes:
+        """Return the moments and the step count."""
+        return safetensors.numpy.save({**self._moments, "step_count": np.array([self._step_count])})
+
+    def restore_state(self, state: bytes) -> None:
+        """Load the result of `serialize_state`."""
+        tensors = safetensors.numpy.load(state)
+        self._step_count = int(tensors.pop("step_count")[0])
+        self._moments = tensors
+
+    def _update_moment(
+        self, name: str, value: FloatVector, decay: float
+    ) -> tuple[FloatVector, float]:
+        """Return the updated moving average of `value` and the total weight of its terms."""
+        if name not in self._moments:
+            self._moments[name] = np.zeros_like(value)
+        moment = self._moments[name]
+        moment *= decay
+        moment += (1 - decay) * value
+        return moment, 1 - decay**self._step_count

@@ -1,0 +1,23 @@
+"""The learning rate as a pure function of the round."""
+
+import math
+
+from gradmesh.training.config import OptimizerName, TrainingConfig
+
+_DEFAULT_LEARNING_RATES: dict[OptimizerName, float] = {
+    "sgd": 0.1,
+    "momentum": 0.1,
+    "adam": 0.003,
+    "adamw": 0.003,
+}
+
+
+def compute_learning_rate(config: TrainingConfig, schedule_round: int) -> float:
+    """Return the learning rate of `schedule_round`. A decaying one is 0 from `config.rounds` on."""
+    peak = config.learning_rate or _DEFAULT_LEARNING_RATES[config.optimizer]
+    if config.schedule == "constant":
+        return peak
+    warmup = min(1.0, (schedule_round + 1) / (config.warmup_fraction * config.rounds + 1))
+    remaining = max(0.0, 1 - schedule_round / config.rounds)
+    decay = remaining if config.schedule == "linear" else math.sin(remaining * math.pi / 2) ** 2
+    return peak * warmup * decay

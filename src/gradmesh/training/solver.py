@@ -1,0 +1,77 @@
+"""The local steps of one worker."""
+
+import math
+
+import numpy as np
+
+from gradmesh.arrays import FloatVector
+from gradmesh.data.batch import BatchSource
+from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
+from gradmesh.training.config import TrainingConfig
+from gradmesh.training.optimizer import Optimizer
+from gradmesh.training.schedule import compute_learning_rate
+from gradmesh.training.trainer import Trainer
+
+
+def create_solver(
+    trainer: Trainer,
+    batch_source: BatchSource,
+    training_config: TrainingConfig,
+    objective_weight: float = 1.0,
+) -> LocalSolver:
+    """Create the solver of a worker whose term of the objective has `objective_weight`."""
+    return _MinibatchSolver(trainer, batch_source, training_config, objective_weight)
+
+
+class _MinibatchSolver:
+    def __init__(
+        self,
+        trainer: Trainer,
+        batch_source: BatchSource,
+        config: TrainingConfig,
+        objective_weight: float,
+    ) -> None:
+        self._trainer = trainer
+        self._batch_source = batch_source
+        self._config = config
+        self._objective_weight = objective_weight
+        self._optimizer = Optimizer(config, trainer.layout)
+
+    # Overflow is reported through the result, which the protocol checks.
+    @np.errstate(over="ignore", invalid="ignore")
+    def run_steps(self, task: StepTask) -> StepResult:
+        step_count = self._config.local_steps
+        learning_rate = compute_learning_rate(self._config, task.schedule_round)
+        model = task.model
+        correction = task.correction.astype(model.dtype, copy=False)
+        gradient_sum = np.zeros_like(model)
+        loss_sum = 0.0
+        for step_index in range(task.step_index, task.step_index + step_count):
+            loss, direction = self._compute_gradient(model, step_index)
+            loss_sum += loss
+            gradient_sum += direction
+            direction += correction
+            # The squared norm is finite only if every element and its square are.
+            if math.isfinite(direction @ direction):
+                self._optimizer.apply_step(model, direction, learning_rate)
+        gradient_sum /= step_count
+        return StepResult(
+            model=model,
+            gradient=gradient_sum,
+            loss=loss_sum / step_count,
+            step_count=step_count,
+            solver_state=self._optimizer.serialize_state() if task.include_solver_state else None,
+        )
+
+    def restore_state(self, solver_state: bytes) -> None:
+        self._optimizer.restore_state(solver_state)
+
+    def _compute_gradient(self, model: FloatVector, step_index: int) -> tuple[float, FloatVector]:
+        """Return the minibatch loss and the weighted gradient; both are zero for an empty shard."""
+        batch = self._batch_source.read_batch(step_index)
+        if len(batch.labels) == 0:
+            return 0.0, np.zeros_like(model)
+        loss, gradient = self._trainer.compute_gradient(model, batch)
+        if self._objective_weight != 1.0:
+            gradient *= self._objective_weight
+        return loss, gradient

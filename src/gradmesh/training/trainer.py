@@ -1,0 +1,35 @@
+"""The interface that a model implements."""
+
+from typing import Protocol, runtime_checkable
+
+from gradmesh.arrays import FloatVector
+from gradmesh.data.batch import Batch
+from gradmesh.training.layout import ParameterLayout
+
+
+@runtime_checkable
+class Trainer(Protocol):
+    """A binary classifier whose whole state is one flat parameter vector.
+
+    No method may modify or keep its arguments.
+    """
+
+    @property
+    def layout(self) -> ParameterLayout:
+        """The named tensors in the parameter vector."""
+        ...
+
+    def create_parameters(self, seed: int) -> FloatVector:
+        """Return the initial float32 parameters. Equal seeds give equal parameters."""
+        ...
+
+    def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
+        """Return the mean loss over `batch` plus the regularizer, and the gradient of that sum.
+
+        `batch` has at least one row. The gradient is a new array of the dtype of `parameters`.
+        """
+        ...
+
+    def predict(self, parameters: FloatVector, batch: Batch) -> FloatVector:
+        """Return the probability of label 1 for each row of `batch`."""
+        ...
