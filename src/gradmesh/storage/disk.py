@@ -1,0 +1,105 @@
+"""The file operations that the commit log needs, and their implementation on real files."""
+
+import os
+from pathlib import Path
+from typing import Protocol
+
+from gradmesh.storage.files import create_directory, sync_directory
+from gradmesh.storage.lock import DirectoryLock
+
+SECTOR_BYTES = 512
+
+
+class ReadableDisk(Protocol):
+    """A flat set of named files. A missing file reads as an empty one."""
+
+    def get_size(self, name: str) -> int: ...
+
+    def read(self, name: str, offset: int, size: int) -> bytes:
+        """Return `size` bytes from `offset`, or fewer at the end of the file."""
+
+
+class Disk(ReadableDisk, Protocol):
+    """Until `sync`, a power loss may keep or lose each written sector, but splits none."""
+
+    def write(self, name: str, offset: int, *chunks: bytes) -> None:
+        """Write `chunks` consecutively from `offset`. A missing file is created durably."""
+
+    def truncate(self, name: str, size: int) -> None: ...
+
+    def sync(self, name: str) -> None:
+        """Make the content and the size of the file durable."""
+
+    def rename(self, name: str, new_name: str) -> None:
+        """Replace `new_name` durably. Nothing happens if `name` is missing."""
+
+    def close(self) -> None: ...
+
+
+class DirectoryReader:
+    """Reads the files of a directory without a lock."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def get_size(self, name: str) -> int:
+        try:
+            return (self.path / name).stat().st_size
+        except FileNotFoundError:
+            return 0
+
+    def read(self, name: str, offset: int, size: int) -> bytes:
+        try:
+            with open(self.path / name, "rb") as file:
+                file.seek(offset)
+                return file.read(size)
+        except FileNotFoundError:
+            return b""
+
+
+class DirectoryDisk(DirectoryReader):
+    """A `Disk` on a directory, which is created if necessary and locked until `close`."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(path)
+        create_directory(path)
+        self._lock = DirectoryLock(path)
+        self._descriptors: dict[str, int] = {}
+
+    def write(self, name: str, offset: int, *chunks: bytes) -> None:
+        descriptor = self._open_file(name)
+        remaining = [memoryview(chunk) for chunk in chunks]
+        while remaining:
+            written_bytes = os.pwritev(descriptor, remaining, offset)
+            offset += written_bytes
+            while remaining and written_bytes >= len(remaining[0]):
+                written_bytes -= len(remaining.pop(0))
+            if remaining:
+                remaining[0] = remaining[0][written_bytes:]
+
+    def truncate(self, name: str, size: int) -> None:
+        os.ftruncate(self._open_file(name), size)
+
+    def sync(self, name: str) -> None:
+        os.fdatasync(self._open_file(name))
+
+    def rename(self, name: str, new_name: str) -> None:
+        self._close_files()
+        if (self.path / name).exists():
+            os.replace(self.path / name, self.path / new_name)
+            sync_directory(self.path)
+
+    def close(self) -> None:
+        self._close_files()
+        self._lock.release()
+
+    def _open_file(self, name: str) -> int:
+        if name not in self._descriptors:
+            self._descriptors[name] = os.open(self.path / name, os.O_RDWR | os.O_CREAT, 0o644)
+            # Also for an existing file: its creator may have been killed before this sync.
+            sync_directory(self.path)
+        return self._descriptors[name]
+
+    def _close_files(self) -> None:
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])

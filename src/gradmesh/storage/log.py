@@ -1,0 +1,161 @@
+"""The commit log: a checkpoint record and the commits after it, each durable after one sync.
+
+`segments.py` describes the format. Disk use is at most twice the largest segment.
+"""
+
+import os
+from pathlib import Path
+
+from gradmesh.errors import GradmeshError
+from gradmesh.storage.disk import DirectoryReader, Disk
+from gradmesh.storage.lock import is_directory_locked
+from gradmesh.storage.segments import (
+    EMPTY_EPOCH,
+    FILE_NAMES,
+    HEADER_BYTES,
+    CorruptLogError,
+    Position,
+    Segment,
+    UnsupportedLogVersionError,
+    encode_header,
+    get_file_name,
+    read_headers,
+    read_live_segment,
+)
+
+__all__ = [
+    "CommitLog",
+    "CorruptLogError",
+    "PoisonedLogError",
+    "UnsupportedLogVersionError",
+    "is_directory_locked",
+    "read_records",
+]
+
+_MAX_READ_ATTEMPTS = 1000
+
+
+class PoisonedLogError(GradmeshError):
+    """The log was used after a failed write or sync, or after `close`."""
+
+
+class CommitLog:
+    """Call `recover` first. Calls may come from any thread, but only one at a time."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._end: Position | None = None
+        self._is_poisoned = False
+
+    def recover(self) -> list[bytes]:
+        """Return the latest checkpoint and the commits after it, all of them durable."""
+        self._check_usable()
+        segment = read_live_segment(self._disk)
+        if segment is None:
+            self._create_files()
+            return []
+        self._is_poisoned = True
+        self._sync_segment(segment)
+        # A torn checkpoint must be erased: the next checkpoint reuses its epoch, and if only that
+        # one's header reached the disk, the obsolete record would replace later commits.
+        self._write_empty_segment(segment.end.epoch - 1)
+        self._end, self._is_poisoned = segment.end, False
+        return segment.records
+
+    def append(self, record: bytes) -> None:
+        """Add `record` durably."""
+        end = self._get_end()
+        if end.epoch == EMPTY_EPOCH:
+            raise ValueError("The first record must be written with write_checkpoint().")
+        self._commit_record(end, record, end.offset)
+
+    def write_checkpoint(self, record: bytes) -> None:
+        """Replace all earlier records with `record`, atomically and durably."""
+        epoch = self._get_end().epoch + 1
+        self._commit_record(Position.start_segment(epoch), record, 0, encode_header(epoch))
+
+    def discard(self) -> None:
+        """Start empty. The files are kept as `*.corrupt` until the next `discard`."""
+        self._check_usable()
+        self._is_poisoned = True
+        for name in FILE_NAMES:
+            self._disk.rename(name, f"{name}.corrupt")
+        self._create_files()
+
+    def close(self) -> None:
+        self._is_poisoned = True
+        self._disk.close()
+
+    def _check_usable(self) -> None:
+        if self._is_poisoned:
+            raise PoisonedLogError(
+                "The commit log is closed, or an earlier write or sync failed. "
+                "Check the disk and its free space, then restart the worker."
+            )
+
+    def _get_end(self) -> Position:
+        self._check_usable()
+        if self._end is None:
+            raise ValueError("recover() or discard() must succeed before the log is written.")
+        return self._end
+
+    def _commit_record(self, end: Position, record: bytes, offset: int, *header: bytes) -> None:
+        # The flag stays set if anything raises. A failed sync cannot be retried: the kernel may
+        # have dropped the dirty pages, and would then report success.
+        self._is_poisoned = True
+        self._disk.write(get_file_name(end.epoch), offset, *header, end.advance(record), record)
+        self._sync_to(end)
+        self._end, self._is_poisoned = end, False
+
+    def _sync_to(self, end: Position) -> None:
+        name = get_file_name(end.epoch)
+        self._disk.sync(name)
+        # The header needs no sync of its own: a synced offset that lags is still true.
+        self._disk.write(name, 0, encode_header(end.epoch, end.offset))
+
+    def _sync_segment(self, segment: Segment) -> None:
+        """Rewrite what may be only in the page cache, where a failed sync leaves it as clean."""
+        end, synced_offset = segment.end, segment.synced_offset
+        name = get_file_name(end.epoch)
+        unsynced_data = self._disk.read(name, synced_offset, end.offset - synced_offset)
+        self._disk.write(name, 0, encode_header(end.epoch, synced_offset))
+        self._disk.write(name, synced_offset, unsynced_data)
+        self._disk.truncate(name, end.offset)
+        self._sync_to(end)
+
+    def _write_empty_segment(self, epoch: int) -> None:
+        name = get_file_name(epoch)
+        self._disk.write(name, 0, encode_header(epoch))
+        self._disk.truncate(name, HEADER_BYTES)
+        self._disk.sync(name)
+
+    def _create_files(self) -> None:
+        self._is_poisoned = True
+        self._write_empty_segment(EMPTY_EPOCH - 1)
+        self._write_empty_segment(EMPTY_EPOCH)
+        self._end, self._is_poisoned = Position.start_segment(EMPTY_EPOCH), False
+
+
+def read_records(directory: Path) -> list[bytes]:
+    """Return what `recover` would, without a lock or a write, even while a worker is writing."""
+    reader = DirectoryReader(directory)
+    for _ in range(_MAX_READ_ATTEMPTS):
+        headers = read_headers(reader)
+        try:
+            segment = read_live_segment(reader)
+        except CorruptLogError as error:
+            # A worker changes a file's header before it overwrites the records.
+            if read_headers(reader) != headers:
+                continue
+            raise CorruptLogError(f"The commit log in {directory} is corrupt. {error}") from None
+        if segment is None:
+            return []
+        if segment.end.offset > segment.synced_offset:
+            # The caller may publish a round number, which a power loss must not take back.
+            with open(directory / get_file_name(segment.end.epoch), "rb") as file:
+                os.fdatasync(file.fileno())
+        return segment.records
+    raise GradmeshError(
+        f"The commit log in {directory} was overwritten during each of {_MAX_READ_ATTEMPTS} "
+        "attempts to read it. Retry, or stop the worker first."
+    )

@@ -1,0 +1,145 @@
+"""The format of the commit log, and its parser.
+
+A segment is a header, a checkpoint record and the commits after it. Segment `epoch` overwrites
+file `epoch % 2` in place, so the two files always hold consecutive epochs. Epochs 0 and 1 are
+written in that order when the log is created, and have no records.
+
+    header: magic, format version, epoch, synced offset, padding, checksum
+    record: length, checksum, payload
+
+A record's checksum is seeded with the previous one, and the first with the epoch, so the remains
+of an overwritten segment never parse. The synced offset is advanced after each sync: a record
+that fails before it was durable and is corrupt, and one that fails after it is a torn tail.
+"""
+
+import struct
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from xxhash import xxh3_64_intdigest
+
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.storage.disk import ReadableDisk
+
+FORMAT_VERSION = 1
+FILE_NAMES = ("commits-0.log", "commits-1.log")
+EMPTY_EPOCH = 1
+
+# Every format version must keep the header size and the offsets of the magic, the version and the
+# checksum, so that an older release can distinguish a newer log from a corrupt one.
+_MAGIC = b"GMESHLOG"
+_HEADER_FIELDS = struct.Struct("<8sQQQ24x")
+HEADER_BYTES = _HEADER_FIELDS.size + 8
+_RECORD_PREFIX = struct.Struct("<QQ")
+
+
+class CorruptLogError(GradmeshError):
+    """Data that was durable is damaged or missing."""
+
+
+class UnsupportedLogVersionError(InputError):
+    """The log is intact, but a different release wrote it."""
+
+
+class _Header(NamedTuple):
+    epoch: int
+    synced_offset: int
+
+
+@dataclass(slots=True)
+class Position:
+    """The end of the log: where the next record goes, and the seed of its checksum."""
+
+    epoch: int
+    offset: int
+    checksum: int
+
+    @classmethod
+    def start_segment(cls, epoch: int) -> "Position":
+        return cls(epoch, HEADER_BYTES, epoch)
+
+    def advance(self, record: bytes) -> bytes:
+        """Move past `record`, and return the prefix that is stored before it."""
+        self.offset += _RECORD_PREFIX.size + len(record)
+        self.checksum = xxh3_64_intdigest(record, self.checksum)
+        return _RECORD_PREFIX.pack(len(record), self.checksum)
+
+
+@dataclass(slots=True)
+class Segment:
+    """The valid records of one file. Those after `synced_offset` may not be durable."""
+
+    end: Position
+    synced_offset: int
+    records: list[bytes] = field(default_factory=list)
+
+
+def get_file_name(epoch: int) -> str:
+    return FILE_NAMES[epoch % 2]
+
+
+def encode_header(epoch: int, synced_offset: int = HEADER_BYTES) -> bytes:
+    return _add_checksum(_HEADER_FIELDS.pack(_MAGIC, FORMAT_VERSION, epoch, synced_offset))
+
+
+def read_headers(disk: ReadableDisk) -> list[bytes]:
+    return [disk.read(name, 0, HEADER_BYTES) for name in FILE_NAMES]
+
+
+def read_live_segment(disk: ReadableDisk) -> Segment | None:
+    """Return the newest complete segment, or None if the log has not been created."""
+    even, odd = map(_decode_header, FILE_NAMES, read_headers(disk))
+    if odd is None and (even is None or even.epoch == 0):
+        return None
+    if even is None or odd is None:
+        raise CorruptLogError(f"{FILE_NAMES[odd is None]} is missing or has no header.")
+    older, newer = sorted((even, odd))
+    if newer.epoch != older.epoch + 1 or even.epoch % 2:
+        raise CorruptLogError(f"The log files have inconsistent epochs {even.epoch}, {odd.epoch}.")
+    # The newer segment has no records if its checkpoint is torn.
+    for header in (newer, older):
+        segment = _read_segment(disk, header)
+        if segment.records or header.epoch == EMPTY_EPOCH:
+            return segment
+    raise CorruptLogError("Neither log file has a valid checkpoint.")
+
+
+def _add_checksum(fields: bytes) -> bytes:
+    return fields + xxh3_64_intdigest(fields).to_bytes(8, "little")
+
+
+def _decode_header(name: str, data: bytes) -> _Header | None:
+    if not any(data):
+        return None
+    if not data.startswith(_MAGIC) or data != _add_checksum(data[: _HEADER_FIELDS.size]):
+        raise CorruptLogError(f"The header of {name} fails its checksum.")
+    _, version, epoch, synced_offset = _HEADER_FIELDS.unpack_from(data)
+    if version != FORMAT_VERSION:
+        raise UnsupportedLogVersionError(
+            f"{name} has log format version {version}, and this release reads version "
+            f"{FORMAT_VERSION}. Install the gradmesh release that wrote it, or a newer one."
+        )
+    return _Header(epoch, synced_offset)
+
+
+def _read_segment(disk: ReadableDisk, header: _Header) -> Segment:
+    name = get_file_name(header.epoch)
+    file_size = disk.get_size(name)
+    segment = Segment(Position.start_segment(header.epoch), header.synced_offset)
+    end = segment.end
+    while len(prefix := disk.read(name, end.offset, _RECORD_PREFIX.size)) == _RECORD_PREFIX.size:
+        length, checksum = _RECORD_PREFIX.unpack(prefix)
+        payload_offset = end.offset + len(prefix)
+        if payload_offset + length > file_size:
+            break
+        record = disk.read(name, payload_offset, length)
+        if xxh3_64_intdigest(record, end.checksum) != checksum:
+            break
+        segment.records.append(record)
+        end.offset, end.checksum = payload_offset + length, checksum
+    if end.offset < header.synced_offset:
+        raise CorruptLogError(
+            f"The record at offset {end.offset} of {name} is damaged or missing, although the "
+            f"file was synced up to offset {header.synced_offset}."
+        )
+    return segment
