@@ -10,6 +10,8 @@ from gradmesh.storage.log import CommitLog, CorruptLogError, PoisonedLogError
 from gradmesh.storage.segments import HEADER_BYTES
 from gradmesh.testing.simulated_disk import SimulatedCrash, SimulatedDisk
 
+SEED_COUNT = 400
+
 
 class CheckedWriter:
     """Writes random records, and checks each recovery against what the log confirmed."""
@@ -36,7 +38,9 @@ class CheckedWriter:
         return False
 
     def commit_record(self, log):
-        record = self.rng.randbytes(self.rng.choice((0, 1, 432, 1000, 1000, 3000)))
+        # Records share sectors, so that two torn writes can combine into one valid record.
+        padding = self.rng.choice((b"a", b"b")) * self.rng.choice((0, 428, 600, 600, 3000))
+        record = self.rng.randbytes(4) + padding
         if self.confirmed and self.rng.random() < 0.6:
             self.attempted = [*self.confirmed, record]
             log.append(record)
@@ -53,6 +57,22 @@ def run_repeated_crashes(seed, log_type):
         writer.disk.crash(lose_unsynced=writer.rng.random() < 0.6)
 
 
+def run_torn_checkpoints(seed, log_type):
+    disk = SimulatedDisk(random.Random(seed))
+    log, confirmed = create_log(disk, b"checkpoint"), [b"checkpoint"]
+    for attempt in range(10):
+        record = bytes([attempt]) + bytes([len(confirmed[0]) % 255 + 1]) * (600 + attempt % 2)
+        disk.crash_after(1)
+        with pytest.raises(SimulatedCrash):
+            log.write_checkpoint(record)
+        disk.crash(lose_unsynced=True)
+        log = log_type(disk)
+        records = log.recover()
+        assert records in (confirmed, [record])
+        log.append(b"commit")
+        confirmed = [*records, b"commit"]
+
+
 @pytest.mark.parametrize("lose_unsynced", [False, True])
 def test_crash_at_every_operation_keeps_confirmed_records(lose_unsynced):
     for seed in range(30):
@@ -66,9 +86,10 @@ def test_crash_at_every_operation_keeps_confirmed_records(lose_unsynced):
         assert crash_point >= 12 * 3
 
 
-def test_repeated_crashes_during_recovery_keep_confirmed_records():
-    for seed in range(300):
-        run_repeated_crashes(seed, CommitLog)
+@pytest.mark.parametrize("run_scenario", [run_repeated_crashes, run_torn_checkpoints])
+def test_repeated_crashes_keep_confirmed_records(run_scenario):
+    for seed in range(SEED_COUNT):
+        run_scenario(seed, CommitLog)
 
 
 class LogWithoutRecoverySync(CommitLog):
@@ -88,12 +109,17 @@ class LogWithoutSync(CommitLog):
 
 
 @pytest.mark.parametrize(
-    "log_type", [LogWithoutRecoverySync, LogThatKeepsTornCheckpoints, LogWithoutSync]
+    ("run_scenario", "log_type"),
+    [
+        (run_repeated_crashes, LogWithoutRecoverySync),
+        (run_repeated_crashes, LogWithoutSync),
+        (run_torn_checkpoints, LogThatKeepsTornCheckpoints),
+    ],
 )
-def test_checker_detects_planted_bug(log_type):
+def test_checker_detects_planted_bug(run_scenario, log_type):
     with pytest.raises((AssertionError, CorruptLogError)):
-        for seed in range(300):
-            run_repeated_crashes(seed, log_type)
+        for seed in range(SEED_COUNT):
+            run_scenario(seed, log_type)
 
 
 def create_log(disk, *records):

@@ -56,8 +56,8 @@ class CommitLog:
             return []
         self._is_poisoned = True
         self._sync_segment(segment)
-        # A torn checkpoint must be erased: the next checkpoint reuses its epoch, and if only that
-        # one's header reached the disk, the obsolete record would replace later commits.
+        # A torn checkpoint must be erased. The next checkpoint overwrites the same sectors, and if
+        # it is torn too it can complete the obsolete one, which would replace later commits.
         self._write_empty_segment(segment.end.epoch - 1)
         self._end, self._is_poisoned = segment.end, False
         return segment.records
