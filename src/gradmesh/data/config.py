@@ -1,0 +1,58 @@
+"""The `[data]` table of a job. Imports neither NumPy nor PyArrow, so that jobs load quickly."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+
+def normalize_name(name: str) -> str:
+    """Return the form in which column names are compared."""
+    return name.strip().casefold()
+
+
+class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """The location of the shards and the meaning of their columns.
+
+    Attributes:
+        shards: A glob pattern, or a list of them. Each match is one worker's file or directory.
+        holdout: A file or directory for evaluation.
+        label: The column to predict.
+        categorical: The columns to hash. None selects every string column.
+        numeric: Columns that are numeric even if they look like keys or row numbers.
+        ignore: Columns that are not features, such as identifiers.
+        standardize: False uses numeric columns as they are.
+        max_bucket_count: The largest number of hash buckets for one categorical column.
+        weighting: Whether each worker or each row has equal weight in the objective.
+    """
+
+    shards: str | tuple[str, ...]
+    holdout: str | None = None
+    label: str = "label"
+    categorical: tuple[str, ...] | None = None
+    numeric: tuple[str, ...] = ()
+    ignore: tuple[str, ...] = ()
+    standardize: bool = True
+    max_bucket_count: Annotated[int, msgspec.Meta(ge=2, le=2**30)] = 4096
+    weighting: Literal["workers", "rows"] = "workers"
+
+    def __post_init__(self) -> None:
+        self.get_roles()
+
+    def get_roles(self) -> dict[str, str]:
+        """Map the normalized name of each declared column to the key that declares it."""
+        declarations = {
+            "label": (self.label,),
+            "categorical": self.categorical or (),
+            "numeric": self.numeric,
+            "ignore": self.ignore,
+        }
+        roles: dict[str, str] = {}
+        for role, names in declarations.items():
+            for name in names:
+                first_role = roles.setdefault(normalize_name(name), role)
+                if first_role != role:
+                    raise ValueError(
+                        f"column {name!r} is in both data.{first_role} and data.{role}; "
+                        "remove it from one of them"
+                    )
+        return roles

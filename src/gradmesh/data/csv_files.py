@@ -1,0 +1,125 @@
+"""Streaming of delimited text.
+
+All values are read as strings: inferring types from a file's first block would let a column's
+meaning depend on the row order and differ between sites.
+"""
+
+import csv
+import io
+import itertools
+from collections.abc import Collection, Iterator
+from functools import reduce
+from pathlib import Path
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv as arrow_csv
+
+from gradmesh.data.columns import ColumnSelection
+from gradmesh.data.config import normalize_name
+from gradmesh.errors import InputError
+
+_DELIMITERS = ",;\t|"
+_HEADER_SEARCH_LINE_COUNT = 50
+_BLOCK_BYTES = 1 << 20
+
+
+class _Header(NamedTuple):
+    line_index: int
+    delimiter: str
+    names: list[str]
+
+
+def read_csv(file: Path, selection: ColumnSelection) -> Iterator[dict[str, pa.Array]]:
+    """Yield the selected columns of `file` in blocks, without its blank rows."""
+    header = _find_header(file, selection.required)
+    if header is None:
+        return
+    indices = selection.match_header(file, header.names)
+    for block in _read_blocks(file, header):
+        block = _drop_blank_rows(block)
+        yield {name: block.column(index) for name, index in indices.items()}
+
+
+def _find_header(file: Path, required: Collection[str]) -> _Header | None:
+    """Return the line and delimiter that give the most `required` names; None if no row exists."""
+    try:
+        with io.TextIOWrapper(pa.input_stream(file), encoding="utf-8-sig") as stream:
+            lines = [stream.readline(_BLOCK_BYTES) for _ in range(_HEADER_SEARCH_LINE_COUNT)]
+        candidates = [
+            _Header(index, delimiter, next(csv.reader([line], delimiter=delimiter)))
+            for (index, line), delimiter in itertools.product(enumerate(lines), _DELIMITERS)
+        ]
+    except (UnicodeDecodeError, csv.Error):
+        raise _build_encoding_error(file) from None
+    if not lines[-1] and not "".join(lines).strip():
+        return None
+
+    def count_matches(header: _Header) -> int:
+        return len(set(map(normalize_name, header.names)).intersection(required))
+
+    # A title line can equal a column name, but it has fewer fields than the header.
+    header = max(candidates, key=lambda item: (count_matches(item), sum(map(bool, item.names))))
+    if count_matches(header) == 0:
+        raise InputError(
+            f"{file}: no header row with column {', '.join(map(repr, required))} in the first "
+            f"{_HEADER_SEARCH_LINE_COUNT} lines; add a header separated by commas, semicolons, "
+            "tabs or '|', or correct the column's name in the job's [data] table"
+        )
+    return header
+
+
+def _read_blocks(file: Path, header: _Header) -> Iterator[pa.RecordBatch]:
+    names = [str(index) for index in range(len(header.names))]
+    problems: list[str] = []
+
+    def handle_invalid_row(row: arrow_csv.InvalidRow) -> str:
+        if not row.text.strip(f' \t"{header.delimiter}'):
+            return "skip"
+        problems.append(
+            f"row {row.number} has {row.actual_columns} fields but the header has "
+            f"{row.expected_columns}; remove notes and totals, and quote values that "
+            f"contain {header.delimiter!r}"
+        )
+        return "error"
+
+    try:
+        with pa.input_stream(file) as stream:
+            yield from arrow_csv.open_csv(
+                stream,
+                arrow_csv.ReadOptions(
+                    use_threads=False,
+                    block_size=_BLOCK_BYTES,
+                    skip_rows=header.line_index,
+                    skip_rows_after_names=1,
+                    column_names=names,
+                ),
+                arrow_csv.ParseOptions(
+                    delimiter=header.delimiter,
+                    newlines_in_values=True,
+                    invalid_row_handler=handle_invalid_row,
+                ),
+                arrow_csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
+            )
+    except pa.ArrowInvalid as error:
+        if problems:
+            raise InputError(f"{file}: {problems[0]}") from None
+        if "invalid UTF8" in str(error):
+            raise _build_encoding_error(file) from None
+        raise
+
+
+def _drop_blank_rows(block: pa.RecordBatch) -> pa.RecordBatch:
+    masks = []
+    for values in block.columns:
+        masks.append(pc.not_equal(pc.ascii_trim_whitespace(values), ""))
+        if masks[-1].false_count == 0:
+            return block
+    return block.filter(reduce(pc.or_, masks))
+
+
+def _build_encoding_error(file: Path) -> InputError:
+    return InputError(
+        f"{file}: the file is neither Parquet nor CSV in UTF-8; save it in one of these formats"
+    )

@@ -1,0 +1,176 @@
+"""Inference of a column's kind from all of its values in one shard.
+
+The kind is never guessed: a column that is partly numeric is rejected, because hashing it would
+train without an error and without the column's information.
+"""
+
+from collections import Counter
+from typing import Literal
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from gradmesh.data import keys, values
+from gradmesh.data.columns import Column
+from gradmesh.data.distribution import Distribution, merge_distributions, summarize_numbers
+from gradmesh.errors import InputError
+
+ColumnKind = Literal["empty", "numeric", "timestamp", "categorical"]
+
+_MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+_CURRENCY = r"(usd|eur|gbp|chf|jpy|cny|inr|cad|aud|kr|r\$)"
+_FORMATTED_DATE_PATTERN = (
+    r"^(\d{1,4}[-/.]\d\d?[-/.]\d{1,4}([t ,].*)?|\d\d?:\d\d(:\d\d[.\d]*)?( ?[ap]m)?"
+    rf"|([a-z]+,? )?(\d\d?[a-z.]*[- ]{_MONTH}|{_MONTH}\.? \d\d?[a-z]*)[-, ]+\d\d.*)$"
+)
+_FORMATTED_NUMBER_PATTERN = (
+    rf"^[-+\x{{2212}}('=\x22]*({_CURRENCY}\pZ|\p{{Sc}}\pZ?)?-?[.,]?\d[\d.,'\x{{2019}}\pZ]*"
+    rf"(e[+-]?\d+)?({_CURRENCY}|\p{{Sc}}|%)?[-)\x22]?$"
+)
+# The first matching pattern gives a string's form: in CSV, and in a column declared as strings.
+_FORM_PATTERNS = (
+    (r"^0\d+$", "zero_padded", "string_key"),
+    (r"^[+-]?\d+$", "number", "string_key"),
+    (values.NUMBER_PATTERN, "number", "string_number"),
+    (values.BOOLEAN_PATTERN, "boolean", "boolean"),
+    (values.TIMESTAMP_PATTERN, "timestamp", "timestamp"),
+    (_FORMATTED_DATE_PATTERN, "formatted_date", "formatted_date"),
+    (_FORMATTED_NUMBER_PATTERN, "formatted_number", "formatted_number"),
+    ("", "text", "text"),
+)
+_AMBIGUITIES = {
+    "formatted_number": "a number has a decimal comma, a thousands separator or a unit; "
+    "write numbers like -1234.5",
+    "formatted_date": "a date or time is not in ISO 8601 format; "
+    "write it like 2024-01-31T13:45:00Z",
+    "text": "text occurs among numbers or timestamps; leave missing values empty",
+    "timestamp": "timestamps and numbers are mixed; use one type",
+    "zero_padded": "an integer has leading zeros; add the column to data.numeric",
+    "string_number": "numbers are stored as strings; add the column to data.numeric",
+}
+_ALTERNATIVE = ", or add the column to data.categorical or data.ignore"
+_MAX_KEY_LIKE_RUN = 1000
+
+
+class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One column of one shard.
+
+    Attributes:
+        null_count: The number of nulls, for a numeric, timestamp or empty column.
+        increment_count: The number of values that exceed the preceding value by exactly 1.
+        key_sketch: See `keys.build_sketch`.
+    """
+
+    kind: ColumnKind
+    null_count: int = 0
+    increment_count: int = 0
+    distribution: Distribution = Distribution()
+    key_sketch: tuple[int, ...] = ()
+
+
+class ColumnProfiler:
+    """Accumulates the chunks of one column. `role` is its key in the job, if it is declared."""
+
+    def __init__(self, role: str | None) -> None:
+        self._role = role
+        self._form_counts: Counter[str] = Counter()
+        self._ambiguity_errors: dict[str, InputError] = {}
+        self._null_count = 0
+        self._increment_count = 0
+        self._distribution = Distribution()
+        self._key_sketch: tuple[int, ...] = ()
+        self._has_all_keys = True
+
+    def add_chunk(self, column: Column) -> None:
+        """Summarize `column` for each kind that it can still turn out to have."""
+        if self._role == "categorical":
+            self._add_keys(column)
+        elif self._role == "numeric" or values.is_number_type(column.values.type):
+            self._form_counts["number"] += self._add_numbers(column)
+            self._has_all_keys = False
+        elif values.is_timestamp_type(column.values.type):
+            self._form_counts["timestamp"] += self._add_timestamps(column)
+            self._has_all_keys = False
+        elif pa.types.is_string(column.values.type):
+            self._add_strings(column)
+        else:
+            raise column.build_error(
+                f"type {column.values.type} is not supported; convert the column to numbers, "
+                "strings or timestamps, or add it to data.ignore"
+            )
+
+    def build_statistics(self, location: str) -> ColumnStatistics:
+        """Return the summary of all chunks. `location` names the shard and column in errors."""
+        kind = self._infer_kind(location)
+        if kind == "categorical":
+            return ColumnStatistics(kind, key_sketch=self._key_sketch)
+        key_sketch = self._key_sketch if kind == "empty" else ()
+        return ColumnStatistics(
+            kind, self._null_count, self._increment_count, self._distribution, key_sketch
+        )
+
+    def _infer_kind(self, location: str) -> ColumnKind:
+        counts = +self._form_counts
+        if self._role == "categorical":
+            return "categorical"
+        if not counts:
+            return "empty"
+        if counts.keys() <= {"number", "boolean"}:
+            return "numeric"
+        if counts.keys() == {"timestamp"}:
+            return "timestamp"
+        if 2 * (counts["text"] + counts["string_key"]) > counts.total() and self._has_all_keys:
+            return "categorical"
+        for form in _AMBIGUITIES:
+            if form in self._ambiguity_errors:
+                raise self._ambiguity_errors[form]
+        raise InputError(f"{location}: the type differs between files; use one type{_ALTERNATIVE}")
+
+    def _add_strings(self, column: Column) -> None:
+        """Count distinct values by form, so that a frequent placeholder cannot decide the kind."""
+        text = values.normalize_text(column.values)
+        remaining = text.unique().drop_null()
+        forms = set()
+        for pattern, untyped_form, typed_form in _FORM_PATTERNS:
+            is_match = pc.match_substring_regex(remaining, pattern)
+            if is_match.true_count == 0:
+                continue
+            form = typed_form if column.is_typed else untyped_form
+            forms.add(form)
+            self._form_counts[form] += is_match.true_count
+            if form in _AMBIGUITIES and form not in self._ambiguity_errors:
+                row_index = pc.index(text, remaining.filter(is_match)[0]).as_py()
+                problem = _AMBIGUITIES[form] + _ALTERNATIVE
+                self._ambiguity_errors[form] = column.build_error(problem, row_index)
+            remaining = remaining.filter(pc.invert(is_match))
+        if forms <= {"number", "boolean"}:
+            self._add_numbers(column)
+        elif forms == {"timestamp"}:
+            self._add_timestamps(column)
+        # A long run of numbers or timestamps rules out the categorical kind, so skip hashing it.
+        if forms in ({"number"}, {"timestamp"}) and len(text) > _MAX_KEY_LIKE_RUN:
+            self._has_all_keys = False
+        else:
+            self._add_keys(column)
+
+    def _add_numbers(self, column: Column) -> int:
+        numbers = values.parse_numbers(column)
+        part = summarize_numbers(numbers)
+        self._distribution = merge_distributions([self._distribution, part], [1.0, 1.0])
+        self._increment_count += int(np.count_nonzero(np.diff(numbers) == 1))
+        return self._count_values(numbers)
+
+    def _add_timestamps(self, column: Column) -> int:
+        return self._count_values(values.parse_timestamps(column))
+
+    def _count_values(self, numbers: NDArray[np.float64]) -> int:
+        null_count = int(np.isnan(numbers).sum())
+        self._null_count += null_count
+        return len(numbers) - null_count
+
+    def _add_keys(self, column: Column) -> None:
+        digests = keys.compute_digests(keys.hash_keys(column)[0])
+        self._key_sketch = keys.build_sketch([*self._key_sketch, *digests.tolist()])

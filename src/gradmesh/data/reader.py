@@ -1,0 +1,105 @@
+"""Encoding of files into batches, in row order and in bounded memory."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradmesh.data import keys, values
+from gradmesh.data.batch import Batch
+from gradmesh.data.columns import Column, ColumnSelection
+from gradmesh.data.config import normalize_name
+from gradmesh.data.encoding import (
+    TIMESTAMP_PERIODS_SECONDS,
+    CategoricalFeature,
+    FeatureEncoding,
+)
+from gradmesh.data.files import read_chunks
+from gradmesh.data.shards import list_files
+
+
+def iterate_batches(
+    path: Path, encoding: FeatureEncoding, *, with_labels: bool = True
+) -> Iterator[Batch]:
+    """Yield the rows of the file or directory `path` in order, in non-empty batches."""
+    for file in list_files(path):
+        yield from encode_file(file, encoding, with_labels=with_labels)
+
+
+def read_all(path: Path, encoding: FeatureEncoding) -> Batch:
+    """Return all rows of `path`, which must fit in memory."""
+    batches = [_allocate_batch(encoding, 0), *iterate_batches(path, encoding)]
+    return Batch(
+        np.concatenate([batch.numeric for batch in batches]),
+        np.concatenate([batch.categorical for batch in batches]),
+        np.concatenate([batch.labels for batch in batches]),
+    )
+
+
+def encode_file(
+    file: Path,
+    encoding: FeatureEncoding,
+    *,
+    with_labels: bool = True,
+    row_groups: Sequence[int] | None = None,
+) -> Iterator[Batch]:
+    """Yield the encoded rows of one file, or of some of its Parquet `row_groups`."""
+    label = normalize_name(encoding.label)
+    names = encoding.get_column_names() + ([label] if with_labels else [])
+    for chunk in read_chunks(file, ColumnSelection(names), row_groups):
+        batch = _allocate_batch(encoding, len(chunk[names[0]].values))
+        for index, inputs in enumerate(_encode_numeric_inputs(chunk, encoding)):
+            batch.numeric[:, index] = inputs
+        bucket_offset = 0
+        for index, feature in enumerate(encoding.categorical_features):
+            batch.categorical[:, index] = _encode_keys(chunk[feature.name], feature) + bucket_offset
+            bucket_offset += feature.bucket_count
+        labels = values.parse_labels(chunk[label]) if with_labels else batch.labels
+        yield Batch(batch.numeric, batch.categorical, labels)
+
+
+def _allocate_batch(encoding: FeatureEncoding, row_count: int) -> Batch:
+    return Batch(
+        np.empty((row_count, encoding.numeric_count), np.float32),
+        np.empty((row_count, encoding.categorical_count), np.int32),
+        np.empty(0, np.float32),
+    )
+
+
+def _encode_numeric_inputs(
+    chunk: dict[str, Column], encoding: FeatureEncoding
+) -> Iterator[NDArray[np.floating | np.bool_]]:
+    for feature in encoding.numeric_features:
+        numbers = values.parse_numbers(chunk[feature.name])
+        is_null = np.isnan(numbers)
+        if feature.asinh_scale is not None:
+            numbers = np.arcsinh(numbers / feature.asinh_scale)
+        numbers = (numbers - feature.center) / feature.scale
+        if encoding.clip_limit is not None:
+            np.clip(numbers, -encoding.clip_limit, encoding.clip_limit, out=numbers)
+        numbers[is_null] = feature.null_value
+        yield numbers
+        if feature.has_null_indicator:
+            yield is_null
+    for timestamp in encoding.timestamp_features:
+        seconds = values.parse_timestamps(chunk[timestamp.name])
+        is_null = np.isnan(seconds)
+        for period in TIMESTAMP_PERIODS_SECONDS:
+            cycles = seconds / period
+            angles = (2 * np.pi * (cycles - np.floor(cycles))).astype(np.float32)
+            yield np.where(is_null, 0, np.sin(angles))
+            yield np.where(is_null, 0, np.cos(angles))
+        if timestamp.has_null_indicator:
+            yield is_null
+
+
+def _encode_keys(column: Column, feature: CategoricalFeature) -> NDArray[np.int32]:
+    hashes, key_indices = keys.hash_keys(column)
+    if feature.key_digests:
+        known_digests, digests = np.array(feature.key_digests), keys.compute_digests(hashes)
+        buckets = np.searchsorted(known_digests, digests)
+        buckets[known_digests.take(buckets, mode="clip") != digests] = len(known_digests)
+    else:
+        buckets = (hashes % np.uint64(feature.bucket_count)).astype(np.int64)
+    return buckets.astype(np.int32).take(key_indices)

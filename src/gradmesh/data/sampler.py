@@ -1,0 +1,180 @@
+"""Shuffled minibatches of a shard of any size, addressed by step.
+
+The sampler defines an endless sequence of rows, in which step `s` is the `batch_size` rows from
+position `s * batch_size`. The sequence is a concatenation of epochs, each of which holds every row
+once. An epoch consists of segments, which are decoded from the shard, and a segment consists of
+windows, which are shuffled in memory. A shard that fits in memory is one segment of one window.
+Each random choice is seeded by its position alone, so no state has to survive a restart.
+journal/shuffling.md compares the alternatives.
+"""
+
+import itertools
+import tempfile
+import weakref
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+from shutil import rmtree
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from gradmesh.data.batch import Batch
+from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.files import translate_read_errors
+from gradmesh.data.reader import encode_file
+from gradmesh.data.row_cache import BLOCK_ROW_COUNT, CacheFile, Rows, pack_rows, unpack_rows
+from gradmesh.data.segments import StratifiedPartition, plan_segments
+from gradmesh.data.shards import list_files
+
+DEFAULT_MEMORY_BYTES = 64 << 20
+# A window from the cache is a fraction of the memory budget, which keeps its load time short.
+_WINDOWS_PER_BUDGET = 4
+_SEGMENT_STREAM, _WINDOW_STREAM, _ROW_STREAM = range(3)
+
+# Files with the row groups to read from each; None reads the whole file.
+_Sources = list[tuple[Path, list[int] | None]]
+
+
+class ShardSampler:
+    """A `BatchSource` over the file or directory `path`.
+
+    Args:
+        cache_directory: A directory private to this sampler, used only if the shard exceeds
+            `memory_bytes`. The default is a temporary directory, which a restart cannot reuse.
+        memory_bytes: The budget for encoded rows. The order of a larger shard depends on it.
+    """
+
+    def __init__(
+        self,
+        path: Path,
+        encoding: FeatureEncoding,
+        batch_size: int,
+        seed: int,
+        cache_directory: Path | None = None,
+        *,
+        memory_bytes: int = DEFAULT_MEMORY_BYTES,
+    ) -> None:
+        self._encoding = encoding
+        self._numeric_count = encoding.numeric_count
+        self._width = encoding.numeric_count + encoding.categorical_count + 1
+        self._batch_size = batch_size
+        self._seed = seed % 2**64
+        self._cache_directory = cache_directory
+        self._max_row_count = max(memory_bytes // (4 * self._width), batch_size)
+        files = list_files(path)
+        self._row_groups, self._segment_count = plan_segments(
+            files, encoding.label, self._max_row_count
+        )
+        self._segment_positions = range(0)
+        self._window_positions = range(0)
+        self._segment: Rows | CacheFile
+        if self._segment_count == 1:
+            self._segment = self._load_segment([(file, None) for file in files])
+            is_cached = isinstance(self._segment, CacheFile)
+            self.row_count = self._segment.row_count if is_cached else len(self._segment)
+        else:
+            self.row_count = sum(group.row_count for group in self._row_groups)
+
+    def read_batch(self, step_index: int) -> Batch:
+        """Return the minibatch for `step_index`: the whole shard if it has too few rows."""
+        if self.row_count <= self._batch_size and isinstance(self._segment, np.ndarray):
+            return unpack_rows(self._segment, self._numeric_count)
+        position = step_index * self._batch_size
+        stop = position + self._batch_size
+        parts = []
+        while position < stop:
+            if position not in self._window_positions:
+                self._select_window(position)
+            start = self._window_positions.start
+            indices = self._window_order[position - start : stop - start]
+            parts.append(self._window_rows.take(indices, axis=0))
+            position += len(indices)
+        rows = parts[0] if len(parts) == 1 else np.concatenate(parts)
+        return unpack_rows(rows, self._numeric_count)
+
+    def _create_generator(self, stream: int, position: int) -> np.random.Generator:
+        return np.random.default_rng([stream, *divmod(position, 2**32), self._seed])
+
+    def _select_window(self, position: int) -> None:
+        # Release the previous window first, and stay consistent if loading fails.
+        self._window_positions, self._window_rows = range(0), np.empty((0, 0), np.int32)
+        if position not in self._segment_positions:
+            self._select_segment(position)
+        positions = self._segment_positions
+        if isinstance(self._segment, CacheFile):
+            block_count = -(-len(positions) // BLOCK_ROW_COUNT)
+            window_count = -(-len(positions) * _WINDOWS_PER_BUDGET // self._max_row_count)
+            generator = self._create_generator(_WINDOW_STREAM, positions.start)
+            partition = StratifiedPartition(block_count, window_count, generator)
+            sizes = partition.compute_part_sizes(BLOCK_ROW_COUNT, len(positions))
+            index, positions = _locate_part(sizes, positions.start, position)
+            self._window_rows = self._segment.read_blocks(partition.get_items(index).tolist())
+        else:
+            self._window_rows = self._segment
+        generator = self._create_generator(_ROW_STREAM, positions.start)
+        self._window_order = generator.permutation(len(positions))
+        self._window_positions = positions
+
+    def _select_segment(self, position: int) -> None:
+        epoch_start = position - position % self.row_count
+        if self._segment_count == 1:
+            self._segment_positions = range(epoch_start, epoch_start + self.row_count)
+            return
+        self._segment_positions, self._segment = range(0), self._window_rows
+        generator = self._create_generator(_SEGMENT_STREAM, epoch_start)
+        partition = StratifiedPartition(len(self._row_groups), self._segment_count, generator)
+        row_counts = np.array([group.row_count for group in self._row_groups])
+        sizes = [row_counts[partition.get_items(i)].sum() for i in range(self._segment_count)]
+        index, positions = _locate_part(np.array(sizes), epoch_start, position)
+        groups = [self._row_groups[item] for item in partition.get_items(index)]
+        self._segment = self._load_segment(
+            [
+                (file, [group.index for group in file_groups])
+                for file, file_groups in itertools.groupby(groups, lambda group: group.file)
+            ]
+        )
+        self._segment_positions = positions
+
+    def _load_segment(self, sources: _Sources) -> Rows | CacheFile:
+        """Return the rows of `sources`: in memory if they fit, otherwise in the cache."""
+        if self._cache_directory and (cache := self._open_cache(sources)).row_count:
+            return cache
+        chunks = _read_sources(sources, self._encoding)
+        loaded, row_count = [np.empty((0, self._width), np.int32)], 0
+        for chunk in chunks:
+            loaded.append(chunk)
+            row_count += len(chunk)
+            if row_count > self._max_row_count:
+                cache = self._open_cache(sources)
+                cache.write_rows(itertools.chain(loaded, chunks))
+                return cache
+        return np.concatenate(loaded)
+
+    def _open_cache(self, sources: _Sources) -> CacheFile:
+        if self._cache_directory is None:
+            self._cache_directory = Path(tempfile.mkdtemp(prefix="gradmesh-"))
+            weakref.finalize(self, rmtree, self._cache_directory, ignore_errors=True)
+        digest = xxhash.xxh3_128(
+            f"{self._encoding.compute_fingerprint()} {self._max_row_count}".encode()
+        )
+        for file, row_groups in sources:
+            with translate_read_errors(file):
+                status = file.stat()
+            identity = (str(file.resolve()), status.st_size, status.st_mtime_ns, row_groups)
+            digest.update(ascii(identity).encode())
+        read_source = partial(_read_sources, sources, self._encoding)
+        return CacheFile(self._cache_directory, digest.hexdigest(), self._width, read_source)
+
+
+def _read_sources(sources: _Sources, encoding: FeatureEncoding) -> Iterator[Rows]:
+    for file, row_groups in sources:
+        yield from map(pack_rows, encode_file(file, encoding, row_groups=row_groups))
+
+
+def _locate_part(sizes: NDArray[np.int64], start: int, position: int) -> tuple[int, range]:
+    """Return the index and positions of the part that holds `position`; part 0 is at `start`."""
+    stops = start + np.cumsum(sizes)
+    index = int(np.searchsorted(stops, position, side="right"))
+    return index, range(int(stops[index] - sizes[index]), int(stops[index]))

@@ -1,0 +1,167 @@
+"""Statistics that each site computes on its shard, and their merge into one encoding."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from gradmesh.data import keys
+from gradmesh.data.columns import ColumnSelection
+from gradmesh.data.config import DataConfig, normalize_name
+from gradmesh.data.distribution import fit_scaling, merge_distributions
+from gradmesh.data.encoding import (
+    CategoricalFeature,
+    FeatureEncoding,
+    NumericFeature,
+    TimestampFeature,
+)
+from gradmesh.data.files import read_chunks
+from gradmesh.data.profiling import ColumnKind, ColumnProfiler, ColumnStatistics
+from gradmesh.data.shards import list_files
+from gradmesh.data.values import parse_labels
+from gradmesh.errors import InputError
+
+_CLIP_LIMIT = 10.0
+_BUCKETS_PER_KEY = 4
+_MAX_BUCKET_INDEX = 2**31 - 1
+_MIN_ROW_NUMBER_COUNT = 10
+
+
+class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
+    """Aggregates of one shard. Their size does not depend on `row_count`."""
+
+    format_version: Literal[1] = 1
+    path: str
+    row_count: int
+    positive_count: int
+    columns: dict[str, ColumnStatistics]
+
+
+def compute_statistics(path: Path, config: DataConfig) -> ShardStatistics:
+    """Validate and summarize the shard at `path` in one streaming pass."""
+    roles = config.get_roles()
+    selection = ColumnSelection(
+        required=[name for name, role in roles.items() if role != "ignore"],
+        is_optional=lambda name: name not in roles,
+    )
+    profilers: dict[str, ColumnProfiler] = {}
+    row_count = positive_count = 0
+    for file in list_files(path):
+        for chunk in read_chunks(file, selection):
+            labels = parse_labels(chunk.pop(normalize_name(config.label)))
+            if row_count == 0:
+                first_file = file
+                profilers = {name: ColumnProfiler(roles.get(name)) for name in chunk}
+            if differing_names := chunk.keys() ^ profilers.keys():
+                raise _build_schema_error(min(differing_names), str(first_file), str(file))
+            for name, column in chunk.items():
+                profilers[name].add_chunk(column)
+            row_count += len(labels)
+            positive_count += int(labels.sum())
+    columns = {
+        name: profilers[name].build_statistics(f"{path}: column {name!r}")
+        for name in sorted(profilers)
+    }
+    return ShardStatistics(
+        path=str(path), row_count=row_count, positive_count=positive_count, columns=columns
+    )
+
+
+def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) -> FeatureEncoding:
+    """Return the job's encoding. Shards are weighted as they are in the objective."""
+    shards = [shard for shard in statistics if shard.row_count]
+    row_weights = [1 / shard.row_count if config.weighting == "workers" else 1 for shard in shards]
+    positive_rate = _compute_positive_rate(shards, row_weights, config.label)
+    numeric, timestamps, categorical = [], [], []
+    for name in sorted({name for shard in shards for name in shard.columns}):
+        if name not in config.get_roles() and _is_row_number(name, shards):
+            continue
+        kind = _merge_kinds(name, shards, config)
+        columns = [shard.columns[name] for shard in shards]
+        has_nulls = any(column.null_count for column in columns)
+        if kind == "numeric":
+            feature = NumericFeature(name=name, has_null_indicator=has_nulls)
+            merged = merge_distributions([column.distribution for column in columns], row_weights)
+            unscaled = msgspec.structs.replace(feature, null_value=merged.mean)
+            numeric.append(fit_scaling(feature, merged) if config.standardize else unscaled)
+        elif kind == "timestamp":
+            timestamps.append(TimestampFeature(name=name, has_null_indicator=has_nulls))
+        elif kind == "categorical":
+            categorical.append(_allocate_buckets(name, columns, config.max_bucket_count))
+    encoding = FeatureEncoding(
+        label=config.label,
+        positive_rate=positive_rate,
+        clip_limit=_CLIP_LIMIT if config.standardize else None,
+        numeric_features=tuple(numeric),
+        timestamp_features=tuple(timestamps),
+        categorical_features=tuple(categorical),
+    )
+    if not encoding.get_column_names():
+        raise InputError(f"{shards[0].path}: no feature column; add one, or shorten data.ignore")
+    if encoding.bucket_count > _MAX_BUCKET_INDEX:
+        raise InputError("the total bucket count exceeds 2**31 - 1; lower data.max_bucket_count")
+    return encoding
+
+
+def _compute_positive_rate(
+    shards: Sequence[ShardStatistics], row_weights: Sequence[float], label: str
+) -> float:
+    if not shards:
+        raise InputError("data.shards: every shard is empty; select files that have rows")
+    if sum(shard.positive_count for shard in shards) in (0, sum(s.row_count for s in shards)):
+        raise InputError(
+            f"data.shards: column {label!r} has the same value in every row of every shard; "
+            "training needs both classes, so check data.label"
+        )
+    pairs = list(zip(shards, row_weights, strict=True))
+    positive_weight = sum(shard.positive_count * weight for shard, weight in pairs)
+    return positive_weight / sum(shard.row_count * weight for shard, weight in pairs)
+
+
+def _is_row_number(name: str, shards: Sequence[ShardStatistics]) -> bool:
+    """Detect a saved index. As a feature, it would leak the label of a file sorted by label."""
+    owners = [shard for shard in shards if name in shard.columns]
+    increment_count = sum(shard.columns[name].increment_count for shard in owners)
+    pair_count = sum(shard.row_count - 1 for shard in owners)
+    return increment_count >= max(_MIN_ROW_NUMBER_COUNT, 0.98 * pair_count)
+
+
+def _merge_kinds(name: str, shards: Sequence[ShardStatistics], config: DataConfig) -> ColumnKind:
+    paths: dict[ColumnKind | None, str] = {}
+    for shard in shards:
+        paths.setdefault(shard.columns[name].kind if name in shard.columns else None, shard.path)
+    kinds = [kind for kind in paths if kind is not None and kind != "empty"]
+    if not kinds:
+        return "empty"
+    kind = kinds[0]
+    if None in paths:
+        raise _build_schema_error(name, paths[kind], paths[None])
+    if len(kinds) > 1:
+        raise InputError(
+            f"column {name!r} is {kind} in {paths[kind]} but {kinds[1]} in {paths[kinds[1]]}; "
+            "use one type, or add the column to data.categorical, data.numeric or data.ignore"
+        )
+    if kind == "categorical" and config.categorical is not None and name not in config.get_roles():
+        raise InputError(
+            f"{paths[kind]}: column {name!r} holds strings but is not in data.categorical; "
+            "add it to data.categorical or data.ignore"
+        )
+    return kind
+
+
+def _allocate_buckets(
+    name: str, columns: Sequence[ColumnStatistics], max_bucket_count: int
+) -> CategoricalFeature:
+    sketch = keys.build_sketch(digest for column in columns for digest in column.key_sketch)
+    if len(sketch) < min(keys.SKETCH_SIZE, max_bucket_count):
+        return CategoricalFeature(name=name, bucket_count=len(sketch) + 1, key_digests=sketch)
+    bucket_count = min(max_bucket_count, _BUCKETS_PER_KEY * keys.estimate_key_count(sketch))
+    return CategoricalFeature(name=name, bucket_count=bucket_count)
+
+
+def _build_schema_error(name: str, first_path: str, second_path: str) -> InputError:
+    return InputError(
+        f"column {name!r} is in only one of {first_path} and {second_path}; "
+        "add it to every file, or add it to data.ignore"
+    )

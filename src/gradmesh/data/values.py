@@ -1,0 +1,125 @@
+"""Strict conversion of columns to numbers, timestamps and labels.
+
+A value is converted, recognized as null, or rejected. It is never replaced silently.
+"""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from gradmesh.data.columns import Column
+
+# Patterns and tokens apply to the result of `normalize_text`.
+NUMBER_PATTERN = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
+BOOLEAN_PATTERN = r"^(true|false)$"
+_ZONE_PATTERN = r"(z|[+-]\d\d(:?\d\d)?)"
+_TIME_PATTERN = r"[t ]\d\d:\d\d(:\d\d(\.\d{1,9})?)?"
+TIMESTAMP_PATTERN = rf"^\d{{4}}-\d\d-\d\d({_TIME_PATTERN}{_ZONE_PATTERN}?)?$"
+NULL_TOKENS = ("", "null", "nan", "n/a", "#n/a", "<na>", "\\n")
+# These can be keys ("NA" is Namibia), so they are nulls only in numeric and timestamp columns.
+_NUMERIC_NULL_TOKENS = (*NULL_TOKENS, "na", "nat", "none", "-", "?")
+
+MAX_MAGNITUDE = float(np.finfo(np.float32).max)
+_TICKS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+
+
+def is_number_type(data_type: pa.DataType) -> bool:
+    """Return whether `data_type` converts to a float without parsing."""
+    checks = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean)
+    return any(check(data_type) for check in checks)
+
+
+def is_timestamp_type(data_type: pa.DataType) -> bool:
+    """Return whether `data_type` is a timestamp or a date."""
+    return bool(pa.types.is_timestamp(data_type) or pa.types.is_date(data_type))
+
+
+def normalize_text(text: pa.Array, null_tokens: tuple[str, ...] = _NUMERIC_NULL_TOKENS) -> pa.Array:
+    """Trim `text`, convert it to lower case, and replace `null_tokens` with nulls."""
+    text = pc.utf8_lower(pc.utf8_trim_whitespace(text))
+    return pc.if_else(pc.is_in(text, pa.array(null_tokens)), None, text)
+
+
+def parse_numbers(column: Column) -> NDArray[np.float64]:
+    """Return the values of `column`, with NaN for nulls and infinities."""
+    numbers = _convert_to_floats(
+        column,
+        {"true": "1", "false": "0"},
+        "the value is not a number; write numbers like -1234.5, without decimal commas, "
+        "thousands separators or units, and leave missing values empty",
+    )
+    is_too_large = np.abs(numbers) > MAX_MAGNITUDE
+    if is_too_large.any():
+        _reject_rows(
+            column,
+            is_too_large & np.isfinite(numbers),
+            "the value exceeds the range of a 32-bit float; rescale the column",
+        )
+        return np.where(is_too_large, np.nan, numbers)
+    return numbers
+
+
+def parse_labels(column: Column) -> NDArray[np.float32]:
+    """Return the values of `column` as 0 or 1."""
+    problem = "the label is not 0, 1, true or false; convert the column, or correct data.label"
+    aliases = dict.fromkeys(("true", "t", "yes", "y"), "1")
+    aliases |= dict.fromkeys(("false", "f", "no", "n"), "0")
+    labels = _convert_to_floats(column, aliases, problem)
+    _reject_rows(column, np.isnan(labels), "the label is missing; remove rows without a label")
+    _reject_rows(column, (labels != 0) & (labels != 1), problem)
+    return labels.astype(np.float32)
+
+
+def parse_timestamps(column: Column) -> NDArray[np.float64]:
+    """Return whole seconds since 1970 in UTC, with NaN for nulls. No time zone means UTC."""
+    problem = "the value is not an ISO 8601 timestamp; write it like 2024-01-31T13:45:00Z"
+    values = column.values
+    if pa.types.is_string(values.type):
+        text = normalize_text(values)
+        _require_pattern(column, text, TIMESTAMP_PATTERN, problem)
+        has_zone = pc.match_substring_regex(text, f"{_TIME_PATTERN}{_ZONE_PATTERN}$")
+        text = pc.ascii_upper(pc.replace_substring_regex(text, r"\.\d+", ""))
+        try:
+            values = pc.coalesce(
+                pc.if_else(has_zone, text, None).cast(pa.timestamp("s", "UTC")),
+                pc.if_else(has_zone, None, text)
+                .cast(pa.timestamp("s"))
+                .cast(pa.timestamp("s", "UTC")),
+            )
+        except pa.ArrowInvalid:
+            raise column.build_error("a date or time does not exist; correct it") from None
+    elif pa.types.is_date(values.type):
+        values = values.cast(pa.timestamp("ms"))
+    elif not pa.types.is_timestamp(values.type):
+        raise column.build_error(f"the type is {values.type}; convert the column to timestamps")
+    ticks = values.cast(pa.int64()).fill_null(0).to_numpy()
+    is_null = values.is_null().to_numpy(zero_copy_only=False)
+    return np.where(is_null, np.nan, ticks // _TICKS_PER_SECOND[values.type.unit])
+
+
+def _convert_to_floats(
+    column: Column, aliases: dict[str, str], problem: str
+) -> NDArray[np.float64]:
+    values = column.values
+    if not (pa.types.is_string(values.type) or is_number_type(values.type)):
+        raise column.build_error(f"the type is {values.type}; convert the column to numbers")
+    try:
+        floats = values.cast(pa.float64(), safe=False)
+    except pa.ArrowInvalid:
+        text = normalize_text(values)
+        alias_indices = pc.index_in(text, pa.array(list(aliases)))
+        text = pc.coalesce(pa.array(list(aliases.values())).take(alias_indices), text)
+        _require_pattern(column, text, NUMBER_PATTERN, problem)
+        floats = text.cast(pa.float64())
+    return np.asarray(floats.to_numpy(zero_copy_only=False))
+
+
+def _require_pattern(column: Column, text: pa.Array, pattern: str, problem: str) -> None:
+    is_valid = pc.match_substring_regex(text, pattern).fill_null(True)
+    _reject_rows(column, ~is_valid.to_numpy(zero_copy_only=False), problem)
+
+
+def _reject_rows(column: Column, is_invalid: NDArray[np.bool_], problem: str) -> None:
+    if is_invalid.any():
+        raise column.build_error(problem, int(is_invalid.argmax()))
