@@ -1,0 +1,130 @@
+"""The durable bookkeeping of a ledger, and the log entries that change it."""
+
+from msgspec import Struct
+
+from gradmesh.kernels.sketches import Sketch
+from gradmesh.protocol.messages import Generation, Push, Receipt, ResetCause
+
+
+class OutboundLink(Struct):
+    """The sender's end of a link. The window is one push.
+
+    Attributes:
+        sequence: The number of settled pushes.
+        checksum: The checksum of all settled shares.
+        accepted_checksum: The checksum of the accepted parts of those shares.
+        generation: The generation of the latest push.
+        pending: The logged push that has no receipt yet.
+    """
+
+    sequence: int = 0
+    checksum: int = 0
+    accepted_checksum: int = 0
+    generation: int = 0
+    pending: Push | None = None
+
+
+class InboundLink(Struct):
+    """The receiver's end of a link. The fields match those of `OutboundLink`."""
+
+    receipt: Receipt = Receipt()
+    accepted_checksum: int = 0
+    generation: int = 0
+
+
+class Incident(Struct, frozen=True):
+    """Evidence that generations up to `generation` may not sum to zero."""
+
+    cause: ResetCause
+    generation: int
+    worker: int | None = None
+
+
+class Snapshot(Struct):
+    """One worker's term in a consistent snapshot of a generation.
+
+    Attributes:
+        sketch: The balance, plus the shares and refunds that were in flight.
+        link_digest: The digests of the pushes received minus those of the pushes delivered. It
+            sums to zero over a set of workers only if the set exchanged no mass with others.
+        gradient_projection: The projection of the latest local gradient.
+        awaited_peers: The receivers whose receipts will tell what was in flight.
+    """
+
+    index: int = 0
+    generation: int = 0
+    sketch: Sketch = Sketch()
+    link_digest: int = 0
+    gradient_projection: tuple[float, ...] = ()
+    awaited_peers: list[int] = []
+
+
+class Accounts(Struct):
+    """Everything in a ledger except the balance vector.
+
+    Attributes:
+        history: Each generation that this worker has been in, with the position that it began at.
+        retired: The sketch of the retired balance of each earlier generation.
+        incarnations: The highest known incarnation of each peer. Links belong to it.
+        closed_link_checksum: The checksum of the net inflow over links that no longer exist.
+        link_digest: The running value of `Snapshot.link_digest` for the current generation.
+    """
+
+    history: list[tuple[Generation, int]]
+    retired: dict[int, Sketch] = {}
+    incarnations: dict[int, int] = {}
+    outbound: dict[int, OutboundLink] = {}
+    inbound: dict[int, InboundLink] = {}
+    closed_link_checksum: int = 0
+    link_digest: int = 0
+    snapshot: Snapshot | None = None
+    incidents: list[Incident] = []
+
+
+class PushSent(Struct, frozen=True, array_like=True, tag=0):
+    peer: int
+    push: Push
+
+
+class PushReceived(Struct, frozen=True, array_like=True, tag=1):
+    peer: int
+    push: Push
+    fraction: int
+
+
+class PushSettled(Struct, frozen=True, array_like=True, tag=2):
+    peer: int
+    receipt: Receipt
+
+
+class PeerIdentified(Struct, frozen=True, array_like=True, tag=3):
+    """A peer has a new incarnation. `cause` says what ended the links to the previous one."""
+
+    peer: int
+    incarnation: int
+    cause: ResetCause
+
+
+class GenerationStarted(Struct, frozen=True, array_like=True, tag=4):
+    generation: Generation
+    position: int
+
+
+class SnapshotTaken(Struct, frozen=True, array_like=True, tag=5):
+    index: int
+    gradient_projection: tuple[float, ...]
+
+
+class IncidentRecorded(Struct, frozen=True, array_like=True, tag=6):
+    incident: Incident
+
+
+Entry = (
+    PushSent
+    | PushReceived
+    | PushSettled
+    | PeerIdentified
+    | GenerationStarted
+    | SnapshotTaken
+    | IncidentRecorded
+)

@@ -1,0 +1,37 @@
+"""What the core asks its driver to do."""
+
+from dataclasses import dataclass
+
+from gradmesh.protocol.messages import Message
+
+
+@dataclass(frozen=True, slots=True)
+class Send:
+    """Send a message, best effort. A `Request` may dial `peer`; a `Reply` must never dial."""
+
+    peer: int
+    message: Message
+
+
+@dataclass(frozen=True, slots=True)
+class Persist:
+    """Make `record` durable, then call `WorkerCore.handle_commit`. At most one is outstanding.
+
+    A checkpoint replaces all earlier records. If the write or the sync fails, the driver must
+    discard the core and recover a new one from the disk.
+    """
+
+    record: bytes
+    is_checkpoint: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Log:
+    """Report an event to the operator. `message` never contains training data."""
+
+    event: str
+    message: str
+    is_warning: bool = False
+
+
+Action = Send | Persist | Log

@@ -1,0 +1,111 @@
+"""The cluster clock and liveness, read from the heartbeat table.
+
+The clock is the median position of the live workers, so neither the fastest nor the slowest worker
+sets it. Each side of a partition has its own clock, and only a majority may reset or finish.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradmesh.protocol.gossip import Indexes
+from gradmesh.protocol.heartbeats import WINDOW_SIZE, HeartbeatTable, Phase
+from gradmesh.protocol.settings import ProtocolSettings
+
+_MIN_CLOCK_SAMPLE_SIZE = 5
+
+
+@dataclass(frozen=True, slots=True)
+class Limits:
+    """The bounds that depend on how long gossip takes to cross the cluster.
+
+    Attributes:
+        lead_rounds: How far a worker may run ahead of the clock.
+        stale_rounds: The difference in `model_round` beyond which two models are not mixed.
+        tick_seconds: The interval between heartbeats.
+    """
+
+    lead_rounds: int
+    stale_rounds: int
+    audit_rounds: int
+    liveness_seconds: float
+    tick_seconds: float
+
+
+def compute_limits(settings: ProtocolSettings, member_count: int) -> Limits:
+    window_count = math.ceil(member_count / WINDOW_SIZE)
+    lead_rounds = 4 + 2 * member_count.bit_length()
+    timeout = settings.network.liveness_timeout_seconds
+    return Limits(
+        lead_rounds=lead_rounds,
+        stale_rounds=3 * lead_rounds,
+        audit_rounds=settings.generations.audit_rounds * window_count,
+        liveness_seconds=timeout * window_count,
+        tick_seconds=timeout / 8 * math.sqrt(window_count),
+    )
+
+
+@dataclass(frozen=True, slots=True)
+class ClusterView:
+    """What one worker knows about the cluster at one time.
+
+    Attributes:
+        clock: The position of the typical worker.
+        recent_model_round: The `model_round` of the most recent live models.
+        has_majority: Whether most members are live. An exact half needs the lowest index.
+        has_active_worker: Whether a live worker has joined the job.
+        live_indexes: The live members, including this worker.
+    """
+
+    clock: int
+    recent_model_round: int
+    has_majority: bool
+    has_active_worker: bool
+    live_indexes: Indexes
+
+
+def compute_view(table: HeartbeatTable, index: int, limits: Limits, now: float) -> ClusterView:
+    is_live: NDArray[np.bool_] = table.updated_at > now - limits.liveness_seconds
+    is_live[index] = True
+    members, rows = table.member_indexes, table.rows
+    live_indexes = members[is_live[members]]
+    is_active = is_live & (rows["phase"] >= Phase.TRAINING.value)
+    sample = table.clock_sample[is_active[table.clock_sample]]
+    if len(sample) < _MIN_CLOCK_SAMPLE_SIZE:
+        sample = members[is_active[members]]
+    positions = sorted(rows["position"][sample].tolist()) or [0]
+    model_rounds = sorted(rows["model_round"][live_indexes].tolist()) or [0]
+    recent_model_round = model_rounds[-1 - len(model_rounds) // 10]
+    # A majority has been at `recent_model_round`, so workers that missed it cannot set it back.
+    clock = max(positions[(len(positions) - 1) // 2], recent_model_round - limits.lead_rounds)
+    vote_count = 2 * len(live_indexes) + bool(is_live[members[0]])
+    return ClusterView(
+        clock, recent_model_round, vote_count > len(members), len(sample) > 0, live_indexes
+    )
+
+
+class AbsenceDetector:
+    """Measures how many rounds each member has missed while its position stood still."""
+
+    def __init__(self) -> None:
+        self._positions: dict[int, tuple[int, float]] = {}
+
+    def measure_absences(
+        self, table: HeartbeatTable, clock: int, limits: Limits, now: float
+    ) -> dict[int, int]:
+        """Return the missed rounds of the members that have not advanced for a liveness timeout."""
+        absences = {}
+        rows = table.take(table.member_indexes)
+        columns = (table.member_indexes, rows["position"], rows["phase"])
+        for index, position, phase in zip(*(column.tolist() for column in columns), strict=True):
+            previous = self._positions.get(index)
+            if phase < Phase.TRAINING:
+                # The row has no position on the clock, so count from the first observation.
+                position = previous[0] if previous else clock
+            if previous is None or previous[0] != position:
+                self._positions[index] = (position, now)
+            elif now - previous[1] > limits.liveness_seconds and clock > position:
+                absences[index] = clock - position
+        return absences

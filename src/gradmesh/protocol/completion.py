@@ -1,0 +1,112 @@
+"""The consensus phase at the end of a job.
+
+Workers keep pulling and mixing, without local steps, until every live worker reports that its pulls
+are within the tolerance and further pulls confirm it. Only a majority finishes this way. Any other
+worker finishes when it gets a final model, which it adopts unchanged.
+"""
+
+import math
+
+import numpy as np
+
+from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.mixing import measure_distance
+
+# Neighbors must be this much closer than the tolerance, because distances add up along a path.
+_PATH_LENGTH_ALLOWANCE = 20
+# Ends the phase if failures have split the pull graph so that the models cannot agree.
+_MAX_AVERAGING_ROUNDS = 5000
+# Finished workers stay this long after the last one, so that it learns that they have finished.
+_EXIT_DELAY_TICKS = 4
+
+
+class Completion:
+    """Decides when this worker has the result, and when its process may exit."""
+
+    def __init__(self, context: WorkerContext, now: float) -> None:
+        self._context = context
+        self._round_count = 0
+        self._close_pull_count = 0
+        self._confirming_pull_count = 0
+        self._last_neighbor_at = now
+        self._last_needed_at = now
+        self._all_finished_at = math.inf
+        self.absent_workers: list[int] = []
+
+    def restart(self, now: float) -> None:
+        self._round_count = self._close_pull_count = self._confirming_pull_count = 0
+        self._last_neighbor_at = now
+
+    def run_averaging_round(self, now: float) -> None:
+        context, state = self._context, self._context.state
+        models = context.mixer.pulled_models.values()
+        distance = max(measure_distance(model.parameters, state.model) for model in models)
+        state.model = context.mixer.mix_models()
+        self._round_count += context.get_view(now).has_majority
+        if distance > context.settings.tracking.consensus_tolerance / _PATH_LENGTH_ALLOWANCE:
+            self._close_pull_count = self._confirming_pull_count = 0
+            return
+        self._close_pull_count += 1
+        is_confirming = self._have_others_converged(now)
+        self._confirming_pull_count = self._confirming_pull_count + 1 if is_confirming else 0
+
+    def has_converged(self, now: float) -> bool:
+        return self._close_pull_count >= self._required_pull_count or self._cannot_pull(now)
+
+    def is_pull_useful(self, now: float) -> bool:
+        """Return whether the next pull brings the end closer, rather than waits for others."""
+        if not self._context.get_view(now).has_majority:
+            return False
+        return not self.has_converged(now) or self._have_others_converged(now)
+
+    def can_finish(self, now: float) -> bool:
+        ledger = self._context.state.ledger
+        if not self._context.get_view(now).has_majority:
+            return False
+        if ledger.find_incident(ledger.generation.number):
+            return False
+        is_confirmed = self._confirming_pull_count >= self._required_pull_count
+        return self._round_count >= _MAX_AVERAGING_ROUNDS or (
+            (is_confirmed or self._cannot_pull(now)) and self._have_others_converged(now)
+        )
+
+    def find_missing_workers(self, now: float) -> tuple[int, ...]:
+        table = self._context.heartbeats
+        unfinished = table.member_indexes[
+            table.take(table.member_indexes)["phase"] < Phase.FINISHED
+        ]
+        live = set(self._context.get_view(now).live_indexes.tolist()) - set(self.absent_workers)
+        return tuple(i for i in unfinished.tolist() if i not in live and i != self._context.index)
+
+    def can_exit(self, now: float) -> bool:
+        """Return whether no member can still need the result from this finished worker."""
+        context, table = self._context, self._context.heartbeats
+        is_unfinished = table.rows["phase"] < Phase.FINISHED
+        is_unfinished[context.index] = False
+        if is_unfinished[context.get_view(now).live_indexes].any():
+            self._last_needed_at = now
+        if is_unfinished[table.member_indexes].any() or context.delivery.durable.pushes:
+            return now - self._last_needed_at >= context.settings.network.linger_seconds
+        self._all_finished_at = min(self._all_finished_at, now)
+        return now - self._all_finished_at >= _EXIT_DELAY_TICKS * context.limits.tick_seconds
+
+    def note_finish(self, now: float) -> None:
+        self._last_needed_at, self._all_finished_at = now, math.inf
+
+    @property
+    def _required_pull_count(self) -> int:
+        return 2 * self._context.settings.network.neighbor_count
+
+    def _cannot_pull(self, now: float) -> bool:
+        neighborhood = self._context.neighborhood
+        if neighborhood.neighbors:
+            self._last_neighbor_at = now
+        timeout = 2 * self._context.limits.liveness_seconds
+        return not neighborhood.links or now - self._last_neighbor_at > timeout
+
+    def _have_others_converged(self, now: float) -> bool:
+        context = self._context
+        has_converged = context.heartbeats.rows["phase"] >= Phase.CONVERGED
+        has_converged[[context.index, *self.absent_workers]] = True
+        return bool(np.all(has_converged[context.get_view(now).live_indexes]))

@@ -1,0 +1,290 @@
+"""The state machine of one worker. The worker process and the simulator both drive it.
+
+After every event (`handle_*`, `finish_round`, `request_stop`, or reaching `deadline`), the driver:
+
+1. performs the actions that `poll` returns;
+2. calls `start_round`, runs the returned task on the solver, and passes the result to
+   `finish_round`. Computation may overlap the commit and the exchange of the previous round.
+
+`now` is monotonic time in seconds. Only differences between its values matter.
+"""
+
+import math
+
+from gradmesh.protocol.actions import Action
+from gradmesh.protocol.clock import AbsenceDetector
+from gradmesh.protocol.commits import Publication
+from gradmesh.protocol.completion import Completion
+from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.exchange import Exchange
+from gradmesh.protocol.generations import propose_generation
+from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.joining import JoinGate
+from gradmesh.protocol.membership import Membership
+from gradmesh.protocol.messages import Message
+from gradmesh.protocol.reporting import create_status
+from gradmesh.protocol.rounds import RoundRunner, is_model_stale, set_position
+from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol.state import WorkerState
+from gradmesh.protocol.status import WorkerStatus
+from gradmesh.protocol.steps import StepResult, StepTask
+
+# A worker that cannot start a round commits the pushes it received after this part of a tick.
+_IDLE_COMMIT_TICKS = 0.1
+# A waiting worker polls after one round time, but no sooner than this part of a tick.
+_MIN_POLL_TICKS = 0.005
+
+
+class WorkerCore:
+    """One start of one worker.
+
+    Args:
+        state: From `create_state` for an empty disk, else from `recover_state`.
+        nonce: 64 random bits, fresh for every start.
+    """
+
+    def __init__(
+        self,
+        settings: ProtocolSettings,
+        membership: Membership,
+        state: WorkerState,
+        nonce: int,
+        now: float,
+    ) -> None:
+        self._context = WorkerContext(settings, membership, state, nonce)
+        self._exchange = Exchange(self._context)
+        self._rounds = RoundRunner(self._context, self._exchange)
+        self._join_gate = JoinGate(self._context, now)
+        self._completion = Completion(self._context, now)
+        self._absence_detector = AbsenceDetector()
+        self._has_uncommitted_round = False
+        self._is_stopping = False
+        self._tick_deadline = now
+        self._commit_deadline = math.inf
+        self._poll_deadline = math.inf
+        self._poll_delay = 0.0
+        self._round_started_at = now
+
+    @property
+    def deadline(self) -> float:
+        """The time at which the driver must call `poll`, unless another event comes first."""
+        return min(self._tick_deadline, self._commit_deadline, self._poll_deadline)
+
+    @property
+    def published(self) -> Publication | None:
+        """The latest durable state. Its model is the job's result once its phase is FINISHED."""
+        return self._context.commits.published
+
+    @property
+    def is_done(self) -> bool:
+        """Whether the process should exit: it was stopped or removed, or the job is over."""
+        context = self._context
+        if not self._is_stopping or self._rounds.task or context.commits.is_in_flight:
+            return False
+        return context.phase == Phase.RECOVERING or not context.commits.is_checkpoint_required
+
+    def get_status(self, now: float) -> WorkerStatus:
+        return create_status(self._context, now)
+
+    def request_stop(self) -> None:
+        """Finish the round in progress and write a checkpoint."""
+        if not self._is_stopping:
+            self._is_stopping = self._context.commits.is_checkpoint_required = True
+
+    def handle_amendments(self, signed_amendments: list[bytes]) -> None:
+        """Apply an operator's amendments. Raise ValueError if a signature is invalid."""
+        self._context.apply_amendments(signed_amendments)
+
+    def handle_message(self, peer: int, message: Message, now: float) -> None:
+        if not self._is_stopping:
+            self._exchange.handle_message(peer, message, now)
+
+    def handle_link_failure(self, peer: int, now: float) -> None:
+        """Route around `peer` without waiting for a timeout, because a dial failed."""
+        neighborhood = self._context.neighborhood
+        if peer in neighborhood.links:
+            neighborhood.note_failure(peer, now)
+            neighborhood.update_neighbors(
+                self._context.state.progress.position, now, is_forced=True
+            )
+
+    def handle_commit(self, now: float) -> None:
+        """Publish the state in the last `Persist` action, which is now durable."""
+        context = self._context
+        released, published = context.delivery.finish_commit(), context.commits.finish()
+        if published is None:
+            return
+        context.publish_heartbeat(now)
+        if published.audit_report:
+            context.audit_table.publish(published.audit_report)
+        is_pull_due = published.has_round and (
+            context.phase == Phase.TRAINING
+            or (self._is_averaging and self._completion.is_pull_useful(now))
+        )
+        if is_pull_due:
+            self._poll_deadline = math.inf
+        if is_pull_due and self._is_averaging:
+            self._poll_delay = context.limits.tick_seconds * _IDLE_COMMIT_TICKS
+        self._exchange.send_committed(released, now, is_pull_due=is_pull_due)
+
+    def start_round(self, now: float) -> StepTask | None:
+        """Return the next round's local steps, or None if the worker must not start one now."""
+        if self._context.phase != Phase.TRAINING or not self._is_idle:
+            return None
+        task = self._rounds.start(now)
+        if task:
+            self._poll_deadline = self._commit_deadline = math.inf
+            self._round_started_at = now
+        return task
+
+    def finish_round(self, result: StepResult, now: float) -> None:
+        """Take the result of the task from `start_round`. May raise `DivergenceError`."""
+        task, self._rounds.task = self._rounds.task, None
+        assert task is not None
+        self._poll_delay = now - self._round_started_at
+        # The worker is no longer training if it found its disk stale during the round.
+        if self._context.phase == Phase.TRAINING:
+            self._rounds.finish(task, result, now)
+            self._has_uncommitted_round = True
+            self._context.commits.is_checkpoint_required |= self._is_stopping
+
+    def poll(self, now: float) -> list[Action]:
+        """Run timers and phase changes, and return the actions that have accumulated."""
+        context = self._context
+        if not context.is_member:
+            self.request_stop()
+        if now >= self._tick_deadline:
+            self._tick_deadline = now + context.limits.tick_seconds
+            if not self._is_stopping:
+                self._handle_tick(now)
+        if self._rounds.task is None and not self._is_stopping:
+            self._advance_phase(now)
+        self._commit_if_due(now)
+        self._poll_neighbors_if_due(now)
+        actions, context.actions = context.actions, []
+        return actions
+
+    @property
+    def _is_idle(self) -> bool:
+        return not (self._rounds.task or self._has_uncommitted_round or self._is_stopping)
+
+    @property
+    def _is_averaging(self) -> bool:
+        return self._context.phase in (Phase.AVERAGING, Phase.CONVERGED)
+
+    def _handle_tick(self, now: float) -> None:
+        context, state = self._context, self._context.state
+        context.publish_heartbeat(now)
+        if context.phase != Phase.RECOVERING:
+            context.reconcile_incarnations()
+            context.check_audit()
+        if context.phase >= Phase.TRAINING:
+            view = context.get_view(now)
+            absences = self._absence_detector.measure_absences(
+                context.heartbeats, view.clock, context.limits, now
+            )
+            limit = context.settings.generations.absence_rounds
+            self._completion.absent_workers = [i for i, count in absences.items() if count > limit]
+            generation = propose_generation(
+                context.settings, state.ledger, state.progress.position, absences
+            )
+            if generation and view.has_majority:
+                context.delivery.join_generation(generation)
+                message = f"cause: {generation.cause}, worker: {generation.worker}"
+                context.log("reset", f"started generation {generation.number}; {message}")
+        self._exchange.handle_tick(now, is_pull=self._needs_pull(now))
+        if state.progress.is_finished and self._completion.can_exit(now):
+            self.request_stop()
+
+    def _advance_phase(self, now: float) -> None:
+        context, progress = self._context, self._context.state.progress
+        if context.phase == Phase.RECOVERING and len(context.membership.members) == 1:
+            context.leave_recovery()
+        if context.phase == Phase.JOINING and self.published and self._join_gate.is_open(now):
+            self._adopt_model(now)
+            self._join_gate.catch_up(now)
+            context.phase = Phase.FINISHED if progress.is_finished else Phase.TRAINING
+        if not Phase.TRAINING <= context.phase < Phase.FINISHED:
+            return
+        self._adopt_model(now)
+        if progress.is_finished:
+            return
+        view, lead_rounds = context.get_view(now), context.limits.lead_rounds
+        if progress.position > view.clock + 2 * lead_rounds and self._is_view_current:
+            # This side of a partition ran ahead. It trains on at the majority's position.
+            set_position(context, view.clock + lead_rounds)
+        elif view.clock >= context.settings.rounds > progress.position:
+            set_position(context, view.clock)
+        if progress.position < context.settings.rounds:
+            context.phase = Phase.TRAINING
+        else:
+            self._advance_averaging(now)
+
+    @property
+    def _is_view_current(self) -> bool:
+        """Whether the heartbeat table already has this worker on the clock."""
+        return self.published is not None and self.published.phase >= Phase.TRAINING
+
+    def _advance_averaging(self, now: float) -> None:
+        context, completion = self._context, self._completion
+        if context.phase == Phase.TRAINING:
+            completion.restart(now)
+        if context.mixer.pulled_models and not self._has_uncommitted_round:
+            completion.run_averaging_round(now)
+            self._has_uncommitted_round = True
+        is_stale = is_model_stale(context, context.get_view(now))
+        if completion.can_finish(now) and not is_stale:
+            self._finish(now)
+        else:
+            has_converged = completion.has_converged(now) and not is_stale
+            context.phase = Phase.CONVERGED if has_converged else Phase.AVERAGING
+
+    def _adopt_model(self, now: float) -> None:
+        if adopted := self._context.mixer.adopt_replacements():
+            self._completion.restart(now)
+            if adopted.is_final:
+                self._finish(now)
+
+    def _finish(self, now: float) -> None:
+        context, progress = self._context, self._context.state.progress
+        set_position(context, context.settings.rounds)
+        progress.is_finished = context.commits.is_checkpoint_required = True
+        progress.missing_workers = self._completion.find_missing_workers(now)
+        context.phase = Phase.FINISHED
+        self._completion.note_finish(now)
+        missing = list(progress.missing_workers)
+        context.log("finished", f"missing workers: {missing}", is_warning=bool(missing))
+
+    def _needs_pull(self, now: float) -> bool:
+        context = self._context
+        if context.phase in (Phase.JOINING, Phase.TRAINING):
+            return self._rounds.task is None and is_model_stale(context, context.get_view(now))
+        return self._is_averaging
+
+    def _commit_if_due(self, now: float) -> None:
+        context, commits = self._context, self._context.commits
+        if commits.is_in_flight or context.phase == Phase.RECOVERING:
+            self._commit_deadline = math.inf
+            return
+        if self._rounds.task is None and commits.has_changes:
+            delay = _IDLE_COMMIT_TICKS * context.limits.tick_seconds
+            self._commit_deadline = min(self._commit_deadline, now + delay)
+        is_due = self._has_uncommitted_round or now >= self._commit_deadline
+        if is_due or commits.is_urgent(context.phase):
+            persist = commits.begin(context.phase, has_round=self._has_uncommitted_round)
+            context.delivery.begin_commit()
+            context.actions.append(persist)
+            self._has_uncommitted_round, self._commit_deadline = False, math.inf
+
+    def _poll_neighbors_if_due(self, now: float) -> None:
+        """While the worker waits, ask for news with a back-off, until ticks are as frequent."""
+        context, tick_seconds = self._context, self._context.limits.tick_seconds
+        if now >= self._poll_deadline and not self._is_stopping:
+            self._exchange.send_next_requests(now, is_pull=self._needs_pull(now))
+            self._poll_deadline, self._poll_delay = math.inf, 2 * self._poll_delay
+        self._poll_delay = max(self._poll_delay, _MIN_POLL_TICKS * tick_seconds)
+        is_waiting = self._is_idle and not context.commits.is_in_flight
+        if is_waiting and context.phase != Phase.FINISHED and self._poll_delay < tick_seconds:
+            self._poll_deadline = min(self._poll_deadline, now + self._poll_delay)
+        else:
+            self._poll_deadline = math.inf

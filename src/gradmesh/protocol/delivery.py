@@ -1,0 +1,168 @@
+"""Exactly-once delivery of pushes.
+
+A push is logged before it is sent, and its receipt is logged before it is acknowledged. This module
+holds both back until their commit is durable, and applies each at most once.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from gradmesh.kernels.hashing import MASK_64
+from gradmesh.kernels.shares import WHOLE_FRACTION, decode_share
+from gradmesh.kernels.sketches import compute_checksum, compute_projection
+from gradmesh.protocol.accounts import (
+    GenerationStarted,
+    OutboundLink,
+    PeerIdentified,
+    PushReceived,
+    PushSent,
+    PushSettled,
+    SnapshotTaken,
+)
+from gradmesh.protocol.messages import Generation, Push, Receipt, ResetCause
+from gradmesh.protocol.state import WorkerState
+
+# A receiver refuses shares while its balance is this large, so the int64 values cannot overflow.
+_MAX_BALANCE = 2**61
+
+
+class StaleStateError(Exception):
+    """A peer has seen state that this worker's log does not have."""
+
+
+@dataclass(slots=True)
+class Outbox:
+    """Pushes and receipts, by peer."""
+
+    pushes: dict[int, Push] = field(default_factory=dict)
+    receipts: dict[int, Receipt] = field(default_factory=dict)
+
+
+class Delivery:
+    """Both ends of all links of one incarnation.
+
+    Attributes:
+        durable: What may be sent: the pending push and the latest receipt of each link.
+    """
+
+    def __init__(self, state: WorkerState) -> None:
+        self._state = state
+        self._ledger = state.ledger
+        self._accounts = state.ledger.accounts
+        self._syncing = Outbox()
+        self.durable = Outbox(
+            {peer: link.pending for peer, link in self._accounts.outbound.items() if link.pending},
+            {peer: link.receipt for peer, link in self._accounts.inbound.items()},
+        )
+
+    def get_incarnation(self, peer: int) -> int:
+        return self._accounts.incarnations.get(peer, 0)
+
+    def get_receipt(self, peer: int) -> Receipt:
+        """Return the latest receipt for `peer`, which may not be durable."""
+        link = self._accounts.inbound.get(peer)
+        return link.receipt if link else Receipt()
+
+    def has_pending_push(self, peer: int) -> bool:
+        link = self._accounts.outbound.get(peer)
+        return link is not None and link.pending is not None
+
+    def identify_peer(self, peer: int, incarnation: int, cause: ResetCause = "lost_disk") -> None:
+        """Close the links to any earlier incarnation of `peer`."""
+        if incarnation > self.get_incarnation(peer):
+            self._ledger.record(PeerIdentified(peer, incarnation, cause))
+            for outbox in (self._syncing, self.durable):
+                outbox.pushes.pop(peer, None)
+                outbox.receipts.pop(peer, None)
+
+    def join_generation(self, generation: Generation) -> None:
+        if generation.number > self._ledger.generation.number:
+            self._ledger.record(GenerationStarted(generation, self._state.progress.position))
+
+    def join_snapshot(self, snapshot_index: int) -> None:
+        if snapshot_index > self._ledger.snapshot_index:
+            gradient = np.zeros_like(self._state.gradient)
+            parameter_count = len(self._state.model)
+            gradient[:parameter_count] = self._state.gradient[:parameter_count]
+            projection = tuple(compute_projection(gradient).tolist())
+            self._ledger.record(SnapshotTaken(snapshot_index, projection))
+
+    def log_push(self, peer: int, share: bytes) -> None:
+        """Move `share` from the balance to the link to `peer`, which has no pending push."""
+        link = self._accounts.outbound.get(peer) or OutboundLink()
+        values = decode_share(share, len(self._ledger.balance))
+        checksum = (link.checksum + compute_checksum(values)) & MASK_64
+        ledger = self._ledger
+        push = Push(link.sequence + 1, checksum, ledger.generation, ledger.snapshot_index, share)
+        ledger.record(PushSent(peer, push), values)
+
+    def receive_push(self, peer: int, push: Push) -> None:
+        """Apply `push` if it is the next on its link. A push without a share is refused.
+
+        Raises:
+            ValueError: The share is malformed.
+            StaleStateError: The sender holds a receipt that this worker has no record of.
+        """
+        previous = self.get_receipt(peer)
+        if push.sequence > previous.sequence + 1:
+            raise StaleStateError(
+                f"worker {peer} sent push {push.sequence}, but the log ends at {previous.sequence}"
+            )
+        if push.sequence <= previous.sequence:
+            return
+        values, fraction = None, 0
+        if push.share:
+            values = decode_share(push.share, len(self._ledger.balance))
+            if (previous.checksum + compute_checksum(values)) & MASK_64 != push.checksum:
+                # The histories differ. The sender learns that from the receipt in the reply.
+                return
+            if np.abs(self._ledger.balance).max() < _MAX_BALANCE:
+                fraction = WHOLE_FRACTION
+        self.join_generation(push.generation)
+        self.join_snapshot(push.snapshot_index)
+        self._ledger.record(PushReceived(peer, push, fraction), values)
+
+    def receive_receipt(self, peer: int, receipt: Receipt) -> None:
+        """Settle the pending push if `receipt` is for it.
+
+        Raises:
+            StaleStateError: The receiver has applied a push that this worker has no record of.
+        """
+        link = self._accounts.outbound.get(peer) or OutboundLink()
+        pending = link.pending
+        if pending and (receipt.sequence, receipt.checksum) == (pending.sequence, pending.checksum):
+            self.join_snapshot(receipt.snapshot_index)
+            self._ledger.record(PushSettled(peer, receipt))
+            self.durable.pushes.pop(peer, None)
+            self._syncing.pushes.pop(peer, None)
+        elif receipt.sequence > link.sequence or (
+            receipt.sequence == link.sequence and receipt.checksum != link.checksum
+        ):
+            raise StaleStateError(
+                f"worker {peer} has applied push {receipt.sequence}, which is not in the log"
+            )
+
+    def begin_commit(self) -> None:
+        """Note the pushes and receipts that the commit being written makes durable."""
+        self._syncing = self._collect(self._ledger.uncommitted_entries)
+        self._ledger.uncommitted_entries = []
+
+    def finish_commit(self) -> Outbox:
+        """Release and return what the commit made durable."""
+        released, self._syncing = self._syncing, Outbox()
+        self.durable.pushes.update(released.pushes)
+        self.durable.receipts.update(released.receipts)
+        return released
+
+    def _collect(self, entries: Iterable[object]) -> Outbox:
+        outbox = Outbox()
+        for entry in entries:
+            if isinstance(entry, PushSent):
+                outbound = self._accounts.outbound.get(entry.peer)
+                if outbound and outbound.pending:
+                    outbox.pushes[entry.peer] = outbound.pending
+            elif isinstance(entry, PushReceived) and entry.peer in self._accounts.inbound:
+                outbox.receipts[entry.peer] = self._accounts.inbound[entry.peer].receipt
+        return outbox

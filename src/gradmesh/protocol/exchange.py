@@ -1,0 +1,190 @@
+"""Requests and replies: pulls, pushes, acknowledgements and retransmission.
+
+There is no retransmission timer for large payloads. A small request asks first, and the reply shows
+whether an earlier push or pull on the same link was lost.
+"""
+
+from gradmesh.protocol.actions import Send
+from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.control import ControlPlane
+from gradmesh.protocol.delivery import Outbox, StaleStateError
+from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.messages import Message, Reply, Request
+
+# Audit reports change rarely, so only one request in this many carries them.
+_AUDIT_GOSSIP_INTERVAL = 5
+
+
+class Exchange:
+    """The dialer's and the listener's side of all links."""
+
+    def __init__(self, context: WorkerContext) -> None:
+        self._context = context
+        self._control = ControlPlane(context)
+        self._request_count = 0
+        self._slot_cursor = context.index
+
+    def handle_message(self, peer: int, message: Message, now: float) -> None:
+        try:
+            if not self._control.receive_membership(peer, message.header):
+                if isinstance(message, Request):
+                    self._send(peer, Reply(self._control.create_header(peer), message.request_id))
+            elif isinstance(message, Request):
+                self._handle_request(peer, message, now)
+            elif peer in self._context.neighborhood.links:
+                self._handle_reply(peer, message, now)
+        except StaleStateError as error:
+            self._control.handle_stale_state(error, message.header)
+        except ValueError as error:
+            self._context.log("invalid_message", f"worker {peer}: {error}", is_warning=True)
+
+    def select_push_target(self, now: float) -> int | None:
+        """Return this round's neighbor, or the next one whose link is free."""
+        context, neighborhood = self._context, self._context.neighborhood
+        for peer in self._rotate_neighbors():
+            if (
+                neighborhood.links[peer].peer_generation == context.state.ledger.generation.number
+                and neighborhood.is_established(peer, now)
+                and not context.delivery.has_pending_push(peer)
+            ):
+                return peer
+        return None
+
+    def send_committed(self, released: Outbox, now: float, *, is_pull_due: bool) -> None:
+        """Acknowledge and push what a commit made durable, and start the next round's pull."""
+        for peer, receipt in released.receipts.items():
+            self._send(peer, Reply(self._control.create_header(peer), 0, receipt=receipt))
+        self._control.resolver.send_answers(now)
+        if is_pull_due:
+            self.send_next_requests(now, is_pull=True, push_peers=set(released.pushes))
+        else:
+            for peer in released.pushes:
+                self._send_request(peer, now, has_push=True)
+
+    def send_next_requests(
+        self, now: float, *, is_pull: bool, push_peers: set[int] | None = None
+    ) -> None:
+        """Contact the next neighbor in the rotation, and the receivers of `push_peers`."""
+        context, links = self._context, self._context.neighborhood.links
+        push_peers = push_peers or set()
+        context.neighborhood.update_neighbors(context.state.progress.position, now)
+        neighbors = self._rotate_neighbors()
+        self._slot_cursor += 1
+        available = [peer for peer in neighbors if not links[peer].is_congested]
+        pull_peer = next((p for p in available if is_pull and not links[p].pull_request_id), None)
+        peers = push_peers | set(available[:1]) | ({pull_peer} if pull_peer is not None else set())
+        if self._slot_cursor % context.settings.network.neighbor_count == 0:
+            peers |= {
+                peer
+                for peer in context.delivery.durable.pushes
+                if peer not in neighbors and links[peer].unanswered_count < 2
+            }
+        for peer in sorted(peers):
+            self._send_request(peer, now, is_pull=peer == pull_peer, has_push=peer in push_peers)
+
+    def handle_tick(self, now: float, *, is_pull: bool) -> None:
+        """Detect broken links, and keep idle ones and their gossip alive."""
+        context, neighborhood = self._context, self._context.neighborhood
+        pending_peers = set(context.delivery.durable.pushes)
+        neighborhood.expire_links(pending_peers.union(neighborhood.neighbors), now)
+        neighborhood.update_neighbors(context.state.progress.position, now, is_forced=True)
+        self._control.resolver.send_queries(now)
+        probe = neighborhood.select_probe(now)
+        peers = pending_peers.union(neighborhood.neighbors, () if probe is None else (probe,))
+        for peer in sorted(peers):
+            link = neighborhood.links[peer]
+            if now - link.requested_at >= context.limits.tick_seconds / 2:
+                self._send_request(peer, now, is_pull=is_pull and not link.pull_request_id)
+
+    def _handle_request(self, peer: int, request: Request, now: float) -> None:
+        context, header = self._context, request.header
+        is_valid = self._control.receive_header(
+            peer, header, now, is_two_way=request.is_established
+        )
+        if request.push and is_valid:
+            context.delivery.receive_push(peer, request.push)
+        if request.model and context.mixer.is_superseded_by(header):
+            context.mixer.add_model(peer, header, request.model)
+        reply = Reply(self._control.create_header(peer), request.request_id)
+        self._control.add_tables(
+            reply.header,
+            peer,
+            now,
+            include_audit=header.audit_reports is not None,
+            is_complete=header.incarnation == 0 and reply.header.incarnation != 0,
+        )
+        if published := context.commits.published:
+            reply.received_sequence = context.delivery.get_receipt(peer).sequence
+            reply.receipt = context.delivery.durable.receipts.get(peer)
+            unpulled_seconds = context.mixer.measure_unpulled_seconds(header, now)
+            reply.needs_model = unpulled_seconds > 2 * context.limits.tick_seconds
+            reply.model = published.model_bytes if request.is_pull else None
+        self._send(peer, reply)
+
+    def _handle_reply(self, peer: int, reply: Reply, now: float) -> None:
+        context, header = self._context, reply.header
+        link = context.neighborhood.links[peer]
+        was_established = context.neighborhood.is_established(peer, now)
+        link.note_reply(now)
+        if reply.request_id >= link.pull_request_id:
+            link.pull_request_id = 0
+        is_valid = self._control.receive_header(peer, header, now, is_two_way=True)
+        link.peer_generation = header.generation.number if is_valid else -1
+        if reply.receipt and is_valid:
+            context.delivery.receive_receipt(peer, reply.receipt)
+        if reply.model and context.phase != Phase.FINISHED:
+            context.mixer.add_model(peer, header, reply.model)
+        if not context.neighborhood.neighbors:
+            context.neighborhood.update_neighbors(
+                context.state.progress.position, now, is_forced=True
+            )
+        push = context.delivery.durable.pushes.get(peer)
+        is_push_lost = (
+            is_valid
+            and push is not None
+            and reply.request_id >= max(1, link.push_request_id)
+            and reply.received_sequence < push.sequence
+        )
+        has_model = reply.needs_model and reply.request_id >= link.model_request_id
+        # A recovering peer waits for a request over an established link.
+        if is_push_lost or has_model or (header.incarnation == 0 and not was_established):
+            self._send_request(peer, now, has_push=is_push_lost, has_model=has_model)
+
+    def _send_request(
+        self,
+        peer: int,
+        now: float,
+        *,
+        is_pull: bool = False,
+        has_push: bool = False,
+        has_model: bool = False,
+    ) -> None:
+        context, neighborhood = self._context, self._context.neighborhood
+        link, published = neighborhood.links[peer], context.commits.published
+        self._request_count += 1
+        header = self._control.create_header(peer)
+        self._control.add_tables(
+            header,
+            peer,
+            now,
+            include_audit=self._request_count % _AUDIT_GOSSIP_INTERVAL == 0,
+            is_complete=link.peer_generation < 0 and neighborhood.is_established(peer, now),
+        )
+        request = Request(header, self._request_count, neighborhood.is_established(peer, now))
+        if is_pull:
+            request.is_pull, link.pull_request_id = True, request.request_id
+        if has_push:
+            request.push = context.delivery.durable.pushes[peer]
+            link.push_request_id = request.request_id
+        if has_model and published:
+            request.model, link.model_request_id = published.model_bytes, request.request_id
+        neighborhood.note_request(peer, now)
+        self._send(peer, request)
+
+    def _rotate_neighbors(self) -> list[int]:
+        neighbors = self._context.neighborhood.neighbors
+        start = self._slot_cursor % len(neighbors) if neighbors else 0
+        return neighbors[start:] + neighbors[:start]
+
+    def _send(self, peer: int, message: Message) -> None:
+        self._context.actions.append(Send(peer, message))

@@ -1,0 +1,195 @@
+"""The integer ledger.
+
+`balance` is this worker's net inflow in the current generation. Over all workers of a generation,
+balances plus shares in flight sum to exactly zero. The ledger changes only through `apply`, both
+while the worker runs and while it replays its log.
+
+The vector has one more block than the model. Its first value there is the push-sum weight minus
+one, so the weight is conserved, refunded and retired like any other coordinate.
+"""
+
+import struct
+
+import numpy as np
+import xxhash
+
+from gradmesh.arrays import FixedVector
+from gradmesh.kernels.hashing import MASK_64
+from gradmesh.kernels.shares import BLOCK_SIZE, WHOLE_FRACTION, decode_share, take_fraction
+from gradmesh.kernels.sketches import Sketch, compute_checksum, compute_sketch
+from gradmesh.protocol.accounts import (
+    Accounts,
+    Entry,
+    GenerationStarted,
+    InboundLink,
+    Incident,
+    IncidentRecorded,
+    OutboundLink,
+    PeerIdentified,
+    PushReceived,
+    PushSent,
+    PushSettled,
+    Snapshot,
+    SnapshotTaken,
+)
+from gradmesh.protocol.messages import Generation, Receipt
+
+WEIGHT_INDEX = -BLOCK_SIZE
+
+
+def compute_ledger_size(parameter_count: int) -> int:
+    return (-(-parameter_count // BLOCK_SIZE) + 1) * BLOCK_SIZE
+
+
+class Ledger:
+    """One incarnation's balance and accounts, and the entries that are not yet in a commit."""
+
+    def __init__(self, index: int, balance: FixedVector, accounts: Accounts) -> None:
+        self.index = index
+        self.balance = balance
+        self.accounts = accounts
+        self.uncommitted_entries: list[Entry] = []
+
+    @classmethod
+    def create_empty(cls, index: int, size: int, generation: Generation) -> "Ledger":
+        return cls(index, np.zeros(size, np.int64), Accounts([(generation, 0)]))
+
+    @property
+    def generation(self) -> Generation:
+        return self.accounts.history[-1][0]
+
+    @property
+    def snapshot_index(self) -> int:
+        return self.accounts.snapshot.index if self.accounts.snapshot else 0
+
+    def find_incident(self, generation: int) -> Incident | None:
+        """Return an incident that may have left a remainder in `generation`."""
+        return next((i for i in self.accounts.incidents if i.generation >= generation), None)
+
+    def record(self, entry: Entry, decoded_share: FixedVector | None = None) -> None:
+        """Apply `entry` now and include it in the next commit."""
+        self.apply(entry, decoded_share)
+        self.uncommitted_entries.append(entry)
+
+    def apply(self, entry: Entry, decoded_share: FixedVector | None = None) -> None:
+        """Apply `entry`. `decoded_share` saves decoding the entry's share a second time."""
+        match entry:
+            case PushSent(peer, push):
+                link = self.accounts.outbound.setdefault(peer, OutboundLink())
+                link.pending, link.generation = push, push.generation.number
+                self.balance -= self._decode(push.share, decoded_share)
+            case PushReceived():
+                self._receive(entry, decoded_share)
+            case PushSettled(peer, receipt):
+                self._settle(peer, receipt)
+            case PeerIdentified():
+                self._close_links(entry)
+            case GenerationStarted(generation, position):
+                self.accounts.retired[self.generation.number] = compute_sketch(self.balance)
+                self.accounts.history.append((generation, position))
+                self.accounts.link_digest = 0
+                self.balance.fill(0)
+            case SnapshotTaken():
+                self._take_snapshot(entry)
+            case IncidentRecorded(incident):
+                self._add_incident(incident)
+
+    def _receive(self, entry: PushReceived, decoded_share: FixedVector | None) -> None:
+        push, generation = entry.push, entry.push.generation.number
+        link = self.accounts.inbound.setdefault(entry.peer, InboundLink())
+        if entry.fraction:
+            accepted = take_fraction(self._decode(push.share, decoded_share), entry.fraction)
+            self._credit(generation, accepted)
+            if entry.fraction == WHOLE_FRACTION:
+                accepted_checksum = push.checksum - link.receipt.checksum
+            else:
+                accepted_checksum = compute_checksum(accepted)
+            link.accepted_checksum = (link.accepted_checksum + accepted_checksum) & MASK_64
+        link.receipt = Receipt(push.sequence, push.checksum, entry.fraction, self.snapshot_index)
+        link.generation = generation
+        if generation == self.generation.number:
+            digest = _compute_push_digest(entry.peer, self.index, push.sequence)
+            self.accounts.link_digest = (self.accounts.link_digest + digest) & MASK_64
+
+    def _settle(self, peer: int, receipt: Receipt) -> None:
+        link = self.accounts.outbound[peer]
+        push = link.pending
+        assert push is not None and push.sequence == receipt.sequence
+        refund_sketch = Sketch()
+        if receipt.fraction != WHOLE_FRACTION:
+            share = self._decode(push.share)
+            refund = share - take_fraction(share, receipt.fraction)
+            refund_sketch = compute_sketch(refund)
+            self._credit(push.generation.number, refund)
+        digest = _compute_push_digest(self.index, peer, push.sequence)
+        if push.generation.number == self.generation.number:
+            self.accounts.link_digest = (self.accounts.link_digest - digest) & MASK_64
+        snapshot = self.accounts.snapshot
+        if snapshot and peer in snapshot.awaited_peers:
+            snapshot.awaited_peers.remove(peer)
+            if receipt.snapshot_index < snapshot.index:
+                # The receiver's term has the accepted part, so only the refund was in flight.
+                snapshot.sketch += refund_sketch
+                snapshot.link_digest = (snapshot.link_digest - digest) & MASK_64
+            else:
+                snapshot.sketch += compute_sketch(self._decode(push.share))
+        accepted_checksum = push.checksum - link.checksum - refund_sketch.checksum
+        link.accepted_checksum = (link.accepted_checksum + accepted_checksum) & MASK_64
+        link.sequence, link.checksum, link.pending = push.sequence, push.checksum, None
+
+    def _close_links(self, entry: PeerIdentified) -> None:
+        # A pending push is not refunded, because the previous incarnation may have applied it.
+        accounts = self.accounts
+        accounts.incarnations[entry.peer] = entry.incarnation
+        net_inflow = accounts.closed_link_checksum
+        generations = []
+        if inbound := accounts.inbound.pop(entry.peer, None):
+            net_inflow += inbound.accepted_checksum
+            generations.append(inbound.generation)
+        if outbound := accounts.outbound.pop(entry.peer, None):
+            net_inflow -= compute_outflow_checksum(outbound)
+            generations.append(outbound.generation)
+        accounts.closed_link_checksum = net_inflow & MASK_64
+        if accounts.snapshot and entry.peer in accounts.snapshot.awaited_peers:
+            accounts.snapshot.awaited_peers.remove(entry.peer)
+        if generations:
+            self._add_incident(Incident(entry.cause, max(generations), entry.peer))
+
+    def _take_snapshot(self, entry: SnapshotTaken) -> None:
+        generation = self.generation.number
+        self.accounts.snapshot = Snapshot(
+            entry.index,
+            generation,
+            compute_sketch(self.balance),
+            self.accounts.link_digest,
+            entry.gradient_projection,
+            [
+                peer
+                for peer, link in self.accounts.outbound.items()
+                if link.pending and link.generation == generation
+            ],
+        )
+
+    def _add_incident(self, incident: Incident) -> None:
+        if incident not in self.accounts.incidents:
+            self.accounts.incidents.append(incident)
+
+    def _credit(self, generation: int, values: FixedVector) -> None:
+        if generation == self.generation.number:
+            self.balance += values
+        else:
+            retired = self.accounts.retired
+            retired[generation] = retired.get(generation, Sketch()) + compute_sketch(values)
+
+    def _decode(self, share: bytes, decoded_share: FixedVector | None = None) -> FixedVector:
+        return decode_share(share, len(self.balance)) if decoded_share is None else decoded_share
+
+
+def compute_outflow_checksum(link: OutboundLink) -> int:
+    """Return the checksum of the mass that has left over `link` and has not been refunded."""
+    pending_checksum = link.pending.checksum - link.checksum if link.pending else 0
+    return (link.accepted_checksum + pending_checksum) & MASK_64
+
+
+def _compute_push_digest(sender: int, receiver: int, sequence: int) -> int:
+    return xxhash.xxh3_64_intdigest(struct.pack("<QQQ", sender, receiver, sequence))

@@ -1,0 +1,126 @@
+"""Who belongs to a job, and who may dial whom."""
+
+from collections.abc import Callable, Iterable
+from typing import Literal
+
+from msgspec import Struct
+
+MAX_WORKER_COUNT = 4096
+
+
+class Site(Struct, frozen=True):
+    """A group of workers behind one firewall. `dials` names the sites that they may dial."""
+
+    name: str
+    dials: tuple[str, ...]
+
+
+class Member(Struct, frozen=True):
+    """One worker. The protocol passes `address` through to the transport."""
+
+    index: int
+    site: str
+    is_dialable: bool = True
+    address: str | None = None
+
+
+class Amendment(Struct, frozen=True):
+    """A membership change. Versions count from 1, and indexes are never reused.
+
+    A removed worker is told to exit. A revoked worker's connections are refused as well.
+    """
+
+    version: int
+    action: Literal["add", "remove", "revoke"]
+    member: Member
+
+
+# Verifies a signed amendment and decodes it, or raises ValueError.
+AmendmentVerifier = Callable[[bytes], Amendment]
+
+
+class Membership:
+    """The members of the manifest, updated in place by signed amendments."""
+
+    def __init__(
+        self, sites: Iterable[Site], members: Iterable[Member], verify_amendment: AmendmentVerifier
+    ) -> None:
+        self.sites = {site.name: site for site in sites}
+        self.members = {member.index: member for member in members}
+        self.former_members: dict[int, Member] = {}
+        self.revoked_indexes: set[int] = set()
+        self.signed_amendments: list[bytes] = []
+        self._verify_amendment = verify_amendment
+
+    @property
+    def version(self) -> int:
+        return len(self.signed_amendments)
+
+    @property
+    def index_count(self) -> int:
+        """One more than the highest index that has ever been a member."""
+        return 1 + max(self.members | self.former_members)
+
+    def apply_amendments(self, signed_amendments: Iterable[bytes]) -> list[Amendment]:
+        """Apply the amendments that continue the current version, and return those."""
+        candidates = [
+            (signed, self._verify_amendment(signed))
+            for signed in signed_amendments
+            if signed not in self.signed_amendments
+        ]
+        applied = []
+        for signed, amendment in candidates:
+            if amendment.version != self.version + 1:
+                continue
+            index = amendment.member.index
+            if amendment.action == "add":
+                self.members[index] = amendment.member
+            else:
+                self.former_members[index] = self.members.pop(index, amendment.member)
+            if amendment.action == "revoke":
+                self.revoked_indexes.add(index)
+            self.signed_amendments.append(signed)
+            applied.append(amendment)
+        return applied
+
+    def can_dial(self, dialer: int, target: int) -> bool:
+        if dialer == target or dialer not in self.members or target not in self.members:
+            return False
+        member = self.members[target]
+        return member.is_dialable and member.site in self.sites[self.members[dialer].site].dials
+
+    def group_dialable_workers(self) -> dict[str, list[int]]:
+        """Return the sorted indexes of the workers that accept connections, by site."""
+        groups: dict[str, list[int]] = {name: [] for name in self.sites}
+        for index, member in sorted(self.members.items()):
+            if member.is_dialable:
+                groups[member.site].append(index)
+        return groups
+
+    def find_disconnected_sites(self) -> list[str]:
+        """Return the sites that cannot reach the group that most workers reach along dial paths.
+
+        The job can train if and only if the result is empty.
+        """
+        groups = self.group_dialable_workers()
+        reachable = {name: self._find_reachable_sites(name, groups) for name in self.sites}
+
+        def find_excluded_sites(root: Member) -> list[str]:
+            return [
+                member.site
+                for member in self.members.values()
+                if member is not root
+                and not (root.is_dialable and root.site in reachable[member.site])
+            ]
+
+        roots = {(member.site, member.is_dialable): member for member in self.members.values()}
+        return sorted(set(min(map(find_excluded_sites, roots.values()), key=len)))
+
+    def _find_reachable_sites(self, start: str, groups: dict[str, list[int]]) -> set[str]:
+        reachable: set[str] = set()
+        frontier = [start]
+        while frontier:
+            targets = {name for name in self.sites[frontier.pop()].dials if groups[name]}
+            frontier.extend(targets - reachable)
+            reachable |= targets
+        return reachable

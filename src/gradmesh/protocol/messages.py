@@ -1,0 +1,149 @@
+"""What workers send to each other.
+
+Over the link `i -> j`, worker `i` sends requests and `j` sends replies. Every field describes
+committed state, except the flow-control fields that say otherwise. Any message may be lost,
+duplicated or reordered.
+"""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from gradmesh.kernels.shares import WHOLE_FRACTION
+
+PROTOCOL_VERSION = 1
+
+Counter = Annotated[int, Meta(ge=0, lt=2**31)]
+Unsigned = Annotated[int, Meta(ge=0)]
+ResetCause = Literal["start", "absent", "lost_disk", "removed", "audit"]
+
+
+class Generation(Struct, frozen=True, array_like=True):
+    """A generation, with the cause of the reset that started it and the worker concerned."""
+
+    number: Counter = 0
+    cause: ResetCause = "start"
+    worker: Counter | None = None
+
+
+class Push(Struct, frozen=True, array_like=True, tag=0):
+    """The unacknowledged part of a link's cumulative flow.
+
+    Attributes:
+        sequence: The number of pushes on the link, including this one.
+        checksum: The linear checksum of all shares on the link, including this one.
+        generation: The generation whose balance the share was taken from.
+        snapshot_index: The sender's latest audit snapshot when it logged the push.
+        share: The encoded share. It is empty in a query about a stranded push.
+    """
+
+    sequence: Unsigned
+    checksum: Unsigned
+    generation: Generation
+    snapshot_index: Counter
+    share: bytes
+
+
+class Receipt(Struct, frozen=True, array_like=True, tag=1):
+    """The receiver's record of the last push on a link.
+
+    Attributes:
+        sequence: The sequence number of the push, or 0 if there has been none.
+        checksum: The checksum of the push.
+        fraction: The accepted part, out of `WHOLE_FRACTION`. The sender takes back the rest.
+        snapshot_index: The receiver's latest audit snapshot when it logged the push.
+    """
+
+    sequence: Unsigned = 0
+    checksum: Unsigned = 0
+    fraction: Annotated[int, Meta(ge=0, le=WHOLE_FRACTION)] = 0
+    snapshot_index: Counter = 0
+
+
+class Notice(Struct, frozen=True, array_like=True):
+    """A query about a stranded push, or its answer, relayed by other workers."""
+
+    notice_id: Unsigned
+    remaining_hops: Annotated[int, Meta(ge=0, le=64)]
+    origin: Counter
+    origin_incarnation: Unsigned
+    target: Counter
+    target_incarnation: Unsigned
+    body: Push | Receipt
+
+
+class TableUpdate(Struct, frozen=True, array_like=True):
+    """Rows of a gossip table, with their worker indexes and their ages in seconds."""
+
+    indexes: bytes
+    rows: bytes
+    ages: bytes
+
+
+class Header(Struct, array_like=True):
+    """The control data of every message.
+
+    Attributes:
+        incarnation: The sender's incarnation, or 0 while it has published nothing.
+        peer_incarnation: The recipient's incarnation as the sender knows it. A push or a receipt
+            is valid for that incarnation only.
+        model_round: The last round in which the sender's model was trained with a majority.
+        is_final: Whether the sender's model is the result of the job.
+    """
+
+    incarnation: Unsigned
+    peer_incarnation: Unsigned
+    generation: Generation
+    model_round: Counter
+    is_final: bool
+    membership_version: Counter
+    amendments: list[bytes] = []
+    heartbeats: TableUpdate | None = None
+    audit_reports: TableUpdate | None = None
+    notices: list[Notice] = []
+
+
+class Request(Struct, array_like=True, tag=2):
+    """A message from the dialer of a link.
+
+    Attributes:
+        is_established: Whether a reply arrived recently. Otherwise the link may work in one
+            direction only, and the request is no evidence that its sender takes part in the job.
+        model: The dialer's model, only for a peer that reported `needs_model`.
+    """
+
+    header: Header
+    request_id: Unsigned
+    is_established: bool
+    is_pull: bool = False
+    push: Push | None = None
+    model: bytes | None = None
+
+
+class Reply(Struct, array_like=True, tag=3):
+    """The answer to a request, or with `request_id` 0 the acknowledgement that follows a commit.
+
+    Attributes:
+        received_sequence: The last push received, committed or not. It controls retransmission.
+        needs_model: Whether the sender's model is stale and it cannot pull a recent one.
+    """
+
+    header: Header
+    request_id: Unsigned
+    received_sequence: Unsigned = 0
+    receipt: Receipt | None = None
+    needs_model: bool = False
+    model: bytes | None = None
+
+
+Message = Request | Reply
+
+encode_message = msgspec.msgpack.Encoder().encode
+# Raises msgspec.DecodeError, a ValueError, on malformed input.
+decode_message = msgspec.msgpack.Decoder(Message).decode
+
+
+def compute_max_message_bytes(parameter_count: int) -> int:
+    """Bound a message that has a 64-bit share, a float64 model and the largest control data."""
+    return 17 * parameter_count + 4 * 2**20

@@ -1,0 +1,107 @@
+"""Row-stochastic mixing of the own model with pulled models.
+
+Only models of about the same `model_round` are averaged. An older model is skipped, and a much more
+recent one replaces the own model, so a worker or a site that returns from an absence does not
+damage the model of the majority.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from gradmesh.arrays import FloatVector
+from gradmesh.protocol.messages import Header
+from gradmesh.protocol.state import WorkerState
+
+
+@dataclass(frozen=True, slots=True)
+class PulledModel:
+    parameters: FloatVector
+    model_round: int
+    is_final: bool
+
+
+class Mixer:
+    """Holds the latest model from each peer until the next round mixes it.
+
+    Attributes:
+        stale_rounds: The difference in `model_round` beyond which two models are not averaged.
+    """
+
+    def __init__(self, state: WorkerState, mixing_weight: float) -> None:
+        self._state = state
+        self._mixing_weight = mixing_weight
+        self._superseded_since = math.inf
+        self.stale_rounds = 0
+        self.pulled_models: dict[int, PulledModel] = {}
+
+    def add_model(self, peer: int, header: Header, model: bytes) -> None:
+        """Store a peer's model. Raise ValueError if it has the wrong size or is not finite."""
+        own_model = self._state.model
+        if len(model) != own_model.nbytes:
+            raise ValueError(f"a model has {len(model)} bytes, expected {own_model.nbytes}")
+        parameters = np.frombuffer(model, own_model.dtype)
+        if not np.isfinite(parameters).all():
+            raise ValueError("a model has non-finite values")
+        if header.is_final or header.model_round + self.stale_rounds >= self._model_round:
+            self.pulled_models[peer] = PulledModel(parameters, header.model_round, header.is_final)
+
+    def is_superseded_by(self, model: Header | PulledModel) -> bool:
+        """Return whether `model` should replace the own model instead of being averaged with it."""
+        if self._state.progress.is_finished:
+            return False
+        return model.is_final or model.model_round > self._model_round + self.stale_rounds
+
+    def measure_unpulled_seconds(self, header: Header, now: float) -> float:
+        """Return how long this worker has known of a superseding model without pulling one.
+
+        It stays positive when every worker that this one may dial has missed the same rounds.
+        """
+        if not self.is_superseded_by(header) or self.find_replacements():
+            return 0.0
+        self._superseded_since = min(self._superseded_since, now)
+        return now - self._superseded_since
+
+    def find_replacements(self) -> list[PulledModel]:
+        models = [model for model in self.pulled_models.values() if self.is_superseded_by(model)]
+        if final_models := [model for model in models if model.is_final]:
+            return final_models
+        latest_round = max((model.model_round for model in models), default=0)
+        return [model for model in models if model.model_round + self.stale_rounds >= latest_round]
+
+    def adopt_replacements(self) -> PulledModel | None:
+        """Replace the own model by the median of the models that supersede it, if there are any."""
+        models = self.find_replacements()
+        if not models:
+            return None
+        self._state.model = np.median([model.parameters for model in models], axis=0)
+        self._state.progress.model_round = max(model.model_round for model in models)
+        self._superseded_since = math.inf
+        self.pulled_models.clear()
+        return models[0]
+
+    def mix_models(self) -> FloatVector:
+        """Return a new array with the mixed model. Each pulled model gets the mixing weight."""
+        models = [model.parameters for model in self.pulled_models.values()]
+        self.pulled_models.clear()
+        own_model = self._state.model
+        if not models:
+            return own_model.copy()
+        # Mixing differences leaves equal models bit-identical, which frozen parameters rely on.
+        mixed = models[0] - own_model
+        for model in models[1:]:
+            mixed += model - own_model
+        mixed *= (1 - (1 - self._mixing_weight) ** len(models)) / len(models)
+        mixed += own_model
+        return mixed
+
+    @property
+    def _model_round(self) -> int:
+        return self._state.progress.model_round
+
+
+def measure_distance(model: FloatVector, reference: FloatVector) -> float:
+    """Return the distance between two models, relative to the larger of 1 and the second's norm."""
+    difference = np.square(model - reference).sum(dtype=np.float64)
+    return float(np.sqrt(difference / max(1.0, np.square(reference).sum(dtype=np.float64))))

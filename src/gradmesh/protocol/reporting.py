@@ -1,0 +1,48 @@
+"""Builds a worker's status from its published state and its gossip tables."""
+
+from msgspec.structs import replace
+
+from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.status import MemberStatus, WorkerStateName, WorkerStatus
+
+
+def create_status(context: WorkerContext, now: float) -> WorkerStatus:
+    published, accounts = context.commits.published, context.state.ledger.accounts
+    phase = published.phase if published else Phase.RECOVERING
+    progress = published.progress if published else context.state.progress
+    live_indexes = context.get_view(now).live_indexes
+    verdict = context.audit_table.get_verdict(context.heartbeats.member_indexes, live_indexes)
+    if any(incident.cause == "audit" for incident in accounts.incidents):
+        verdict = replace(verdict, verdict="failed")
+    return WorkerStatus(
+        index=context.index,
+        state=_get_state_name(phase, is_live=True),
+        round=progress.round if phase >= Phase.TRAINING else None,
+        step_index=progress.step_index,
+        loss=progress.loss,
+        neighbors=tuple(sorted(set(context.neighborhood.neighbors))),
+        membership_version=context.membership.version,
+        generations=tuple(generation for generation, _ in accounts.history),
+        audit=verdict,
+        missing_workers=progress.missing_workers,
+        members=_describe_members(context, set(live_indexes.tolist())),
+    )
+
+
+def _describe_members(context: WorkerContext, live_indexes: set[int]) -> tuple[MemberStatus, ...]:
+    rows = context.heartbeats.rows[["round", "phase", "generation", "loss"]].tolist()
+    members = []
+    for index, member in sorted(context.membership.members.items()):
+        round_number, phase, generation, loss = rows[index]
+        state = _get_state_name(phase, is_live=index in live_indexes)
+        members.append(MemberStatus(index, member.site, round_number, state, generation, loss))
+    return tuple(members)
+
+
+def _get_state_name(phase: int, *, is_live: bool) -> WorkerStateName:
+    if phase == Phase.FINISHED:
+        return "finished"
+    if not is_live:
+        return "unreachable"
+    return "training" if phase >= Phase.TRAINING else "recovering"

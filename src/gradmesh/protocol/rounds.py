@@ -1,0 +1,111 @@
+"""Training rounds, and their pacing by the cluster clock."""
+
+import math
+
+from gradmesh.errors import GradmeshError
+from gradmesh.kernels.shares import MAX_SHARE_VALUE
+from gradmesh.protocol import tracking
+from gradmesh.protocol.clock import ClusterView
+from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.exchange import Exchange
+from gradmesh.protocol.steps import StepResult, StepTask
+
+# A worker waits after this many rounds without a message from any peer.
+_MAX_ISOLATED_ROUNDS = 4
+_MAX_CONSECUTIVE_DISCARDS = 50
+_LOSS_SMOOTHING = 0.95
+
+
+class DivergenceError(GradmeshError):
+    """Local steps keep giving values that cannot be logged. A restart would not help."""
+
+
+class RoundRunner:
+    """Starts and finishes rounds in the training phase.
+
+    Attributes:
+        task: The local steps in progress.
+    """
+
+    def __init__(self, context: WorkerContext, exchange: Exchange) -> None:
+        self._context = context
+        self._exchange = exchange
+        self._is_model_recent = False
+        self._stale_since = math.inf
+        self._discard_count = 0
+        self.task: StepTask | None = None
+
+    def start(self, now: float) -> StepTask | None:
+        """Mix the pulled models and return the local steps, or return None to wait."""
+        context, state = self._context, self._context.state
+        view = context.get_view(now)
+        is_isolated = context.isolated_round_count >= _MAX_ISOLATED_ROUNDS
+        if is_isolated and len(context.membership.members) > 1:
+            return None
+        if state.progress.position >= view.clock + context.limits.lead_rounds:
+            return None
+        is_stale = is_model_stale(context, view)
+        self._stale_since = min(self._stale_since, now) if is_stale else math.inf
+        if is_stale and now - self._stale_since < context.limits.tick_seconds:
+            # A pull is cheaper than a round spent on a model that is about to be replaced.
+            return None
+        self._is_model_recent = not is_stale
+        context.isolated_round_count += 1
+        self.task = StepTask(
+            context.mixer.mix_models(),
+            tracking.compute_correction(state),
+            min(max(state.progress.position, view.clock), context.settings.rounds - 1),
+            state.progress.step_index,
+            context.commits.is_compaction_due,
+        )
+        return self.task
+
+    def finish(self, task: StepTask, result: StepResult, now: float) -> None:
+        """Advance the clock, take the new model and gradient, and log this round's push."""
+        context, state, progress = self._context, self._context.state, self._context.state.progress
+        view = context.get_view(now)
+        set_position(context, max(task.schedule_round + 1, view.clock))
+        progress.step_index += result.step_count
+        if result.solver_state is not None:
+            state.solver_state = result.solver_state
+            context.commits.is_checkpoint_required = True
+        if not tracking.is_result_usable(result):
+            self._discard_result(task)
+            return
+        self._discard_count = 0
+        state.model = result.model
+        smoothing = _LOSS_SMOOTHING if progress.loss else 0.0
+        progress.loss = smoothing * progress.loss + (1 - smoothing) * float(result.loss)
+        if view.has_majority and self._is_model_recent:
+            progress.model_round = max(progress.model_round, task.schedule_round + 1)
+        tracking.update_gradient(state, result.gradient, context.settings.tracking)
+        peer = self._exchange.select_push_target(now)
+        if peer is not None:
+            context.delivery.log_push(
+                peer, tracking.compute_share(state, context.settings.tracking)
+            )
+
+    def _discard_result(self, task: StepTask) -> None:
+        self._discard_count += 1
+        problem = f"a non-finite value or a gradient above {MAX_SHARE_VALUE:.0f}"
+        if self._discard_count >= _MAX_CONSECUTIVE_DISCARDS:
+            raise DivergenceError(
+                f"{self._discard_count} consecutive rounds gave {problem}; lower "
+                "training.learning_rate, or scale the features with data.standardize"
+            )
+        message = f"round {task.schedule_round + 1} gave {problem} and was discarded"
+        self._context.log("discarded_round", message, is_warning=True)
+
+
+def is_model_stale(context: WorkerContext, view: ClusterView) -> bool:
+    missed_rounds = view.recent_model_round - context.state.progress.model_round
+    return missed_rounds > context.limits.stale_rounds
+
+
+def set_position(context: WorkerContext, position: int) -> None:
+    """Move on the cluster clock, and take the audit snapshot that is due there."""
+    progress, rounds = context.state.progress, context.settings.rounds
+    progress.position = min(position, rounds)
+    progress.round = max(progress.round, progress.position)
+    is_last = progress.position == rounds
+    context.delivery.join_snapshot(progress.position // context.limits.audit_rounds + is_last)

@@ -1,0 +1,48 @@
+"""The settings that every worker of a job must share. docs/configuration.md describes each."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, field
+
+PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000_000)]
+Seconds = Annotated[float, Meta(ge=0, le=10_000_000)]
+Proportion = Annotated[float, Meta(gt=0, lt=1)]
+
+
+class NetworkConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The [network] table of a job."""
+
+    reroute_rounds: PositiveInt = 60
+    outbound_only: tuple[Annotated[int, Meta(ge=0)], ...] = ()
+    neighbor_count: Annotated[int, Meta(ge=2, le=16)] = 4
+    liveness_timeout_seconds: Annotated[float, Meta(ge=0.01, le=3600)] = 2.0
+    start_timeout_seconds: Seconds = 20.0
+    linger_seconds: Seconds = 30.0
+
+
+class TrackingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The [tracking] table of a job."""
+
+    push_fraction: Proportion = 0.5
+    mixing_weight: Proportion = 0.5
+    smoothing: Annotated[float, Meta(ge=0, lt=1)] = 0.9
+    share_bits: Literal[8, 16, 64] = 8
+    consensus_tolerance: Annotated[float, Meta(ge=1e-12, lt=1)] = 1e-4
+
+
+class GenerationConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The [generations] table of a job."""
+
+    absence_rounds: PositiveInt = 200
+    reset_interval_rounds: PositiveInt = 100
+    audit_rounds: PositiveInt = 200
+
+
+class ProtocolSettings(Struct, frozen=True, kw_only=True):
+    """Everything that the protocol reads from a job."""
+
+    rounds: int
+    seed: int = 0
+    network: NetworkConfig = field(default_factory=NetworkConfig)
+    tracking: TrackingConfig = field(default_factory=TrackingConfig)
+    generations: GenerationConfig = field(default_factory=GenerationConfig)

@@ -1,0 +1,62 @@
+"""What a worker reports about itself and the cluster."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from gradmesh.protocol.messages import Generation
+
+WorkerStateName = Literal[
+    "recovering", "training", "quarantined", "unreachable", "stopped", "finished"
+]
+
+
+class MemberStatus(Struct, frozen=True):
+    """One member, from the latest heartbeat that reached the reporting worker."""
+
+    index: int
+    site: str
+    round: int
+    state: WorkerStateName
+    generation: int
+    loss: float
+
+
+class AuditVerdict(Struct, frozen=True):
+    """The outcome of the online audit.
+
+    Attributes:
+        snapshot_index: The latest snapshot that could be checked, or 0 if there has been none.
+        relative_error: 0 if the checksums cancel, else an estimate from projections. None if no
+            snapshot could be checked.
+        missing_workers: The members that the verdict does not cover.
+    """
+
+    verdict: Literal["passed", "failed", "incomplete"] = "incomplete"
+    snapshot_index: int = 0
+    generation: int = 0
+    relative_error: float | None = None
+    missing_workers: tuple[int, ...] = ()
+
+
+class WorkerStatus(Struct, frozen=True):
+    """One worker's report.
+
+    Attributes:
+        round: The durable round. None while recovering, because the disk may be an old copy.
+        step_index: The number of minibatches consumed.
+        generations: Every generation that this worker has been in, oldest first.
+        missing_workers: The members that were absent when this worker finished.
+    """
+
+    index: int
+    state: WorkerStateName
+    round: int | None
+    step_index: int
+    loss: float
+    neighbors: tuple[int, ...]
+    membership_version: int
+    generations: tuple[Generation, ...]
+    audit: AuditVerdict
+    missing_workers: tuple[int, ...]
+    members: tuple[MemberStatus, ...]

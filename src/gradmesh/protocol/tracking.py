@@ -1,0 +1,46 @@
+"""The tracker arithmetic of a round: `tracker = gradient + balance`."""
+
+import numpy as np
+
+from gradmesh.arrays import FloatVector
+from gradmesh.kernels.shares import MAX_SHARE_VALUE, convert_to_float, encode_share
+from gradmesh.protocol.ledger import WEIGHT_INDEX
+from gradmesh.protocol.settings import TrackingConfig
+from gradmesh.protocol.state import WorkerState
+from gradmesh.protocol.steps import StepResult
+
+# On balanced routes the push-sum weight varies around 1, and dividing by it only adds noise.
+_UNSCALED_WEIGHT = 2.0
+
+
+def compute_correction(state: WorkerState) -> FloatVector:
+    """Return what the local steps add to each minibatch gradient.
+
+    A gateway holds the tracker mass of many workers. Its tracker is divided by its push-sum weight,
+    so that its steps are no larger than those of others.
+    """
+    correction = convert_to_float(state.ledger.balance, state.model.dtype)
+    weight = 1 + float(correction[WEIGHT_INDEX])
+    if weight > _UNSCALED_WEIGHT:
+        correction -= (1 - _UNSCALED_WEIGHT / weight) * (state.smoothed_gradient + correction)
+    return correction[: len(state.model)]
+
+
+def is_result_usable(result: StepResult) -> bool:
+    """Return whether the model is finite and the gradient is within the ledger's range."""
+    return bool(np.abs(result.gradient).max() < MAX_SHARE_VALUE and np.isfinite(result.model).all())
+
+
+def update_gradient(state: WorkerState, gradient: FloatVector, config: TrackingConfig) -> None:
+    state.gradient[: len(gradient)] = gradient
+    smoothed = state.smoothed_gradient[: len(gradient)]
+    smoothed *= config.smoothing
+    smoothed += (1 - config.smoothing) * gradient
+
+
+def compute_share(state: WorkerState, config: TrackingConfig) -> bytes:
+    """Encode the part of the smoothed tracker that this round pushes."""
+    tracker = convert_to_float(state.ledger.balance, state.model.dtype)
+    tracker += state.smoothed_gradient
+    tracker *= config.push_fraction
+    return encode_share(tracker, config.share_bits)
