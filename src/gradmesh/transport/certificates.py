@@ -1,0 +1,208 @@
+"""The job's certificate authority, the identities that it issues, and its signatures."""
+
+import hashlib
+import os
+import secrets
+import ssl
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from functools import lru_cache
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import (
+    Encoding,
+    NoEncryption,
+    PrivateFormat,
+    load_pem_private_key,
+)
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from gradmesh.errors import InputError
+
+AUTHORITY_LIFETIME = timedelta(days=3650)
+CERTIFICATE_LIFETIME = timedelta(days=730)
+_CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
+_OPERATOR_NAME = "operator"
+_WORKER_PREFIX = "worker "
+
+
+@dataclass(frozen=True)
+class Authority:
+    """The job's signing key. Workers need only `certificate_pem`."""
+
+    certificate_pem: bytes
+    private_key_pem: bytes = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Credentials:
+    """What a worker or the operator needs in order to authenticate itself and its peers."""
+
+    authority_pem: bytes
+    certificate_pem: bytes
+    private_key_pem: bytes = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Identity:
+    """The subject of a certificate. `index` is None for the operator; `serial` fits an int64."""
+
+    index: int | None
+    serial: int
+
+    def __str__(self) -> str:
+        return _format_subject(self.index)
+
+
+def create_authority() -> Authority:
+    key = Ed25519PrivateKey.generate()
+    # The name is unique, so that a message can tell two jobs' authorities apart.
+    digest = hashlib.sha256(key.public_key().public_bytes_raw()).hexdigest()
+    name = _create_name(f"gradmesh authority {digest[:16]}")
+    certificate = (
+        _start_certificate(key, AUTHORITY_LIFETIME)
+        .subject_name(name)
+        .issuer_name(name)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .sign(key, None)
+    )
+    return Authority(certificate.public_bytes(Encoding.PEM), _encode_key(key))
+
+
+def issue_certificate(
+    authority: Authority, index: int | None, lifetime: timedelta = CERTIFICATE_LIFETIME
+) -> Credentials:
+    """Create a key and a certificate for worker `index`, or for the operator if it is None."""
+    key = Ed25519PrivateKey.generate()
+    usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
+    if index is not None:
+        usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+    certificate = (
+        _start_certificate(key, lifetime)
+        .subject_name(_create_name(_format_subject(index)))
+        .issuer_name(x509.load_pem_x509_certificate(authority.certificate_pem).subject)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+        .sign(_load_authority_key(authority), None)
+    )
+    certificate_pem = certificate.public_bytes(Encoding.PEM)
+    return Credentials(authority.certificate_pem, certificate_pem, _encode_key(key))
+
+
+def get_identity(certificate_pem: bytes) -> Identity:
+    """Return the subject of a certificate from `issue_certificate`. It verifies nothing."""
+    certificate = x509.load_pem_x509_certificate(certificate_pem)
+    name = _get_common_name(certificate.subject)
+    index = None if name == _OPERATOR_NAME else int(name.removeprefix(_WORKER_PREFIX))
+    return Identity(index, certificate.serial_number)
+
+
+def find_certificate_problem(certificate_pem: bytes, authority_pem: bytes) -> str | None:
+    """Explain a wrong issuer or validity period. TLS, not this function, decides on trust."""
+    certificate = x509.load_pem_x509_certificate(certificate_pem)
+    authority = x509.load_pem_x509_certificate(authority_pem)
+    subject = _get_common_name(certificate.subject)
+    if certificate.issuer != authority.subject:
+        return (
+            f"The certificate of {subject!r} is from the certificate authority "
+            f"{_get_common_name(certificate.issuer)!r}, but the local one is "
+            f"{_get_common_name(authority.subject)!r}. "
+            "Use kits from the same `gradmesh provision` run on both machines."
+        )
+    now = datetime.now(UTC)
+    for checked in (certificate, authority):
+        start, end = checked.not_valid_before_utc, checked.not_valid_after_utc
+        if not start <= now <= end:
+            state = f"expired at {end}" if now > end else f"is not valid until {start}"
+            return (
+                f"The certificate of {_get_common_name(checked.subject)!r} {state}, and the local "
+                f"time is {now.replace(microsecond=0)}. Correct the clock, or issue a new "
+                "certificate."
+            )
+    return None
+
+
+def sign_bytes(authority: Authority, domain: str, data: bytes) -> bytes:
+    """Return a signature that is valid only for `domain`, such as "manifest" or "amendment"."""
+    return _load_authority_key(authority).sign(_add_domain(domain, data))
+
+
+def verify_signature(authority_pem: bytes, domain: str, data: bytes, signature: bytes) -> bool:
+    key = x509.load_pem_x509_certificate(authority_pem).public_key()
+    if not isinstance(key, Ed25519PublicKey):
+        return False
+    try:
+        key.verify(signature, _add_domain(domain, data))
+    except InvalidSignature:
+        return False
+    return True
+
+
+@lru_cache(maxsize=4)
+def create_ssl_context(credentials: Credentials, *, is_server: bool) -> ssl.SSLContext:
+    """Return a shared context for mutual TLS 1.3 that trusts only the job's authority."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # A peer is identified by the worker index in its certificate, not by its host name.
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    if is_server:
+        # A resumed session would skip the check of the certificate's expiry.
+        context.num_tickets = 0
+    # The ssl module loads a key only from a path; an anonymous memory file keeps it off the disk.
+    with open(os.memfd_create("gradmesh-credentials"), "wb", buffering=0) as file:
+        file.write(b"\n".join((credentials.certificate_pem, credentials.private_key_pem)))
+        try:
+            context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+            context.load_verify_locations(cadata=credentials.authority_pem.decode())
+        except (ssl.SSLError, ValueError) as error:
+            raise InputError(
+                f"The certificate, private key and authority cannot be loaded together ({error}). "
+                "Copy the whole kit again."
+            ) from None
+    return context
+
+
+def _start_certificate(key: Ed25519PrivateKey, lifetime: timedelta) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    return x509.CertificateBuilder(
+        public_key=key.public_key(),
+        serial_number=1 + secrets.randbits(62),
+        not_valid_before=(now - _CLOCK_SKEW_ALLOWANCE).replace(tzinfo=None),
+        not_valid_after=(now + lifetime).replace(tzinfo=None),
+    )
+
+
+def _format_subject(index: int | None) -> str:
+    return _OPERATOR_NAME if index is None else f"{_WORKER_PREFIX}{index}"
+
+
+def _create_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _get_common_name(name: x509.Name) -> str:
+    return name.rfc4514_string().removeprefix("CN=")
+
+
+def _encode_key(key: Ed25519PrivateKey) -> bytes:
+    return key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+
+
+def _load_authority_key(authority: Authority) -> Ed25519PrivateKey:
+    key = load_pem_private_key(authority.private_key_pem, password=None)
+    public_key = x509.load_pem_x509_certificate(authority.certificate_pem).public_key()
+    if not isinstance(key, Ed25519PrivateKey) or key.public_key() != public_key:
+        raise InputError(
+            "The authority's private key does not match its certificate. "
+            "Use both files from the same `gradmesh provision` run."
+        )
+    return key
+
+
+def _add_domain(domain: str, data: bytes) -> bytes:
+    # No DER structure starts with this prefix, so a signature cannot serve as a certificate's.
+    encoded_domain = domain.encode()
+    return b"gradmesh signature %d:%b%b" % (len(encoded_domain), encoded_domain, data)

@@ -1,0 +1,184 @@
+"""One TCP connection that carries frames over TLS, with a bounded send queue.
+
+Its owner awaits `wait_for_certificate`, exchanges handshake frames, and then awaits `serve`.
+"""
+
+import asyncio
+import socket
+import ssl
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from typing import cast
+
+from gradmesh.transport.errors import LinkError
+from gradmesh.transport.framing import FrameParser, encode_length
+from gradmesh.transport.tls import TlsStream
+
+_SLICE_BYTES = 256 * 1024
+_MIN_QUEUE_BYTES = 1024 * 1024
+_FRAME_OVERHEAD_BYTES = 64
+_LINGER_SECONDS = 1.0
+_SOCKET_OPTIONS = (
+    # A peer that dies silently or stops reading is detected in 10 s, with or without traffic.
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 5),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
+    (socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 10_000),
+    # The local port of a dialed connection must not prevent a restarted worker from listening.
+    (socket.SOL_SOCKET, socket.SO_REUSEADDR, 1),
+)
+
+
+class Connection(asyncio.Protocol):
+    """Frames passed to `send_frame` wait in the queue until `serve` is called."""
+
+    def __init__(self, context: ssl.SSLContext, max_frame_bytes: int) -> None:
+        self.max_frame_bytes = max_frame_bytes
+        self.last_active_time = time.monotonic()
+        self._tls = TlsStream(context)
+        self._parser = FrameParser()
+        self._transport: asyncio.Transport | None = None
+        self._handle_frame: Callable[[bytes], None] | None = None
+        self._state_changed = asyncio.Event()
+        self._error: LinkError | None = None
+        self._queue: deque[bytes] = deque()
+        self._queued_bytes = 0
+        self._head_offset = 0
+        self._is_paused = False
+
+    async def wait_for_certificate(self) -> bytes:
+        """Return the peer's certificate, as PEM, once TLS has verified it."""
+        while self._tls.peer_certificate_pem is None:
+            await self._wait_for_change()
+        return self._tls.peer_certificate_pem
+
+    def send_handshake_frame(self, payload: bytes) -> None:
+        """Send `payload` ahead of the queue. Valid only before `serve`."""
+        self._send_plaintext(encode_length(payload) + payload)
+
+    async def receive_handshake_frame(self) -> bytes:
+        while (payload := self._parser.read_frame()) is None:
+            await self._wait_for_change()
+        return payload
+
+    async def serve(self, handle_frame: Callable[[bytes], None], idle_seconds: float) -> None:
+        """Send and deliver frames. Return when idle, and raise `LinkError` when closed."""
+        self._handle_frame = handle_frame
+        self._parser.max_frame_bytes = self.max_frame_bytes
+        self.last_active_time = time.monotonic()
+        self._send_queue()
+        self._deliver_frames(handle_frame)
+        while (remaining := self.last_active_time + idle_seconds - time.monotonic()) > 0:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(remaining):
+                    await self._wait_for_change()
+
+    def send_frame(self, payload: bytes) -> None:
+        """Queue `payload`, or drop all of it if the queue is full or the connection closed."""
+        self.last_active_time = time.monotonic()
+        queued_bytes = self._queued_bytes + len(payload) + _FRAME_OVERHEAD_BYTES
+        if self._error is None and queued_bytes <= 2 * self.max_frame_bytes + _MIN_QUEUE_BYTES:
+            self._queued_bytes = queued_bytes
+            self._queue.append(payload)
+            self._send_queue()
+
+    def write_frame_slice(self, data: bytes | memoryview) -> None:
+        """Write the next bytes of one queued frame.
+
+        To cut a connection inside a frame, a subclass passes on a prefix and calls `close`.
+        """
+        self._send_plaintext(data)
+
+    def close(self, error: LinkError | None = None) -> None:
+        """Drop the queue, and close the socket after a short time to flush what was written."""
+        if self._error is not None:
+            return
+        self._error = error or LinkError("The connection was closed locally.")
+        self._queue.clear()
+        self._state_changed.set()
+        if self._transport is not None and not self._transport.is_closing():
+            if self._transport.get_write_buffer_size():
+                asyncio.get_running_loop().call_later(_LINGER_SECONDS, self._transport.abort)
+            self._transport.close()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if self._error is not None:
+            self._transport.abort()
+            return
+        for option in _SOCKET_OPTIONS:
+            transport.get_extra_info("socket").setsockopt(*option)
+        # A client's first TLS step produces its opening message.
+        self.data_received(b"")
+
+    def data_received(self, data: bytes) -> None:
+        self.last_active_time = time.monotonic()
+        try:
+            for record in self._tls.decrypt(data):
+                self._parser.feed(record)
+        except ssl.SSLError as cause:
+            # The output is the alert that tells the peer why.
+            self._flush_tls()
+            error = LinkError(f"TLS failed: {cause}")
+            error.__cause__ = cause
+            self.close(error)
+            return
+        self._flush_tls()
+        if self._handle_frame is None:
+            self._state_changed.set()
+        else:
+            self._deliver_frames(self._handle_frame)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        cause = "the peer closed it" if exc is None else exc
+        self.close(LinkError(f"The connection ended: {cause}."))
+
+    def pause_writing(self) -> None:
+        self._is_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_paused = False
+        self.last_active_time = time.monotonic()
+        self._send_queue()
+
+    async def _wait_for_change(self) -> None:
+        if self._error is not None:
+            raise self._error
+        self._state_changed.clear()
+        await self._state_changed.wait()
+
+    def _deliver_frames(self, handle_frame: Callable[[bytes], None]) -> None:
+        try:
+            while self._error is None and (payload := self._parser.read_frame()) is not None:
+                handle_frame(payload)
+        except LinkError as error:
+            self.close(error)
+        except Exception as error:
+            # Left to the event loop, an OSError would pass for a network failure and go unlogged.
+            context = {"message": "A frame handler raised an exception.", "exception": error}
+            asyncio.get_running_loop().call_exception_handler(context)
+            self.close()
+
+    def _send_queue(self) -> None:
+        """Encrypt in slices as the socket drains, so that no large frame is copied whole."""
+        while self._queue and self._handle_frame is not None and not self._is_paused:
+            payload, start = self._queue[0], self._head_offset
+            self._head_offset += _SLICE_BYTES
+            data = memoryview(payload)[start : self._head_offset]
+            if self._head_offset >= len(payload):
+                self._head_offset = 0
+                self._queued_bytes -= len(self._queue.popleft()) + _FRAME_OVERHEAD_BYTES
+            self.write_frame_slice(data if start else encode_length(payload) + data)
+
+    def _send_plaintext(self, data: bytes | memoryview) -> None:
+        if self._error is None:
+            self._tls.encrypt(data)
+            self._flush_tls()
+
+    def _flush_tls(self) -> None:
+        ciphertext = self._tls.read_output()
+        if ciphertext and self._transport is not None and not self._transport.is_closing():
+            self._transport.write(ciphertext)

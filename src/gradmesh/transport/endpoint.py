@@ -1,0 +1,221 @@
+"""A worker's connections: requests use the links that it dials, and replies those it accepts.
+
+Delivery is best effort, and FIFO on each connection. Every method must be called on the event
+loop's thread. No handler method is called from inside `send_request` or `send_reply`.
+"""
+
+import asyncio
+import resource
+import ssl
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Protocol
+
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.transport.certificates import Credentials, Identity, create_ssl_context, get_identity
+from gradmesh.transport.connection import Connection
+from gradmesh.transport.control import MAX_CONTROL_FRAME_BYTES, query_worker
+from gradmesh.transport.errors import LinkError, RefusedError, describe_failure
+from gradmesh.transport.framing import FrameTooLargeError
+from gradmesh.transport.handshake import Address, Handshake, Hello, connect_socket
+from gradmesh.transport.pool import ConnectionPool
+
+__all__ = ["Endpoint", "Handler", "Limits", "query_worker"]
+
+
+class Handler(Protocol):
+    def get_address(self, peer: int) -> Address | None:
+        """Return where `peer` listens, or None if it must not be dialed."""
+
+    def handle_request(self, peer: int, payload: bytes) -> None: ...
+
+    def handle_reply(self, peer: int, payload: bytes) -> None: ...
+
+    def handle_link_failure(self, peer: int, reason: str) -> None:
+        """A dial failed, a dialed connection broke, or a connection from `peer` was refused."""
+
+    def is_authorized(self, peer: int, serial: int) -> bool:
+        """Asked at each handshake. After a revocation, call `Endpoint.disconnect`."""
+
+    def handle_control(self, identity: Identity, payload: bytes) -> bytes: ...
+
+
+def _get_descriptor_limit() -> int:
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+
+
+@dataclass(frozen=True)
+class Limits:
+    """By default, connections use at most 7/8 of the process's descriptor limit."""
+
+    outbound_count: int = field(default_factory=lambda: min(_get_descriptor_limit() // 4, 256))
+    inbound_count: int = field(default_factory=lambda: _get_descriptor_limit() * 3 // 8)
+    # Accepted connections that are in their handshake or carry control queries.
+    transient_count: int = field(default_factory=lambda: min(_get_descriptor_limit() // 4, 1024))
+    # The kernel completes a TCP connection, but a handshake needs CPU time at both processes.
+    connect_seconds: float = 10.0
+    handshake_seconds: float = 60.0
+    idle_seconds: float = 60.0
+    redial_seconds: float = 0.1
+    redial_after_refusal_seconds: float = 2.0
+
+
+class Endpoint:
+    def __init__(
+        self,
+        index: int,
+        credentials: Credentials,
+        hello: Hello,
+        max_frame_bytes: int,
+        handler: Handler,
+        limits: Limits | None = None,
+    ) -> None:
+        self._client_context = create_ssl_context(credentials, is_server=False)
+        identity = get_identity(credentials.certificate_pem)
+        if identity.index != index:
+            raise InputError(
+                f"Worker {index} was given the certificate of {identity}. Copy the whole kit again."
+            )
+        self._credentials = credentials
+        self._max_frame_bytes = max_frame_bytes
+        self._handler = handler
+        self._limits = limits = limits or Limits()
+        self._handshake = Handshake(credentials, hello, handler.is_authorized)
+        self._outbound = ConnectionPool(limits.outbound_count)
+        self._inbound = ConnectionPool(limits.inbound_count)
+        self._transient = ConnectionPool(limits.transient_count)
+        self._redial_times: dict[int, float] = {}
+        self._server: asyncio.Server | None = None
+        self._is_closed = False
+
+    async def listen(self, host: str, port: int) -> int:
+        """Accept connections, and return the port, which the kernel chooses if `port` is 0."""
+        context = create_ssl_context(self._credentials, is_server=True)
+        try:
+            self._server = await asyncio.get_running_loop().create_server(
+                partial(self._accept, context), host, port, reuse_address=True, backlog=1024
+            )
+        except OSError as error:
+            raise GradmeshError(
+                f"Cannot listen on {host}:{port}: {error.strerror}. Check that the address "
+                "belongs to this machine and that no other process uses the port."
+            ) from error
+        return int(self._server.sockets[0].getsockname()[1])
+
+    def send_request(self, peer: int, payload: bytes) -> None:
+        """Send over the dialed connection to `peer`, and dial if there is none."""
+        self._check_size(payload)
+        if self._is_closed:
+            return
+        connection = self._outbound.get_connection(peer)
+        if connection is None:
+            connection = self.create_connection(self._client_context, self._max_frame_bytes)
+            task = asyncio.create_task(self._run_outbound(peer, connection))
+            self._outbound.add(connection, task, peer)
+        connection.send_frame(payload)
+
+    def send_reply(self, peer: int, payload: bytes) -> None:
+        """Send over the newest connection from `peer`, and drop `payload` if there is none."""
+        self._check_size(payload)
+        if (connection := self._inbound.get_connection(peer)) is not None:
+            connection.send_frame(payload)
+
+    def disconnect(self, peer: int) -> None:
+        """Close the data connections to and from `peer`, without reporting a link failure."""
+        self._outbound.close_peer(peer)
+        self._inbound.close_peer(peer)
+
+    def close(self) -> None:
+        """Stop listening and close every connection. The handler is not called afterwards."""
+        self._is_closed = True
+        if self._server is not None:
+            self._server.close()
+        for pool in (self._outbound, self._inbound, self._transient):
+            pool.close_all()
+
+    def create_connection(self, context: ssl.SSLContext, max_frame_bytes: int) -> Connection:
+        """Override this to use a subclass of `Connection`."""
+        return Connection(context, max_frame_bytes)
+
+    def _check_size(self, payload: bytes) -> None:
+        if len(payload) > self._max_frame_bytes:
+            raise ValueError(
+                f"The payload has {len(payload)} bytes; max_frame_bytes is {self._max_frame_bytes}."
+            )
+
+    async def _run_outbound(self, peer: int, connection: Connection) -> None:
+        limits, address = self._limits, None
+        try:
+            await asyncio.sleep(self._redial_times.pop(peer, 0) - time.monotonic())
+            if (address := self._handler.get_address(peer)) is None:
+                raise LinkError(f"Worker {peer} has no address that this worker may dial.")
+            await connect_socket(connection, address, limits.connect_seconds)
+            async with self._limit_handshake_time():
+                await self._handshake.greet_listener(connection, address, peer, is_control=False)
+            handle_reply = partial(self._handler.handle_reply, peer)
+            await connection.serve(handle_reply, limits.idle_seconds)
+            return
+        except LinkError as error:
+            is_refusal = isinstance(error, RefusedError)
+            delay = limits.redial_after_refusal_seconds if is_refusal else limits.redial_seconds
+            self._redial_times[peer] = time.monotonic() + delay
+            reason = str(error) if address is None else describe_failure(peer, address, error)
+        finally:
+            self._outbound.remove(connection)
+            connection.close()
+        self._handler.handle_link_failure(peer, reason)
+
+    def _accept(self, context: ssl.SSLContext) -> Connection:
+        connection = self.create_connection(context, self._max_frame_bytes)
+        self._transient.add(connection, asyncio.create_task(self._run_inbound(connection)))
+        return connection
+
+    async def _run_inbound(self, connection: Connection) -> None:
+        peer = None
+        try:
+            async with self._limit_handshake_time():
+                identity = get_identity(await connection.wait_for_certificate())
+                peer = identity.index
+                is_control = await self._handshake.answer_dialer(connection, identity)
+            if is_control or peer is None:
+                await self._serve_control(connection, identity)
+            else:
+                await self._serve_requests(connection, peer)
+        except (RefusedError, FrameTooLargeError) as error:
+            if peer is not None:
+                reason = f"Refused a connection from worker {peer}: {error}"
+                self._handler.handle_link_failure(peer, reason)
+        except LinkError:
+            # The dialer reports these. A client that fails TLS has no identity to report.
+            pass
+        finally:
+            self._transient.remove(connection)
+            self._inbound.remove(connection)
+            connection.close()
+
+    async def _serve_requests(self, connection: Connection, peer: int) -> None:
+        self._transient.transfer(connection, self._inbound, peer)
+        handle_request = partial(self._handler.handle_request, peer)
+        # The dialer must reach its idle timeout first, or it would report a link failure.
+        await connection.serve(handle_request, 2 * self._limits.idle_seconds)
+
+    async def _serve_control(self, connection: Connection, identity: Identity) -> None:
+        def answer_query(payload: bytes) -> None:
+            connection.send_frame(self._handler.handle_control(identity, payload))
+
+        connection.max_frame_bytes = MAX_CONTROL_FRAME_BYTES
+        await connection.serve(answer_query, self._limits.idle_seconds)
+
+    @asynccontextmanager
+    async def _limit_handshake_time(self) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(self._limits.handshake_seconds):
+                yield
+        except TimeoutError:
+            raise LinkError(
+                f"The handshake did not finish within {self._limits.handshake_seconds:g} s. "
+                "Check that a gradmesh worker listens at this address and is not suspended."
+            ) from None

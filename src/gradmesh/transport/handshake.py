@@ -1,0 +1,172 @@
+"""Authentication and compatibility checks at the start of a connection.
+
+After TLS the dialer sends a greeting and the listener answers with its own, also when it refuses,
+so that both sides can report both values. No payload is sent or delivered before that.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Callable
+
+import msgspec
+
+from gradmesh.transport.certificates import (
+    Credentials,
+    Identity,
+    find_certificate_problem,
+    get_identity,
+)
+from gradmesh.transport.connection import Connection
+from gradmesh.transport.errors import LinkError, RefusedError
+
+Address = tuple[str, int]
+
+_SAME_JOB_REMEDY = "Use kits from the same `gradmesh provision` run on both machines."
+
+
+class Hello(msgspec.Struct, frozen=True):
+    """The protocol version and three fingerprints, all of which must equal the peer's.
+
+    A later release may add fields but must keep these, so that a refusal can show both versions.
+    """
+
+    protocol_version: int
+    job: str
+    model_layout: str
+    feature_schema: str
+
+
+_REMEDIES = {
+    "protocol_version": "Install compatible gradmesh releases on both machines.",
+    "job": _SAME_JOB_REMEDY,
+    "model_layout": "Use the same [model] table and model code on both machines.",
+    "feature_schema": _SAME_JOB_REMEDY,
+}
+
+
+class _Greeting(msgspec.Struct, frozen=True):
+    hello: Hello
+    is_control: bool = False
+    is_peer_authorized: bool = True
+
+
+def check_hello(local: Hello, remote: Hello) -> None:
+    for field, remedy in _REMEDIES.items():
+        local_value, remote_value = getattr(local, field), getattr(remote, field)
+        if local_value != remote_value:
+            raise RefusedError(
+                f"The {field.replace('_', ' ')} differs: {local_value!r} here and "
+                f"{remote_value!r} at the peer. {remedy}"
+            )
+
+
+async def connect_socket(connection: Connection, address: Address, timeout: float) -> None:
+    try:
+        async with asyncio.timeout(timeout):
+            await asyncio.get_running_loop().create_connection(lambda: connection, *address)
+    except TimeoutError:
+        raise LinkError(
+            f"No answer within {timeout:g} s. Check the address, and that no firewall blocks the "
+            "port."
+        ) from None
+    except (OSError, UnicodeError) as error:
+        raise LinkError(
+            f"Cannot connect: {error}. Check the address, and that the worker is running."
+        ) from None
+
+
+class Handshake:
+    """The local side of every handshake. `is_authorized` is asked about each worker's serial."""
+
+    def __init__(
+        self, credentials: Credentials, hello: Hello, is_authorized: Callable[[int, int], bool]
+    ) -> None:
+        self._credentials = credentials
+        self._hello = hello
+        self._is_authorized = is_authorized
+
+    async def greet_listener(
+        self, connection: Connection, address: Address, expected_index: int, *, is_control: bool
+    ) -> None:
+        """Run the dialer's side on a connected socket."""
+        try:
+            identity = get_identity(await connection.wait_for_certificate())
+            if identity.index != expected_index:
+                raise RefusedError(
+                    f"Expected worker {expected_index}, but {identity} answered. Correct the "
+                    "addresses in the job file, or start each kit at its own address."
+                )
+            if not self._is_member(identity):
+                raise _create_revocation_error(identity, "this worker")
+            connection.send_handshake_frame(msgspec.json.encode(_Greeting(self._hello, is_control)))
+            greeting = await _receive_greeting(connection)
+        except LinkError as error:
+            if isinstance(error.__cause__, ssl.SSLError):
+                raise await self._explain_tls_error(error.__cause__, address) from None
+            raise
+        check_hello(self._hello, greeting.hello)
+        if not greeting.is_peer_authorized:
+            local_identity = get_identity(self._credentials.certificate_pem)
+            raise _create_revocation_error(local_identity, str(identity))
+
+    async def answer_dialer(self, connection: Connection, identity: Identity) -> bool:
+        """Run the listener's side after TLS. Return whether it is a control connection."""
+        greeting = await _receive_greeting(connection)
+        is_permitted = self._is_member(identity) and (
+            greeting.is_control or identity.index is not None
+        )
+        answer = _Greeting(self._hello, is_peer_authorized=is_permitted)
+        connection.send_handshake_frame(msgspec.json.encode(answer))
+        check_hello(self._hello, greeting.hello)
+        if not is_permitted:
+            raise _create_revocation_error(identity, "this worker")
+        return greeting.is_control
+
+    def _is_member(self, identity: Identity) -> bool:
+        return identity.index is None or self._is_authorized(identity.index, identity.serial)
+
+    async def _explain_tls_error(self, error: ssl.SSLError, address: Address) -> LinkError:
+        certificate_pem = self._credentials.certificate_pem
+        if isinstance(error, ssl.SSLCertVerificationError):
+            certificate_pem = await _fetch_unverified_certificate(address)
+        try:
+            problem = find_certificate_problem(certificate_pem, self._credentials.authority_pem)
+        except ValueError:
+            problem = None
+        return RefusedError(
+            problem
+            or f"The TLS handshake failed: {error}. Check that a gradmesh worker listens at this "
+            "address, and that the clocks of both machines are correct."
+        )
+
+
+async def _receive_greeting(connection: Connection) -> _Greeting:
+    try:
+        return msgspec.json.decode(await connection.receive_handshake_frame(), type=_Greeting)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise RefusedError(
+            f"The peer's greeting is invalid: {error}. {_REMEDIES['protocol_version']}"
+        ) from None
+
+
+async def _fetch_unverified_certificate(address: Address) -> bytes:
+    """Connect again, because the ssl module does not expose a certificate that it rejected.
+
+    The connection carries no credentials and no data, and the result is used only in a message.
+    """
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    connection = Connection(context, max_frame_bytes=0)
+    try:
+        await connect_socket(connection, address, timeout=10)
+        return await connection.wait_for_certificate()
+    finally:
+        connection.close()
+
+
+def _create_revocation_error(identity: Identity, refusing_worker: str) -> RefusedError:
+    return RefusedError(
+        f"The certificate of {identity}, serial {identity.serial}, is revoked or not a member "
+        f"according to {refusing_worker}. Issue a new kit with `gradmesh members add`."
+    )
