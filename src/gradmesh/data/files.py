@@ -84,8 +84,11 @@ def _read_parquet(
 
 def _simplify_type(values: pa.Array) -> pa.Array:
     """Decode dictionaries, and give all representations of text the type `string`."""
+    if values.null_count == len(values):
+        # Writers choose an arbitrary type for a column without values.
+        return pa.nulls(len(values), pa.string())
     if pa.types.is_dictionary(values.type):
         values = values.dictionary_decode()
-    if values.type in (pa.large_string(), pa.string_view(), pa.null()):
+    if values.type in (pa.large_string(), pa.string_view()):
         return values.cast(pa.string())
     return values

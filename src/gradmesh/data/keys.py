@@ -13,7 +13,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from gradmesh.data.columns import Column
-from gradmesh.data.values import NULL_TOKENS, normalize_text
+from gradmesh.data.values import BOOLEAN_ALIASES, NULL_TOKENS, normalize_text, replace_aliases
 
 SKETCH_SIZE = 256
 # Sketches leave their site. A short digest does not identify a key such as a card number.
@@ -30,7 +30,8 @@ def hash_keys(column: Column) -> tuple[NDArray[np.uint64], NDArray[np.int32]]:
             f"values of type {column.values.type} cannot be keys; "
             "convert the column to strings or add it to data.ignore"
         ) from None
-    text = normalize_text(text, NULL_TOKENS).fill_null("")
+    text = pc.utf8_normalize(text, "NFKD")
+    text = replace_aliases(normalize_text(text, NULL_TOKENS), BOOLEAN_ALIASES).fill_null("")
     # Data frames and spreadsheets turn the key 0123 into 123 or 123.0.
     text = pc.replace_substring_regex(text, r"^(-?)0*(\d+)(\.0*)?$", r"\1\2")
     keys = text.cast(pa.binary()).to_numpy(zero_copy_only=False)

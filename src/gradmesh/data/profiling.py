@@ -28,7 +28,7 @@ _FORMATTED_DATE_PATTERN = (
 )
 _FORMATTED_NUMBER_PATTERN = (
     rf"^[-+\x{{2212}}('=\x22]*({_CURRENCY}\pZ|\p{{Sc}}\pZ?)?-?[.,]?\d[\d.,'\x{{2019}}\pZ]*"
-    rf"(e[+-]?\d+)?({_CURRENCY}|\p{{Sc}}|%)?[-)\x22]?$"
+    rf"(e[+-]?\d+)?({_CURRENCY}|\p{{Sc}}|%|\pZ\pL{{1,3}})?[-)\x22]?$"
 )
 # The first matching pattern gives a string's form: in CSV, and in a column declared as strings.
 _FORM_PATTERNS = (

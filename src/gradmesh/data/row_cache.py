@@ -58,7 +58,10 @@ class CacheFile:
         self._block_bytes = _CHECKSUM_BYTES + 4 * width * BLOCK_ROW_COUNT
         # The row count is in the name, so that a truncated file cannot pass for a shorter shard.
         paths = directory.glob(f"{self._prefix}[0-9]*")
-        self.row_count = next((int(path.name.removeprefix(self._prefix)) for path in paths), 0)
+        self._row_count = next((int(path.name.removeprefix(self._prefix)) for path in paths), 0)
+
+    def __len__(self) -> int:
+        return self._row_count
 
     def write_rows(self, chunks: Iterable[Rows]) -> None:
         """Replace any cache file in the directory with one that holds `chunks`."""
@@ -82,7 +85,7 @@ class CacheFile:
                 f"{self._directory}: cannot write the shuffle cache: {error.strerror}; "
                 f"it needs {4 * self._width} bytes for each row"
             ) from error
-        self.row_count = row_count
+        self._row_count = row_count
 
     def read_blocks(self, block_indices: list[int]) -> Rows:
         """Return the rows of the given blocks, after rebuilding the file if it is damaged."""
@@ -100,7 +103,7 @@ class CacheFile:
     def _read_verified_blocks(self, block_indices: list[int]) -> Rows | None:
         content = bytearray()
         try:
-            with (self._directory / f"{self._prefix}{self.row_count}").open("rb") as stream:
+            with (self._directory / f"{self._prefix}{self._row_count}").open("rb") as stream:
                 for index in block_indices:
                     record = os.pread(stream.fileno(), self._block_bytes, index * self._block_bytes)
                     block = record[_CHECKSUM_BYTES:]

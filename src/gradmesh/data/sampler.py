@@ -27,6 +27,7 @@ from gradmesh.data.reader import encode_file
 from gradmesh.data.row_cache import BLOCK_ROW_COUNT, CacheFile, Rows, pack_rows, unpack_rows
 from gradmesh.data.segments import StratifiedPartition, plan_segments
 from gradmesh.data.shards import list_files
+from gradmesh.errors import GradmeshError
 
 DEFAULT_MEMORY_BYTES = 64 << 20
 # A window from the cache is a fraction of the memory budget, which keeps its load time short.
@@ -56,6 +57,7 @@ class ShardSampler:
         *,
         memory_bytes: int = DEFAULT_MEMORY_BYTES,
     ) -> None:
+        self._path = path
         self._encoding = encoding
         self._numeric_count = encoding.numeric_count
         self._width = encoding.numeric_count + encoding.categorical_count + 1
@@ -72,8 +74,7 @@ class ShardSampler:
         self._segment: Rows | CacheFile
         if self._segment_count == 1:
             self._segment = self._load_segment([(file, None) for file in files])
-            is_cached = isinstance(self._segment, CacheFile)
-            self.row_count = self._segment.row_count if is_cached else len(self._segment)
+            self.row_count = len(self._segment)
         else:
             self.row_count = sum(group.row_count for group in self._row_groups)
 
@@ -135,11 +136,13 @@ class ShardSampler:
                 for file, file_groups in itertools.groupby(groups, lambda group: group.file)
             ]
         )
+        if len(self._segment) != len(positions):
+            raise GradmeshError(f"{self._path}: a file changed during training; restart the worker")
         self._segment_positions = positions
 
     def _load_segment(self, sources: _Sources) -> Rows | CacheFile:
         """Return the rows of `sources`: in memory if they fit, otherwise in the cache."""
-        if self._cache_directory and (cache := self._open_cache(sources)).row_count:
+        if self._cache_directory and len(cache := self._open_cache(sources)):
             return cache
         chunks = _read_sources(sources, self._encoding)
         loaded, row_count = [np.empty((0, self._width), np.int32)], 0

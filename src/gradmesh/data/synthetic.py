@@ -95,7 +95,7 @@ def _compute_shard_sizes(worker_count: int, row_count: int, size_ratio: float) -
     """Return sizes in geometric progression that are at least 1 and sum to `row_count`."""
     cumulative = np.cumsum(np.geomspace(1, size_ratio, worker_count))
     stops = np.rint(cumulative / cumulative[-1] * (row_count - worker_count)).astype(np.int64)
-    return np.diff(stops, prepend=0) + 1
+    return np.asarray(np.diff(stops, prepend=0) + 1)
 
 
 def _write_rows(
@@ -109,7 +109,9 @@ def _write_rows(
 
     def sample_chunk(start: int) -> pa.Table:
         stop = min(start + _CHUNK_ROW_COUNT, row_count)
-        workers = generator.permutation(worker_indices.take(np.arange(start, stop), mode="wrap"))
+        workers = generator.permutation(
+            worker_indices[np.arange(start, stop) % len(worker_indices)]
+        )
         return model.sample_table(workers, (start / row_count, stop / row_count), generator)
 
     first_chunk = sample_chunk(0)

@@ -13,7 +13,8 @@ from gradmesh.data.columns import Column
 # Patterns and tokens apply to the result of `normalize_text`.
 NUMBER_PATTERN = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
 BOOLEAN_PATTERN = r"^(true|false)$"
-_ZONE_PATTERN = r"(z|[+-]\d\d(:?\d\d)?)"
+BOOLEAN_ALIASES = {"true": "1", "false": "0"}
+_ZONE_PATTERN = r"( ?(z|utc|[+-]\d\d(:?\d\d)?))"
 _TIME_PATTERN = r"[t ]\d\d:\d\d(:\d\d(\.\d{1,9})?)?"
 TIMESTAMP_PATTERN = rf"^\d{{4}}-\d\d-\d\d({_TIME_PATTERN}{_ZONE_PATTERN}?)?$"
 NULL_TOKENS = ("", "null", "nan", "n/a", "#n/a", "<na>", "\\n")
@@ -41,11 +42,17 @@ def normalize_text(text: pa.Array, null_tokens: tuple[str, ...] = _NUMERIC_NULL_
     return pc.if_else(pc.is_in(text, pa.array(null_tokens)), None, text)
 
 
+def replace_aliases(text: pa.Array, aliases: dict[str, str]) -> pa.Array:
+    """Replace each value of `text` that is a key of `aliases`."""
+    alias_indices = pc.index_in(text, pa.array(list(aliases)))
+    return pc.coalesce(pa.array(list(aliases.values())).take(alias_indices), text)
+
+
 def parse_numbers(column: Column) -> NDArray[np.float64]:
     """Return the values of `column`, with NaN for nulls and infinities."""
     numbers = _convert_to_floats(
         column,
-        {"true": "1", "false": "0"},
+        BOOLEAN_ALIASES,
         "the value is not a number; write numbers like -1234.5, without decimal commas, "
         "thousands separators or units, and leave missing values empty",
     )
@@ -79,7 +86,9 @@ def parse_timestamps(column: Column) -> NDArray[np.float64]:
         text = normalize_text(values)
         _require_pattern(column, text, TIMESTAMP_PATTERN, problem)
         has_zone = pc.match_substring_regex(text, f"{_TIME_PATTERN}{_ZONE_PATTERN}$")
-        text = pc.ascii_upper(pc.replace_substring_regex(text, r"\.\d+", ""))
+        text = pc.replace_substring_regex(text, r"\.\d+", "")
+        text = pc.replace_substring(pc.ascii_upper(text), "UTC", "Z")
+        text = pc.replace_substring_regex(text, " ([Z+-])", r"\1")
         try:
             values = pc.coalesce(
                 pc.if_else(has_zone, text, None).cast(pa.timestamp("s", "UTC")),
@@ -107,9 +116,7 @@ def _convert_to_floats(
     try:
         floats = values.cast(pa.float64(), safe=False)
     except pa.ArrowInvalid:
-        text = normalize_text(values)
-        alias_indices = pc.index_in(text, pa.array(list(aliases)))
-        text = pc.coalesce(pa.array(list(aliases.values())).take(alias_indices), text)
+        text = replace_aliases(normalize_text(values), aliases)
         _require_pattern(column, text, NUMBER_PATTERN, problem)
         floats = text.cast(pa.float64())
     return np.asarray(floats.to_numpy(zero_copy_only=False))
