@@ -12,4 +12,5 @@ def generate_integers(seed: int, count: int) -> NDArray[np.uint64]:
     values += np.uint64(seed & MASK_64)
     values = (values ^ (values >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     values = (values ^ (values >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return values ^ (values >> np.uint64(31))
+    values ^= values >> np.uint64(31)
+    return values

@@ -87,7 +87,7 @@ class HeartbeatTable(GossipTable):
         self.updated_at[index] = now
 
     def select_window(self, peer: int) -> Indexes:
-        """Return the rows for the next message to `peer`. They include its row and this worker's."""
+        """Return the rows for the next message, including those of this worker and `peer`."""
         if len(self.member_indexes) <= WINDOW_SIZE:
             return self.member_indexes
         row_count = WINDOW_SIZE - _CLOCK_SAMPLE_SIZE - 2

@@ -114,7 +114,8 @@ class Membership:
             ]
 
         roots = {(member.site, member.is_dialable): member for member in self.members.values()}
-        return sorted(set(min(map(find_excluded_sites, roots.values()), key=len)))
+        excluded_sites: list[str] = min(map(find_excluded_sites, roots.values()), key=len)
+        return sorted(set(excluded_sites))
 
     def _find_reachable_sites(self, start: str, groups: dict[str, list[int]]) -> set[str]:
         reachable: set[str] = set()

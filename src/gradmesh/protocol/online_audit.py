@@ -8,6 +8,7 @@ term once the receipts have told it what was in flight. The terms spread by goss
 import numpy as np
 from msgspec.structs import replace
 
+from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.kernels.sketches import PROJECTION_SIZE
 from gradmesh.protocol.gossip import GossipTable, Indexes
 from gradmesh.protocol.ledger import Ledger
@@ -96,8 +97,6 @@ class AuditTable(GossipTable):
             float(np.linalg.norm(terms[name].sum(axis=0, dtype=np.float64)))
             for name in ("projection", "gradient_projection")
         )
-        relative_error = remainder / max(gradient, np.finfo(np.float32).tiny)
-        self._verdict = AuditVerdict(
-            "failed", snapshot_index, generation, float(relative_error), missing
-        )
+        relative_error = remainder / max(gradient, 1 / FIXED_POINT_SCALE)
+        self._verdict = AuditVerdict("failed", snapshot_index, generation, relative_error, missing)
         return generation

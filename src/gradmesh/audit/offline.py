@@ -1,0 +1,156 @@
+"""The whole-vector audit of a stopped or killed cluster.
+
+The disks of such a cluster are a consistent snapshot, because nothing is sent before it is durable.
+A tracker is `gradient + balance`, so trackers and gradients have equal sums exactly when balances
+and shares in flight sum to zero. Every term comes from a log; none is computed as a remainder.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+
+from gradmesh.arrays import FixedVector
+from gradmesh.audit.links import audit_links, is_balance_explained, knows_incarnation
+from gradmesh.kernels.shares import FIXED_POINT_SCALE
+from gradmesh.kernels.sketches import Sketch, compute_sketch
+from gradmesh.protocol.accounts import Incident
+from gradmesh.protocol.state import WorkerState
+
+
+class Remainder(Struct, frozen=True):
+    """Mass by which a generation does not sum to zero.
+
+    Attributes:
+        norm: The Euclidean norm in gradient units, estimated from sketches in a closed generation.
+        workers: The workers whose lost disk or removal explains it. Empty if nothing does.
+    """
+
+    generation: int
+    norm: float
+    workers: tuple[int, ...]
+
+
+class AuditReport(Struct, frozen=True):
+    """The outcome of an audit.
+
+    Attributes:
+        relative_error: The norm of (trackers + shares in flight - gradients) over the norm of the
+            gradient sum, for the latest generation. None if workers are missing.
+    """
+
+    passed: bool
+    verdict: Literal["passed", "failed", "incomplete"]
+    relative_error: float | None
+    generation: int
+    missing_workers: tuple[int, ...]
+    remainders: tuple[Remainder, ...] = ()
+    violations: tuple[str, ...] = ()
+
+
+def audit_states(states: Mapping[int, WorkerState], member_indexes: Collection[int]) -> AuditReport:
+    """Audit the states of the members. A member without a state makes the audit incomplete."""
+    states = {index: state for index, state in states.items() if index in member_indexes}
+    missing = tuple(sorted(set(member_indexes) - set(states)))
+    if not states:
+        return AuditReport(False, "incomplete", None, 0, missing)
+    generation = max(state.ledger.generation.number for state in states.values())
+    total, closed_totals, violations = _sum_generations(states, generation)
+    violations += [
+        f"worker {index}: its balance differs from the net inflow of its links"
+        for index, state in states.items()
+        if not is_balance_explained(state)
+    ]
+    incidents = _collect_incidents(states, member_indexes)
+    violations += sorted(
+        f"generation {incident.generation}: the online audit raised an alarm"
+        for incident in incidents
+        if incident.cause == "audit" and not _find_lost_workers(incidents, incident.generation)
+    )
+    if missing:
+        verdict: Literal["failed", "incomplete"] = "failed" if violations else "incomplete"
+        return AuditReport(False, verdict, None, generation, missing, (), tuple(violations))
+    norms = {
+        number: float(np.linalg.norm(sketch.convert_projection()))
+        for number, sketch in sorted(closed_totals.items())
+        if sketch != Sketch()
+    }
+    if total.any():
+        norms[generation] = float(np.linalg.norm(total / FIXED_POINT_SCALE))
+    remainders = tuple(
+        Remainder(number, norm, _find_lost_workers(incidents, number))
+        for number, norm in norms.items()
+    )
+    violations += [
+        f"generation {remainder.generation}: a remainder of norm {remainder.norm:.3g}"
+        + (" awaits a reset" if remainder.workers else " has no known cause")
+        for remainder in remainders
+        if remainder.generation == generation or not remainder.workers
+    ]
+    return AuditReport(
+        passed=not violations,
+        verdict="failed" if violations else "passed",
+        relative_error=norms.get(generation, 0.0) / _measure_gradient_sum(states, generation),
+        generation=generation,
+        missing_workers=(),
+        remainders=remainders,
+        violations=tuple(violations),
+    )
+
+
+def _sum_generations(
+    states: Mapping[int, WorkerState], generation: int
+) -> tuple[FixedVector, dict[int, Sketch], list[str]]:
+    """Return the latest generation's sum, the closed generations' sums and the link violations."""
+    total = np.zeros_like(next(iter(states.values())).ledger.balance)
+    closed_totals: dict[int, Sketch] = defaultdict(Sketch)
+    violations = []
+
+    def add_vector(number: int, values: FixedVector) -> None:
+        if number == generation:
+            np.add(total, values, out=total)
+        else:
+            closed_totals[number] += compute_sketch(values)
+
+    for state in states.values():
+        add_vector(state.ledger.generation.number, state.ledger.balance)
+        for number, sketch in state.ledger.accounts.retired.items():
+            closed_totals[number] += sketch
+    for link in audit_links(states):
+        violations += link.violations
+        if link.in_flight is not None:
+            add_vector(link.generation, link.in_flight)
+    return total, closed_totals, violations
+
+
+def _collect_incidents(
+    states: Mapping[int, WorkerState], member_indexes: Collection[int]
+) -> set[Incident]:
+    """Return the logged incidents, and those that a worker will log when the news reaches it."""
+    incidents = set()
+    for state in states.values():
+        accounts = state.ledger.accounts
+        incidents.update(accounts.incidents)
+        for links in (accounts.outbound, accounts.inbound):
+            for peer, link in links.items():
+                if peer not in member_indexes:
+                    incidents.add(Incident("removed", link.generation, peer))
+                elif peer in states and not knows_incarnation(state, states[peer]):
+                    incidents.add(Incident("lost_disk", link.generation, peer))
+    return incidents
+
+
+def _find_lost_workers(incidents: set[Incident], generation: int) -> tuple[int, ...]:
+    workers = {incident.worker for incident in incidents if incident.generation >= generation}
+    return tuple(sorted(worker for worker in workers if worker is not None))
+
+
+def _measure_gradient_sum(states: Mapping[int, WorkerState], generation: int) -> float:
+    gradient_sum = sum(
+        state.gradient[: len(state.model)].astype(np.float64)
+        for state in states.values()
+        if state.ledger.generation.number == generation
+    )
+    return max(float(np.linalg.norm(gradient_sum)), 1 / FIXED_POINT_SCALE)

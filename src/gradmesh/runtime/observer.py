@@ -1,0 +1,23 @@
+"""Callbacks for everything that crosses the boundary of one worker process."""
+
+
+class Observer:
+    """Ignores every event. The worker process and the simulator make the same calls."""
+
+    def observe_start(self, records: list[bytes]) -> None:
+        """The process has started, and its log holds `records`."""
+
+    def observe_write(self, record: bytes, is_checkpoint: bool) -> None:
+        """The process is about to write `record` to its log."""
+
+    def observe_sync(self) -> None:
+        """The last record is durable."""
+
+    def observe_send(self, peer: int, payload: bytes) -> None:
+        """The process is about to hand an encoded message to the network."""
+
+    def observe_receive(self, peer: int, payload: bytes) -> None:
+        """An encoded message has arrived."""
+
+    def observe_status(self, round_number: int | None) -> None:
+        """The process reports `round_number` to a client."""

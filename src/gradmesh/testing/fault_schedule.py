@@ -1,0 +1,125 @@
+"""Which faults are in force. The simulator and the launcher share this logic."""
+
+import random
+from collections.abc import Iterable, Iterator
+from typing import TypeVar
+
+from gradmesh.errors import InputError
+from gradmesh.protocol.membership import Member
+from gradmesh.testing.faults import (
+    DiskFault,
+    DiskRollback,
+    FaultPlan,
+    Kill,
+    Partition,
+    Slow,
+    WorkerFault,
+)
+
+FaultType = TypeVar("FaultType", bound=WorkerFault)
+
+_MAX_REORDER_SECONDS = 0.05
+
+
+class FaultSchedule:
+    """A fault plan, resolved against the members of a job.
+
+    Attributes:
+        progress: The fraction of the run that has passed. It is negative before training starts.
+    """
+
+    def __init__(self, plan: FaultPlan, members: Iterable[Member]) -> None:
+        self.plan = plan
+        members = list(members)
+        self._targets = [(fault, _resolve_workers(fault, members)) for fault in plan.faults]
+        windows = [plan.messages, *plan.faults]
+        boundaries = {window.start for window in windows}
+        boundaries.update(window.end for window in windows if window.end is not None)
+        boundaries.update(fault.backup for fault in plan.faults if isinstance(fault, DiskRollback))
+        self._boundaries = sorted(boundaries)
+        self._active: list[tuple[WorkerFault, frozenset[int]]] = []
+        self.progress = -1.0
+
+    @property
+    def next_boundary(self) -> float | None:
+        """The next progress at which a fault starts or ends."""
+        return next((value for value in self._boundaries if value > self.progress), None)
+
+    def advance(self, progress: float) -> Iterator[float]:
+        """Move to `progress`, and stop at each boundary so that no short fault is skipped."""
+        while (boundary := self.next_boundary) is not None and boundary <= progress:
+            self.progress = boundary
+            self._active = [pair for pair in self._targets if pair[0].is_active(boundary)]
+            yield boundary
+
+    def iterate_targets(self, fault_type: type[FaultType]) -> Iterator[tuple[FaultType, int]]:
+        """Yield each fault of a type, whether active or not, with each worker that it affects."""
+        for fault, workers in self._targets:
+            if isinstance(fault, fault_type):
+                yield from ((fault, index) for index in sorted(workers))
+
+    def find_active(self, fault_type: type[FaultType], index: int) -> FaultType | None:
+        for fault, workers in self._active:
+            if isinstance(fault, fault_type) and index in workers:
+                return fault
+        return None
+
+    def is_held_down(self, index: int) -> bool:
+        """Return whether a fault keeps the worker from restarting."""
+        return any(
+            isinstance(fault, Kill) or (isinstance(fault, DiskFault) and fault.end is not None)
+            for fault, workers in self._active
+            if index in workers
+        )
+
+    def get_speed(self, index: int) -> float:
+        fault = self.find_active(Slow, index)
+        return fault.speed if fault else 1.0
+
+    def is_blocked(self, sender: int, receiver: int) -> bool:
+        for fault, workers in self._active:
+            if isinstance(fault, Partition) and (sender in workers) != (receiver in workers):
+                peer, direction = (
+                    (receiver, "outbound") if sender in workers else (sender, "inbound")
+                )
+                is_peer_affected = fault.peers is None or peer in fault.peers
+                if is_peer_affected and fault.direction in ("both", direction):
+                    return True
+        return False
+
+    def sample_delays(self, sender: int, receiver: int, rng: random.Random) -> list[float]:
+        """Return the extra delay in seconds of each copy of a message that gets through."""
+        if self.is_blocked(sender, receiver):
+            return []
+        faults = self.plan.messages
+        if not faults.is_active(self.progress):
+            return [0.0]
+        if rng.random() < faults.loss_rate:
+            return []
+        return [
+            rng.uniform(0, _MAX_REORDER_SECONDS) if rng.random() < faults.reorder_rate else 0.0
+            for _ in range(2 if rng.random() < faults.duplicate_rate else 1)
+        ]
+
+    def sample_cut(self, rng: random.Random) -> bool:
+        """Return whether the connection breaks in the middle of the next message."""
+        faults = self.plan.messages
+        return faults.is_active(self.progress) and rng.random() < faults.cut_rate
+
+
+def _resolve_workers(fault: WorkerFault, members: list[Member]) -> frozenset[int]:
+    indexes, sites = {member.index for member in members}, {member.site for member in members}
+    peers = fault.peers or () if isinstance(fault, Partition) else ()
+    if unknown_indexes := sorted({*fault.workers, *peers} - indexes):
+        raise InputError(
+            f"the {fault.kind} fault names the workers {unknown_indexes}, but the job has workers "
+            f"0 to {max(indexes)}"
+        )
+    if unknown_sites := sorted(set(fault.sites) - sites):
+        raise InputError(
+            f"the {fault.kind} fault names the sites {unknown_sites}, "
+            f"but the job has {sorted(sites)}"
+        )
+    if not fault.workers and not fault.sites:
+        raise InputError(f"the {fault.kind} fault affects no worker; set `workers` or `sites`")
+    return frozenset(fault.workers).union(m.index for m in members if m.site in fault.sites)

@@ -1,0 +1,66 @@
+"""Quadratic losses with known optima, for tests of the protocol."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from gradmesh.arrays import FloatVector
+from gradmesh.protocol.membership import Member, Site
+from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol.steps import StepResult, StepTask
+from gradmesh.testing.scenario import Scenario
+
+
+@dataclass(frozen=True, slots=True)
+class QuadraticSolver:
+    """One full-gradient step a round on the loss `sum(curvature * (x - center)**2) / 2`."""
+
+    center: FloatVector
+    learning_rate: float
+    curvature: FloatVector | float = 1.0
+
+    def run_steps(self, task: StepTask) -> StepResult:
+        gradient = self.curvature * (task.model - self.center)
+        model = task.model - self.learning_rate * (gradient + task.correction)
+        loss = float(gradient @ (task.model - self.center)) / 2
+        return StepResult(model, gradient, loss, 1, b"" if task.include_solver_state else None)
+
+    def restore_state(self, solver_state: bytes) -> None:
+        """Gradient descent has no state."""
+
+
+def create_topology(
+    site_sizes: Sequence[int],
+    dials: Mapping[int, Sequence[int]] | None = None,
+    outbound_only: Sequence[int] = (),
+) -> tuple[list[Site], list[Member]]:
+    """Return sites named by their index. Without `dials`, every site may dial every site."""
+    numbers = range(len(site_sizes))
+    sites = [
+        Site(f"site-{i}", tuple(f"site-{j}" for j in (dials[i] if dials else numbers)))
+        for i in numbers
+    ]
+    names = [site.name for site, size in zip(sites, site_sizes, strict=True) for _ in range(size)]
+    return sites, [Member(i, name, i not in outbound_only) for i, name in enumerate(names)]
+
+
+def create_weight_test(
+    settings: ProtocolSettings,
+    topology: tuple[list[Site], list[Member]],
+    learning_rate: float = 0.05,
+    added_worker_count: int = 0,
+    **options: Any,
+) -> Scenario:
+    """Give worker `i` the loss `|x - e_i|**2 / 2`. The model converges to the workers' weights."""
+    sites, members = topology
+    centers = np.eye(len(members) + added_worker_count)
+    return Scenario(
+        settings,
+        sites,
+        members,
+        np.zeros(len(centers)),
+        lambda index: QuadraticSolver(centers[index], learning_rate),
+        **options,
+    )

@@ -1,0 +1,58 @@
+"""The inputs of a simulation."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from gradmesh.arrays import FloatVector
+from gradmesh.protocol.core import WorkerCore
+from gradmesh.protocol.membership import Amendment, Member, Membership, Site
+from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol.steps import LocalSolver
+from gradmesh.runtime.observer import Observer
+from gradmesh.testing.faults import FaultPlan
+
+
+@dataclass(frozen=True, slots=True)
+class Timing:
+    """Mean durations in simulated seconds. Each sample is within `jitter` of its mean."""
+
+    round_seconds: float = 0.01
+    sync_seconds: float = 0.001
+    local_latency_seconds: float = 0.0005
+    remote_latency_seconds: float = 0.01
+    restart_seconds: float = 0.1
+    jitter: float = 0.3
+
+
+@dataclass(frozen=True, slots=True)
+class Scenario:
+    """A job, its faults and its environment. `seed` determines every random choice.
+
+    Attributes:
+        create_solver: Called with the worker index at every start.
+        create_observer: Called with the worker index at every start.
+        amendments: Membership changes, each with the fraction of the run at which it is issued.
+        core_type: Replaced by tests that plant bugs.
+    """
+
+    settings: ProtocolSettings
+    sites: Sequence[Site]
+    members: Sequence[Member]
+    initial_model: FloatVector
+    create_solver: Callable[[int], LocalSolver]
+    faults: FaultPlan = field(default_factory=FaultPlan)
+    seed: int = 0
+    timing: Timing = field(default_factory=Timing)
+    create_observer: Callable[[int], Observer] = lambda _: Observer()
+    amendments: Sequence[tuple[float, Amendment]] = ()
+    core_type: type[WorkerCore] = WorkerCore
+
+    def create_membership(self, amendment_count: int = 0) -> Membership:
+        """Return the membership after some amendments. The simulator does not sign them."""
+        membership = Membership(self.sites, self.members, msgspec.msgpack.Decoder(Amendment).decode)
+        membership.apply_amendments(
+            msgspec.msgpack.encode(amendment) for _, amendment in self.amendments[:amendment_count]
+        )
+        return membership
