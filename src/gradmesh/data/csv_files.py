@@ -67,7 +67,8 @@ def _find_header(file: Path, required: Collection[str]) -> _Header | None:
             f"{_HEADER_SEARCH_LINE_COUNT} lines; add a header separated by commas, semicolons, "
             "tabs or '|', or correct the column's name in the job's [data] table"
         )
-    return header
+    has_rows = lines[-1] or any(lines[header.line_index + 1 :])
+    return header if has_rows else None
 
 
 def _read_blocks(file: Path, header: _Header) -> Iterator[pa.RecordBatch]:

@@ -1,0 +1,36 @@
+import pyarrow as pa
+import pyarrow.csv as arrow_csv
+import pyarrow.parquet as pq
+import pytest
+
+from gradmesh.data.config import DataConfig
+from gradmesh.data.statistics import compute_statistics, merge_statistics
+
+
+@pytest.fixture
+def write_file(tmp_path):
+    """Write text, bytes or a dictionary of columns to a file under `tmp_path`."""
+
+    def write_content(name, content, **parquet_options):
+        path = tmp_path / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        if isinstance(content, str | bytes):
+            with pa.output_stream(path) as stream:
+                stream.write(content.encode() if isinstance(content, str) else content)
+        elif path.suffix == ".parquet":
+            pq.write_table(pa.table(content), path, **parquet_options)
+        else:
+            with pa.output_stream(path) as stream:
+                arrow_csv.write_csv(pa.table(content), stream)
+        return path
+
+    return write_content
+
+
+@pytest.fixture
+def fit_encoding():
+    def fit_shards(*paths, **options):
+        config = DataConfig(shards="*", **options)
+        return merge_statistics([compute_statistics(path, config) for path in paths], config)
+
+    return fit_shards
