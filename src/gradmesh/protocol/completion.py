@@ -3,6 +3,8 @@
 Workers keep pulling and mixing, without local steps, until every live worker reports that its pulls
 are within the tolerance and further pulls confirm it. Only a majority finishes this way. Any other
 worker finishes when it gets a final model, which it adopts unchanged.
+
+Pulls count in sweeps over all neighbors, so that fast local links cannot hide a slow remote one.
 """
 
 import math
@@ -16,7 +18,8 @@ from gradmesh.protocol.mixing import measure_distance
 # Neighbors must be this much closer than the tolerance, because distances add up along a path.
 _PATH_LENGTH_ALLOWANCE = 20
 # Ends the phase if failures have split the pull graph so that the models cannot agree.
-_MAX_AVERAGING_ROUNDS = 5000
+_MAX_SWEEP_COUNT = 1000
+_REQUIRED_SWEEP_COUNT = 2
 # Finished workers stay this long after the last one, so that it learns that they have finished.
 _EXIT_DELAY_TICKS = 4
 
@@ -26,33 +29,35 @@ class Completion:
 
     def __init__(self, context: WorkerContext, now: float) -> None:
         self._context = context
-        self._round_count = 0
-        self._close_pull_count = 0
-        self._confirming_pull_count = 0
-        self._last_neighbor_at = now
         self._last_needed_at = now
         self._all_finished_at = math.inf
         self.absent_workers: list[int] = []
+        self.restart(now)
 
     def restart(self, now: float) -> None:
-        self._round_count = self._close_pull_count = self._confirming_pull_count = 0
+        self._sweep_count = self._close_sweep_count = self._confirming_sweep_count = 0
+        self._swept_peers: set[int] = set()
         self._last_neighbor_at = now
 
     def run_averaging_round(self, now: float) -> None:
         context, state = self._context, self._context.state
-        models = context.mixer.pulled_models.values()
-        distance = max(measure_distance(model.parameters, state.model) for model in models)
+        models = context.mixer.pulled_models
+        distance = max(measure_distance(model.parameters, state.model) for model in models.values())
+        self._swept_peers.update(models)
         state.model = context.mixer.mix_models()
-        self._round_count += context.get_view(now).has_majority
+        # A count of -1 excludes the sweep in progress.
         if distance > context.settings.tracking.consensus_tolerance / _PATH_LENGTH_ALLOWANCE:
-            self._close_pull_count = self._confirming_pull_count = 0
-            return
-        self._close_pull_count += 1
-        is_confirming = self._have_others_converged(now)
-        self._confirming_pull_count = self._confirming_pull_count + 1 if is_confirming else 0
+            self._close_sweep_count = self._confirming_sweep_count = -1
+        elif not self._have_others_converged(now):
+            self._confirming_sweep_count = -1
+        if self._swept_peers.issuperset(context.neighborhood.neighbors):
+            self._swept_peers.clear()
+            self._sweep_count += context.get_view(now).has_majority
+            self._close_sweep_count += 1
+            self._confirming_sweep_count += 1
 
     def has_converged(self, now: float) -> bool:
-        return self._close_pull_count >= self._required_pull_count or self._cannot_pull(now)
+        return self._close_sweep_count >= _REQUIRED_SWEEP_COUNT or self._cannot_pull(now)
 
     def is_pull_useful(self, now: float) -> bool:
         """Return whether the next pull brings the end closer, rather than waits for others."""
@@ -66,8 +71,8 @@ class Completion:
             return False
         if ledger.find_incident(ledger.generation.number):
             return False
-        is_confirmed = self._confirming_pull_count >= self._required_pull_count
-        return self._round_count >= _MAX_AVERAGING_ROUNDS or (
+        is_confirmed = self._confirming_sweep_count >= _REQUIRED_SWEEP_COUNT
+        return self._sweep_count >= _MAX_SWEEP_COUNT or (
             (is_confirmed or self._cannot_pull(now)) and self._have_others_converged(now)
         )
 
@@ -93,10 +98,6 @@ class Completion:
 
     def note_finish(self, now: float) -> None:
         self._last_needed_at, self._all_finished_at = now, math.inf
-
-    @property
-    def _required_pull_count(self) -> int:
-        return 2 * self._context.settings.network.neighbor_count
 
     def _cannot_pull(self, now: float) -> bool:
         neighborhood = self._context.neighborhood

@@ -117,8 +117,7 @@ class WorkerContext:
                 self.heartbeats.raise_incarnation(peer, incarnation)
 
     def check_audit(self) -> None:
-        members = self.heartbeats.member_indexes
-        generation = self.audit_table.check_snapshot(members, self.membership.version)
+        generation = self.audit_table.check_snapshot(self.heartbeats, self.membership.version)
         if generation is not None:
             self.state.ledger.record(IncidentRecorded(Incident("audit", generation)))
             message = f"trackers and gradients of generation {generation} do not have equal sums"

@@ -112,7 +112,7 @@ class WorkerCore:
         """Publish the state in the last `Persist` action, which is now durable."""
         context = self._context
         released, published = context.delivery.finish_commit(), context.commits.finish()
-        if published is None:
+        if published is None or not context.is_member:
             return
         context.publish_heartbeat(now)
         if published.audit_report:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.kernels.sketches import PROJECTION_SIZE
 from gradmesh.protocol.gossip import GossipTable, Indexes
+from gradmesh.protocol.heartbeats import HeartbeatTable
 from gradmesh.protocol.ledger import Ledger
 from gradmesh.protocol.status import AuditVerdict
 
@@ -69,16 +70,18 @@ class AuditTable(GossipTable):
             return replace(self._verdict, verdict="incomplete", missing_workers=tuple(missing))
         return self._verdict
 
-    def check_snapshot(self, member_indexes: Indexes, membership_version: int) -> int | None:
+    def check_snapshot(self, heartbeats: HeartbeatTable, membership_version: int) -> int | None:
         """Check this worker's latest snapshot. Return its generation if that has a new failure."""
         snapshot_index = int(self.rows["version"][self._own_index])
         previous = self._verdict
         is_decided = previous.snapshot_index == snapshot_index and not previous.missing_workers
         if snapshot_index == 0 or is_decided or previous.verdict == "failed":
             return None
+        member_indexes = heartbeats.member_indexes
         rows = self.take(member_indexes)
         has_reported = rows["version"] == snapshot_index
         has_reported &= rows["membership_version"] == membership_version
+        has_reported &= rows["incarnation"] == heartbeats.take(member_indexes)["incarnation"]
         if not has_reported.any():
             return None
         # A worker that was still in an earlier generation has a zero term in the latest one.
@@ -86,7 +89,7 @@ class AuditTable(GossipTable):
         terms = rows[has_reported & (rows["generation"] == generation)]
         missing = tuple(member_indexes[~has_reported].tolist())
         is_closed = int(terms["link_digest"].sum()) == 0
-        if terms["has_incident"].any() or (missing and not is_closed):
+        if terms["has_incident"].any() or (len(terms) < len(rows) and not is_closed):
             return None
         if is_closed and int(terms["checksum"].sum()) == 0:
             self._verdict = AuditVerdict(

@@ -13,6 +13,9 @@ from gradmesh.protocol.steps import LocalSolver
 from gradmesh.runtime.observer import Observer
 from gradmesh.testing.faults import FaultPlan
 
+# The simulator does not sign amendments.
+decode_amendment = msgspec.msgpack.Decoder(Amendment).decode
+
 
 @dataclass(frozen=True, slots=True)
 class Timing:
@@ -50,8 +53,8 @@ class Scenario:
     core_type: type[WorkerCore] = WorkerCore
 
     def create_membership(self, amendment_count: int = 0) -> Membership:
-        """Return the membership after some amendments. The simulator does not sign them."""
-        membership = Membership(self.sites, self.members, msgspec.msgpack.Decoder(Amendment).decode)
+        """Return the membership after some amendments."""
+        membership = Membership(self.sites, self.members, decode_amendment)
         membership.apply_amendments(
             msgspec.msgpack.encode(amendment) for _, amendment in self.amendments[:amendment_count]
         )

@@ -1,0 +1,144 @@
+"""Weight tests with a random topology, random timing and a random mix of all faults.
+
+Faults end in the first part of the run, apart from a few permanent ones that leave a connected
+majority. The rest of the run is long enough for the model to converge.
+"""
+
+import random
+from typing import Any
+
+from gradmesh.protocol.membership import Amendment, Member, Membership, Site
+from gradmesh.protocol.settings import GenerationConfig, NetworkConfig, ProtocolSettings
+from gradmesh.testing import faults
+from gradmesh.testing.quadratic import create_topology, create_weight_test
+from gradmesh.testing.scenario import Scenario, Timing, decode_amendment
+
+_ROUNDS = 700
+_FAULT_PERIOD = 0.35
+_FAULT_TYPES: tuple[type[faults.Fault], ...] = (
+    faults.Slow,
+    faults.Pause,
+    faults.Partition,
+    faults.Partition,
+    faults.Kill,
+    faults.PowerLoss,
+    faults.DiskLoss,
+    faults.DiskCorruption,
+    faults.DiskRollback,
+    faults.DiskFull,
+    faults.CrashPoints,
+    faults.ClockSkew,
+)
+
+
+def create_random_scenario(seed: int) -> Scenario:
+    rng = random.Random(seed)
+    sites, members = _create_random_topology(rng)
+    plan = [_create_random_fault(rng, members) for _ in range(rng.randint(1, 7))]
+    amendments = _add_permanent_change(rng, sites, members, plan)
+    settings = ProtocolSettings(
+        rounds=_ROUNDS,
+        seed=seed,
+        network=NetworkConfig(
+            reroute_rounds=rng.choice((5, 20, 60)),
+            liveness_timeout_seconds=0.3,
+            start_timeout_seconds=1.0,
+        ),
+        generations=GenerationConfig(absence_rounds=40, reset_interval_rounds=15, audit_rounds=50),
+    )
+    message_faults = faults.MessageFaults(
+        loss_rate=rng.choice((0, 0.02, 0.2)),
+        duplicate_rate=rng.choice((0, 0.02, 0.2)),
+        reorder_rate=rng.choice((0, 0.02, 0.2)),
+        cut_rate=rng.choice((0, 0.02)),
+        end=_FAULT_PERIOD,
+    )
+    return create_weight_test(
+        settings,
+        (sites, members),
+        learning_rate=0.1,
+        added_worker_count=sum(amendment.action == "add" for _, amendment in amendments),
+        faults=faults.FaultPlan(messages=message_faults, faults=tuple(plan)),
+        seed=seed,
+        timing=Timing(
+            sync_seconds=rng.choice((0.0002, 0.002, 0.012)),
+            remote_latency_seconds=rng.choice((0.001, 0.01, 0.02)),
+            restart_seconds=rng.choice((0.005, 0.1)),
+            jitter=rng.choice((0.1, 0.9)),
+        ),
+        amendments=amendments,
+    )
+
+
+def _create_random_topology(rng: random.Random) -> tuple[list[Site], list[Member]]:
+    while True:
+        sizes = [rng.randint(1, 4) for _ in range(rng.randint(1, 3))]
+        numbers = range(len(sizes))
+        dials = {i: [j for j in numbers if i == j or rng.random() < 0.6] for i in numbers}
+        outbound_rate = rng.choice((0, 0.3, 0.6))
+        outbound_only = [i for i in range(sum(sizes)) if rng.random() < outbound_rate]
+        sites, members = create_topology(sizes, dials, outbound_only)
+        if len(members) > 1 and _is_connected(sites, members):
+            return sites, members
+
+
+def _create_random_fault(rng: random.Random, members: list[Member]) -> faults.Fault:
+    fault_type = rng.choice(_FAULT_TYPES)
+    start = rng.uniform(0, _FAULT_PERIOD)
+    options: dict[str, Any] = {
+        "start": start,
+        "end": min(start + rng.choice((0, 0.01, 0.05, 0.3)) * rng.random(), _FAULT_PERIOD),
+    }
+    scope = rng.random()
+    if scope < 0.2:
+        options["sites"] = (rng.choice(members).site,)
+    elif scope < 0.3:
+        options["workers"] = tuple(member.index for member in members)
+    else:
+        options["workers"] = tuple(
+            member.index for member in rng.sample(members, rng.randint(1, 2))
+        )
+    if fault_type is faults.Partition:
+        options["direction"] = rng.choice(("both", "inbound", "outbound"))
+    elif fault_type is faults.DiskRollback:
+        options["backup"] = start * rng.choice((0.5, 0.9, 0.99))
+    elif fault_type is faults.CrashPoints:
+        options["rate"] = rng.choice((0.01, 0.1))
+    elif fault_type is faults.ClockSkew:
+        options["rate"] = rng.choice((0.5, 2))
+    elif fault_type is faults.Slow:
+        options["speed"] = rng.choice((0.33, 0.05))
+    return fault_type(**options)
+
+
+def _add_permanent_change(
+    rng: random.Random, sites: list[Site], members: list[Member], plan: list[faults.Fault]
+) -> list[tuple[float, Amendment]]:
+    """Maybe end a worker or a link for good, or change the membership. Return the amendments."""
+    start, member = rng.uniform(0, _FAULT_PERIOD), rng.choice(members)
+    others = [other for other in members if other is not member]
+    if len(others) < 2 or not _is_connected(sites, others):
+        return []
+    match rng.choice(("none", "none", "none", "kill", "link", "remove", "add")):
+        case "kill":
+            plan.append(faults.Kill(workers=(member.index,), start=start))
+        case "link":
+            peer = rng.choice(others).index
+            membership = _create_membership(sites, members)
+            if any(membership.can_dial(member.index, m.index) for m in others if m.index != peer):
+                plan.append(faults.Partition(workers=(member.index,), peers=(peer,), start=start))
+        case "remove":
+            return [(start, Amendment(1, "remove", member))]
+        case "add":
+            added = Member(len(members), member.site, member.is_dialable)
+            if _is_connected(sites, [*members, added]):
+                return [(start, Amendment(1, "add", added))]
+    return []
+
+
+def _is_connected(sites: list[Site], members: list[Member]) -> bool:
+    return not _create_membership(sites, members).find_disconnected_sites()
+
+
+def _create_membership(sites: list[Site], members: list[Member]) -> Membership:
+    return Membership(sites, members, decode_amendment)
