@@ -23,6 +23,7 @@ from gradmesh.errors import InputError
 
 AUTHORITY_LIFETIME = timedelta(days=3650)
 CERTIFICATE_LIFETIME = timedelta(days=730)
+SAME_JOB_REMEDY = "Use kits from the same `gradmesh provision` run on both machines."
 _CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 _OPERATOR_NAME = "operator"
 _WORKER_PREFIX = "worker "
@@ -108,8 +109,7 @@ def find_certificate_problem(certificate_pem: bytes, authority_pem: bytes) -> st
         return (
             f"The certificate of {subject!r} is from the certificate authority "
             f"{_get_common_name(certificate.issuer)!r}, but the local one is "
-            f"{_get_common_name(authority.subject)!r}. "
-            "Use kits from the same `gradmesh provision` run on both machines."
+            f"{_get_common_name(authority.subject)!r}. {SAME_JOB_REMEDY}"
         )
     now = datetime.now(UTC)
     for checked in (certificate, authority):

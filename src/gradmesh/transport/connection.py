@@ -96,6 +96,7 @@ class Connection(asyncio.Protocol):
         if self._error is not None:
             return
         self._error = error or LinkError("The connection was closed locally.")
+        self._handle_frame = None
         self._queue.clear()
         self._state_changed.set()
         if self._transport is not None and not self._transport.is_closing():
@@ -146,7 +147,9 @@ class Connection(asyncio.Protocol):
 
     async def _wait_for_change(self) -> None:
         if self._error is not None:
-            raise self._error
+            # A traceback on the stored error would form a reference cycle with this connection,
+            # and keep its TLS state and any partial frame until a full garbage collection.
+            raise type(self._error)(*self._error.args) from self._error.__cause__
         self._state_changed.clear()
         await self._state_changed.wait()
 
@@ -155,7 +158,7 @@ class Connection(asyncio.Protocol):
             while self._error is None and (payload := self._parser.read_frame()) is not None:
                 handle_frame(payload)
         except LinkError as error:
-            self.close(error)
+            self.close(error.with_traceback(None))
         except Exception as error:
             # Left to the event loop, an OSError would pass for a network failure and go unlogged.
             context = {"message": "A frame handler raised an exception.", "exception": error}

@@ -204,7 +204,11 @@ class Endpoint:
 
     async def _serve_control(self, connection: Connection, identity: Identity) -> None:
         def answer_query(payload: bytes) -> None:
-            connection.send_frame(self._handler.handle_control(identity, payload))
+            # `disconnect` does not reach control connections, so revocation is checked each time.
+            if self._handshake.is_member(identity):
+                connection.send_frame(self._handler.handle_control(identity, payload))
+            else:
+                connection.close()
 
         connection.max_frame_bytes = MAX_CONTROL_FRAME_BYTES
         await connection.serve(answer_query, self._limits.idle_seconds)

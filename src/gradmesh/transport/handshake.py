@@ -11,6 +11,7 @@ from collections.abc import Callable
 import msgspec
 
 from gradmesh.transport.certificates import (
+    SAME_JOB_REMEDY,
     Credentials,
     Identity,
     find_certificate_problem,
@@ -20,8 +21,6 @@ from gradmesh.transport.connection import Connection
 from gradmesh.transport.errors import LinkError, RefusedError
 
 Address = tuple[str, int]
-
-_SAME_JOB_REMEDY = "Use kits from the same `gradmesh provision` run on both machines."
 
 
 class Hello(msgspec.Struct, frozen=True):
@@ -38,9 +37,9 @@ class Hello(msgspec.Struct, frozen=True):
 
 _REMEDIES = {
     "protocol_version": "Install compatible gradmesh releases on both machines.",
-    "job": _SAME_JOB_REMEDY,
+    "job": SAME_JOB_REMEDY,
     "model_layout": "Use the same [model] table and model code on both machines.",
-    "feature_schema": _SAME_JOB_REMEDY,
+    "feature_schema": SAME_JOB_REMEDY,
 }
 
 
@@ -96,7 +95,7 @@ class Handshake:
                     f"Expected worker {expected_index}, but {identity} answered. Correct the "
                     "addresses in the job file, or start each kit at its own address."
                 )
-            if not self._is_member(identity):
+            if not self.is_member(identity):
                 raise _create_revocation_error(identity, "this worker")
             connection.send_handshake_frame(msgspec.json.encode(_Greeting(self._hello, is_control)))
             greeting = await _receive_greeting(connection)
@@ -112,7 +111,7 @@ class Handshake:
     async def answer_dialer(self, connection: Connection, identity: Identity) -> bool:
         """Run the listener's side after TLS. Return whether it is a control connection."""
         greeting = await _receive_greeting(connection)
-        is_permitted = self._is_member(identity) and (
+        is_permitted = self.is_member(identity) and (
             greeting.is_control or identity.index is not None
         )
         answer = _Greeting(self._hello, is_peer_authorized=is_permitted)
@@ -122,7 +121,7 @@ class Handshake:
             raise _create_revocation_error(identity, "this worker")
         return greeting.is_control
 
-    def _is_member(self, identity: Identity) -> bool:
+    def is_member(self, identity: Identity) -> bool:
         return identity.index is None or self._is_authorized(identity.index, identity.serial)
 
     async def _explain_tls_error(self, error: ssl.SSLError, address: Address) -> LinkError:
@@ -168,5 +167,5 @@ async def _fetch_unverified_certificate(address: Address) -> bytes:
 def _create_revocation_error(identity: Identity, refusing_worker: str) -> RefusedError:
     return RefusedError(
         f"The certificate of {identity}, serial {identity.serial}, is revoked or not a member "
-        f"according to {refusing_worker}. Issue a new kit with `gradmesh members add`."
+        f"according to {refusing_worker}. Ask the job's operator for a new kit."
     )

@@ -1,7 +1,7 @@
 """TLS over memory buffers. This module does no I/O.
 
 The event loop's own TLS hides a socket until its handshake succeeds, so such sockets could not be
-counted or closed, and it allocates a large buffer for each connection (journal/transport.md).
+counted, closed or diagnosed. journal/transport.md compares the two.
 """
 
 import ssl

@@ -1,0 +1,209 @@
+"""The commit log, the lock and atomic writes on real files and processes."""
+
+import os
+import random
+import stat
+import subprocess
+import sys
+from contextlib import closing, contextmanager
+
+import pytest
+
+from gradmesh.storage.disk import DirectoryDisk, DirectoryReader
+from gradmesh.storage.files import write_atomically
+from gradmesh.storage.lock import DirectoryLockedError
+from gradmesh.storage.log import CommitLog, CorruptLogError, is_directory_locked, read_records
+from gradmesh.storage.segments import FILE_NAMES, HEADER_BYTES
+
+PRELUDE = """
+import os, sys, pathlib
+from gradmesh.storage.disk import DirectoryDisk
+from gradmesh.storage.log import CommitLog, is_directory_locked
+directory = pathlib.Path(sys.argv[1])
+log = CommitLog(DirectoryDisk(directory))
+"""
+
+WRITE_NUMBERS = """
+records = log.recover()
+number = int(records[-1]) if records else -1
+while True:
+    number += 1
+    (log.append if number % 3 else log.write_checkpoint)(b"%20000d" % number)
+    os.write(1, b"%d\\n" % number)
+"""
+
+
+@contextmanager
+def start_process(directory, script):
+    command = [sys.executable, "-c", PRELUDE + script, directory]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@contextmanager
+def open_log(directory):
+    with closing(CommitLog(DirectoryDisk(directory))) as log:
+        log.recover()
+        yield log
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+def get_last_number(records):
+    numbers = [int(record) for record in records]
+    assert numbers == list(range(numbers[-1] // 3 * 3, numbers[-1] + 1))
+    return numbers[-1]
+
+
+def test_concurrent_reader_and_sigkill_see_every_confirmed_record(tmp_path):
+    rng = random.Random(0)
+    for _ in range(5):
+        with start_process(tmp_path, WRITE_NUMBERS) as process:
+            latest = 0
+            for _ in range(rng.randrange(20, 60)):
+                confirmed = max(latest, int(process.stdout.readline()))
+                latest = get_last_number(read_records(tmp_path))
+                assert latest >= confirmed
+            process.kill()
+            confirmed = max([latest, *map(int, process.stdout.read().split())])
+        records = read_records(tmp_path)
+        assert confirmed <= get_last_number(records) <= confirmed + 1
+        with closing(CommitLog(DirectoryDisk(tmp_path))) as log:
+            assert log.recover() == records
+
+
+def test_reader_retries_when_its_segment_is_overwritten(tmp_path, monkeypatch):
+    pending_checkpoints = [b"third", b"second"]
+
+    def overwrite_and_get_size(reader, name):
+        while pending_checkpoints:
+            log.write_checkpoint(pending_checkpoints.pop())
+        return (reader.path / name).stat().st_size
+
+    with open_log(tmp_path) as log:
+        log.write_checkpoint(b"first")
+        monkeypatch.setattr(DirectoryReader, "get_size", overwrite_and_get_size)
+        assert read_records(tmp_path) == [b"third"]
+
+
+def test_reader_changes_nothing(tmp_path):
+    assert read_records(tmp_path / "missing") == []
+    assert not is_directory_locked(tmp_path)
+    assert read_files(tmp_path) == {}
+    with open_log(tmp_path) as log:
+        log.write_checkpoint(b"checkpoint")
+    with open(tmp_path / FILE_NAMES[0], "ab") as file:
+        file.write(b"a torn tail that is longer than a prefix")
+    files = read_files(tmp_path)
+    assert read_records(tmp_path) == [b"checkpoint"]
+    assert read_files(tmp_path) == files
+
+
+def test_short_writes_are_continued(tmp_path, monkeypatch):
+    def write_seven_bytes(descriptor, chunks, offset):
+        return os.pwrite(descriptor, b"".join(chunks)[:7], offset)
+
+    monkeypatch.setattr(os, "pwritev", write_seven_bytes)
+    with open_log(tmp_path) as log:
+        log.write_checkpoint(b"checkpoint")
+        log.append(b"")
+        log.append(b"commit")
+    assert read_records(tmp_path) == [b"checkpoint", b"", b"commit"]
+
+
+def test_disk_use_is_flat_across_checkpoints_and_discards(tmp_path):
+    sizes = set()
+    with open_log(tmp_path) as log:
+        for cycle in range(12):
+            if cycle == 2 or cycle >= 6:
+                log.discard()
+            for _ in range(2):
+                log.write_checkpoint(bytes(5000))
+                log.append(bytes(1000))
+            sizes.add(sum(path.stat().st_size for path in tmp_path.iterdir()))
+    segment_bytes = HEADER_BYTES + 2 * 16 + 6000
+    assert sizes == {2 * segment_bytes, 4 * segment_bytes}
+
+
+def test_discard_keeps_the_corrupt_files(tmp_path):
+    with open_log(tmp_path) as log:
+        log.write_checkpoint(b"checkpoint")
+    (tmp_path / FILE_NAMES[0]).write_bytes(b"damaged")
+    with pytest.raises(CorruptLogError, match=str(tmp_path)):
+        read_records(tmp_path)
+    with closing(CommitLog(DirectoryDisk(tmp_path))) as log:
+        with pytest.raises(CorruptLogError):
+            log.recover()
+        with pytest.raises(ValueError, match="must succeed"):
+            log.write_checkpoint(b"too early")
+        log.discard()
+        with pytest.raises(ValueError, match="first record"):
+            log.append(b"no checkpoint")
+        log.write_checkpoint(b"new")
+    assert read_records(tmp_path) == [b"new"]
+    assert (tmp_path / f"{FILE_NAMES[0]}.corrupt").read_bytes() == b"damaged"
+
+
+def test_directory_cannot_be_opened_twice_in_one_process(tmp_path):
+    directory = tmp_path / "new" / "state"
+    with open_log(directory):
+        assert is_directory_locked(directory)
+        with pytest.raises(DirectoryLockedError, match=str(directory)):
+            DirectoryDisk(directory)
+    assert not is_directory_locked(directory)
+
+
+def test_lock_is_neither_lost_to_a_fork_nor_kept_by_one(tmp_path):
+    script = """
+assert is_directory_locked(directory)
+if os.fork() == 0:
+    log.close()
+    os._exit(0)
+os.wait()
+if os.fork() == 0:
+    print("ready", flush=True)
+sys.stdin.read()
+"""
+    with start_process(tmp_path, script) as process:
+        assert process.stdout.readline() == b"ready\n"
+        assert is_directory_locked(tmp_path)
+        with pytest.raises(DirectoryLockedError):
+            DirectoryDisk(tmp_path)
+        process.kill()
+        process.wait()
+        # The second child is still running, with the lock file open.
+        assert not is_directory_locked(tmp_path)
+        DirectoryDisk(tmp_path).close()
+
+
+def test_lock_query_never_makes_a_starting_worker_fail(tmp_path):
+    script = """
+for _ in range(3000):
+    log.close()
+    log = CommitLog(DirectoryDisk(directory))
+"""
+    with start_process(tmp_path, script) as process:
+        while process.poll() is None:
+            is_directory_locked(tmp_path)
+        assert process.returncode == 0
+
+
+def test_atomic_write_sets_the_mode_and_survives_a_failure(tmp_path, monkeypatch):
+    path = tmp_path / "kit" / "key.pem"
+    write_atomically(path, b"old")
+    assert stat.S_IMODE(path.stat().st_mode) == 0o644
+    write_atomically(path, b"new", mode=0o600)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+
+    def fail_sync(descriptor):
+        raise OSError("sync failed")
+
+    monkeypatch.setattr(os, "fsync", fail_sync)
+    with pytest.raises(OSError, match="sync failed"):
+        write_atomically(path, b"lost")
+    assert read_files(path.parent) == {"key.pem": b"new"}
