@@ -54,6 +54,8 @@ INVALID_FILES = {
     "32-bit": CLEAN.replace("1.5", f"{SECRET}e99"),
     "'time', data row 1: .* ISO 8601": CLEAN.replace("2024-01-31T13:45:00Z", "01/02/2024"),
     "does not exist": CLEAN.replace("01-31", "02-31"),
+    "quote is not closed": f'label,shop\n0,a\n1,"{SECRET}\n0,b\n',
+    "data row 2001: an integer has leading": "x,label\n" + "1,0\n" * 2000 + "01,1\n",
     "row 6 has 5 fields": CLEAN + f"1,5,{SECRET},,0\n",
     "data row 5: the label is not 0, 1": CLEAN + f"1,a,,{SECRET}\n",
     "data row 5: the label is missing": CLEAN + f"{SECRET},a,,\n",

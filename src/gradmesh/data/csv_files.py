@@ -38,6 +38,7 @@ def read_csv(file: Path, selection: ColumnSelection) -> Iterator[dict[str, pa.Ar
         return
     indices = selection.match_header(file, header.names)
     for block in _read_blocks(file, header):
+        _check_quotes_closed(file, block, header.delimiter)
         block = _drop_blank_rows(block)
         yield {name: block.column(index) for name, index in indices.items()}
 
@@ -101,7 +102,11 @@ def _read_blocks(file: Path, header: _Header) -> Iterator[pa.RecordBatch]:
                     newlines_in_values=True,
                     invalid_row_handler=handle_invalid_row,
                 ),
-                arrow_csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
+                arrow_csv.ConvertOptions(
+                    column_types=dict.fromkeys(names, pa.string()),
+                    null_values=[""],
+                    strings_can_be_null=True,
+                ),
             )
     except pa.ArrowInvalid as error:
         if problems:
@@ -111,10 +116,20 @@ def _read_blocks(file: Path, header: _Header) -> Iterator[pa.RecordBatch]:
         raise
 
 
+def _check_quotes_closed(file: Path, block: pa.RecordBatch, delimiter: str) -> None:
+    """Arrow reads an unclosed quote in the last column as one value with all remaining rows."""
+    for value in block.columns[-1][-1:].drop_null().to_pylist():
+        continuation = value.partition("\n")[2]
+        if continuation.count(delimiter) >= max(block.num_columns - 1, 1):
+            raise InputError(
+                f"{file}: a quote is not closed in the last column; close or remove it"
+            )
+
+
 def _drop_blank_rows(block: pa.RecordBatch) -> pa.RecordBatch:
     masks = []
     for values in block.columns:
-        masks.append(pc.not_equal(pc.ascii_trim_whitespace(values), ""))
+        masks.append(pc.not_equal(pc.ascii_trim_whitespace(values), "").fill_null(False))
         if masks[-1].false_count == 0:
             return block
     return block.filter(reduce(pc.or_, masks))

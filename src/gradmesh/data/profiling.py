@@ -30,9 +30,10 @@ _FORMATTED_NUMBER_PATTERN = (
     rf"^[-+\x{{2212}}('=\x22]*({_CURRENCY}\pZ|\p{{Sc}}\pZ?)?-?[.,]?\d[\d.,'\x{{2019}}\pZ]*"
     rf"(e[+-]?\d+)?({_CURRENCY}|\p{{Sc}}|%|\pZ\pL{{1,3}})?[-)\x22]?$"
 )
+_ZERO_PADDED_PATTERN = r"^0\d+$"
 # The first matching pattern gives a string's form: in CSV, and in a column declared as strings.
 _FORM_PATTERNS = (
-    (r"^0\d+$", "zero_padded", "string_key"),
+    (_ZERO_PADDED_PATTERN, "zero_padded", "string_key"),
     (r"^[+-]?\d+$", "number", "string_key"),
     (values.NUMBER_PATTERN, "number", "string_number"),
     (values.BOOLEAN_PATTERN, "boolean", "boolean"),
@@ -52,7 +53,8 @@ _AMBIGUITIES = {
     "string_number": "numbers are stored as strings; add the column to data.numeric",
 }
 _ALTERNATIVE = ", or add the column to data.categorical or data.ignore"
-_MAX_KEY_LIKE_RUN = 1000
+# A chunk with more numbers or timestamps than this, and nothing else, is not categorical.
+_MAX_NUMERIC_KEY_COUNT = 1000
 
 
 class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -88,10 +90,10 @@ class ColumnProfiler:
         """Summarize `column` for each kind that it can still turn out to have."""
         if self._role == "categorical":
             self._add_keys(column)
-        elif self._role == "numeric" or values.is_number_type(column.values.type):
+        elif self._role == "numeric" or _has_only_numbers(column):
             self._form_counts["number"] += self._add_numbers(column)
             self._has_all_keys = False
-        elif values.is_timestamp_type(column.values.type):
+        elif _has_only_timestamps(column):
             self._form_counts["timestamp"] += self._add_timestamps(column)
             self._has_all_keys = False
         elif pa.types.is_string(column.values.type):
@@ -131,8 +133,8 @@ class ColumnProfiler:
 
     def _add_strings(self, column: Column) -> None:
         """Count distinct values by form, so that a frequent placeholder cannot decide the kind."""
-        text = values.normalize_text(column.values)
-        remaining = text.unique().drop_null()
+        remaining = values.normalize_text(column.values.unique()).drop_null()
+        is_long_run = len(remaining) > _MAX_NUMERIC_KEY_COUNT
         forms = set()
         for pattern, untyped_form, typed_form in _FORM_PATTERNS:
             is_match = pc.match_substring_regex(remaining, pattern)
@@ -142,6 +144,7 @@ class ColumnProfiler:
             forms.add(form)
             self._form_counts[form] += is_match.true_count
             if form in _AMBIGUITIES and form not in self._ambiguity_errors:
+                text = values.normalize_text(column.values)
                 row_index = pc.index(text, remaining.filter(is_match)[0]).as_py()
                 problem = _AMBIGUITIES[form] + _ALTERNATIVE
                 self._ambiguity_errors[form] = column.build_error(problem, row_index)
@@ -150,8 +153,7 @@ class ColumnProfiler:
             self._add_numbers(column)
         elif forms == {"timestamp"}:
             self._add_timestamps(column)
-        # A long run of numbers or timestamps rules out the categorical kind, so skip hashing it.
-        if forms in ({"number"}, {"timestamp"}) and len(text) > _MAX_KEY_LIKE_RUN:
+        if forms in ({"number"}, {"timestamp"}) and is_long_run:
             self._has_all_keys = False
         else:
             self._add_keys(column)
@@ -174,3 +176,25 @@ class ColumnProfiler:
     def _add_keys(self, column: Column) -> None:
         digests = keys.compute_digests(keys.hash_keys(column)[0])
         self._key_sketch = keys.build_sketch([*self._key_sketch, *digests.tolist()])
+
+
+def _has_only_numbers(column: Column) -> bool:
+    """Return whether `column` is numeric by its type, or by a test that is fast for CSV."""
+    if column.is_typed:
+        return values.is_number_type(column.values.type)
+    floats = values.cast_plain_numbers(column.values)
+    return (
+        floats is not None
+        and pc.is_finite(floats).true_count > _MAX_NUMERIC_KEY_COUNT
+        and pc.match_substring_regex(column.values, _ZERO_PADDED_PATTERN).true_count == 0
+    )
+
+
+def _has_only_timestamps(column: Column) -> bool:
+    if not pa.types.is_string(column.values.type):
+        return values.is_timestamp_type(column.values.type)
+    value_count = len(column.values) - column.values.null_count
+    return (
+        value_count > _MAX_NUMERIC_KEY_COUNT
+        and values.cast_plain_timestamps(column.values) is not None
+    )

@@ -17,6 +17,7 @@ from pathlib import Path
 from shutil import rmtree
 
 import numpy as np
+import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
@@ -174,6 +175,8 @@ class ShardSampler:
 def _read_sources(sources: _Sources, encoding: FeatureEncoding) -> Iterator[Rows]:
     for file, row_groups in sources:
         yield from map(pack_rows, encode_file(file, encoding, row_groups=row_groups))
+    # The allocator would keep the decoding buffers, in each of up to 1,000 processes.
+    pa.default_memory_pool().release_unused()
 
 
 def _locate_part(sizes: NDArray[np.int64], start: int, position: int) -> tuple[int, range]:

@@ -3,6 +3,8 @@
 A value is converted, recognized as null, or rejected. It is never replaced silently.
 """
 
+from contextlib import suppress
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -21,7 +23,8 @@ NULL_TOKENS = ("", "null", "nan", "n/a", "#n/a", "<na>", "\\n")
 # These can be keys ("NA" is Namibia), so they are nulls only in numeric and timestamp columns.
 _NUMERIC_NULL_TOKENS = (*NULL_TOKENS, "na", "nat", "none", "-", "?")
 
-MAX_MAGNITUDE = float(np.finfo(np.float32).max)
+_MAX_MAGNITUDE = float(np.finfo(np.float32).max)
+_PREFIX_LENGTH = 32
 _TICKS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
 
@@ -48,6 +51,16 @@ def replace_aliases(text: pa.Array, aliases: dict[str, str]) -> pa.Array:
     return pc.coalesce(pa.array(list(aliases.values())).take(alias_indices), text)
 
 
+def cast_plain_numbers(values: pa.Array) -> pa.Array | None:
+    """Return `values` as floats, or None if any of them needs more than a cast."""
+    return _cast_to_first_valid_type(values, [pa.float64()])
+
+
+def cast_plain_timestamps(text: pa.Array) -> pa.Array | None:
+    """Return `text` as timestamps, or None if any value needs more than a cast."""
+    return _cast_to_first_valid_type(text, [pa.timestamp("us"), pa.timestamp("us", "UTC")])
+
+
 def parse_numbers(column: Column) -> NDArray[np.float64]:
     """Return the values of `column`, with NaN for nulls and infinities."""
     numbers = _convert_to_floats(
@@ -56,7 +69,7 @@ def parse_numbers(column: Column) -> NDArray[np.float64]:
         "the value is not a number; write numbers like -1234.5, without decimal commas, "
         "thousands separators or units, and leave missing values empty",
     )
-    is_too_large = np.abs(numbers) > MAX_MAGNITUDE
+    is_too_large = np.abs(numbers) > _MAX_MAGNITUDE
     if is_too_large.any():
         _reject_rows(
             column,
@@ -80,24 +93,9 @@ def parse_labels(column: Column) -> NDArray[np.float32]:
 
 def parse_timestamps(column: Column) -> NDArray[np.float64]:
     """Return whole seconds since 1970 in UTC, with NaN for nulls. No time zone means UTC."""
-    problem = "the value is not an ISO 8601 timestamp; write it like 2024-01-31T13:45:00Z"
     values = column.values
     if pa.types.is_string(values.type):
-        text = normalize_text(values)
-        _require_pattern(column, text, TIMESTAMP_PATTERN, problem)
-        has_zone = pc.match_substring_regex(text, f"{_TIME_PATTERN}{_ZONE_PATTERN}$")
-        text = pc.replace_substring_regex(text, r"\.\d+", "")
-        text = pc.replace_substring(pc.ascii_upper(text), "UTC", "Z")
-        text = pc.replace_substring_regex(text, " ([Z+-])", r"\1")
-        try:
-            values = pc.coalesce(
-                pc.if_else(has_zone, text, None).cast(pa.timestamp("s", "UTC")),
-                pc.if_else(has_zone, None, text)
-                .cast(pa.timestamp("s"))
-                .cast(pa.timestamp("s", "UTC")),
-            )
-        except pa.ArrowInvalid:
-            raise column.build_error("a date or time does not exist; correct it") from None
+        values = cast_plain_timestamps(values) or _parse_timestamp_text(column)
     elif pa.types.is_date(values.type):
         values = values.cast(pa.timestamp("ms"))
     elif not pa.types.is_timestamp(values.type):
@@ -107,15 +105,41 @@ def parse_timestamps(column: Column) -> NDArray[np.float64]:
     return np.where(is_null, np.nan, ticks // _TICKS_PER_SECOND[values.type.unit])
 
 
+def _cast_to_first_valid_type(values: pa.Array, data_types: list[pa.DataType]) -> pa.Array | None:
+    for data_type in data_types:
+        with suppress(pa.ArrowInvalid):
+            # A failing cast is slow because it formats an error for every value, so test a prefix.
+            values[:_PREFIX_LENGTH].cast(data_type, safe=False)
+            return values.cast(data_type, safe=False)
+    return None
+
+
+def _parse_timestamp_text(column: Column) -> pa.Array:
+    text = normalize_text(column.values)
+    problem = "the value is not an ISO 8601 timestamp; write it like 2024-01-31T13:45:00Z"
+    _require_pattern(column, text, TIMESTAMP_PATTERN, problem)
+    has_zone = pc.match_substring_regex(text, f"{_TIME_PATTERN}{_ZONE_PATTERN}$")
+    text = pc.replace_substring_regex(text, r"\.\d+", "")
+    text = pc.replace_substring(pc.ascii_upper(text), "UTC", "Z")
+    text = pc.replace_substring_regex(text, " ([Z+-])", r"\1")
+    utc_type = pa.timestamp("s", "UTC")
+    try:
+        return pc.coalesce(
+            pc.if_else(has_zone, text, None).cast(utc_type),
+            pc.if_else(has_zone, None, text).cast(pa.timestamp("s")).cast(utc_type),
+        )
+    except pa.ArrowInvalid:
+        raise column.build_error("a date or time does not exist; correct it") from None
+
+
 def _convert_to_floats(
     column: Column, aliases: dict[str, str], problem: str
 ) -> NDArray[np.float64]:
     values = column.values
     if not (pa.types.is_string(values.type) or is_number_type(values.type)):
         raise column.build_error(f"the type is {values.type}; convert the column to numbers")
-    try:
-        floats = values.cast(pa.float64(), safe=False)
-    except pa.ArrowInvalid:
+    floats = cast_plain_numbers(values)
+    if floats is None:
         text = replace_aliases(normalize_text(values), aliases)
         _require_pattern(column, text, NUMBER_PATTERN, problem)
         floats = text.cast(pa.float64())
