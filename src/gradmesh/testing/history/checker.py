@@ -1,0 +1,53 @@
+"""Checks a whole history."""
+
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from gradmesh.testing.history.conservation import check_conservation
+from gradmesh.testing.history.files import read_histories
+from gradmesh.testing.history.links import check_link
+from gradmesh.testing.history.recorder import History
+from gradmesh.testing.history.replay import Evidence
+from gradmesh.testing.history.report import HistoryReport
+from gradmesh.testing.history.worker import WorkerChecker
+
+
+def check_history(
+    history: History | Iterable[Path | str],
+    *,
+    damaged_disks: Iterable[int] = (),
+    expect_delivery: bool = False,
+    can_dial: Callable[[int, int], bool] | None = None,
+) -> HistoryReport:
+    """Check every start of every worker, from empty disks on.
+
+    Args:
+        history: A simulation's history, or the directories of `FileRecorder`s. If a worker moved
+            to another machine, its earlier directory must come first.
+        damaged_disks: The workers whose disk the test erased, corrupted or rolled back.
+        expect_delivery: Whether the job ran to its end with all members in contact. Then every
+            push must be settled, and a reset must have repaired every loss.
+        can_dial: Called with a dialer and a target. It must allow every link that was used.
+    """
+    events = history.events if isinstance(history, History) else read_histories(history)
+    evidence = Evidence(frozenset(damaged_disks))
+    report, ledgers, used_links = evidence.report, {}, set()
+    unchecked_indexes = set(events)
+    for index in sorted(events):
+        checker = WorkerChecker(index, evidence)
+        checker.check_events(events[index])
+        ledgers[index] = checker.ledger
+        used_links |= checker.used_links
+        unchecked_indexes.remove(index)
+        # Dropping each link once both its ends are known halves the peak memory.
+        for key in [key for key in evidence.links if unchecked_indexes.isdisjoint(key[::2])]:
+            check_link(key, evidence.links.pop(key), report)
+    check_conservation(ledgers, evidence, expect_delivery=expect_delivery)
+    report.counts["workers"] = len(ledgers)
+    if can_dial:
+        report.counts["links"] = len(used_links)
+        for dialer, target in sorted(used_links):
+            if not can_dial(dialer, target):
+                message = f"worker {dialer} used a link to worker {target}, which it may not dial"
+                report.add_finding("dial_rules", message)
+    return report
