@@ -1,0 +1,93 @@
+# Shuffling shards that do not fit in memory
+
+## Problem
+
+Transaction logs are sorted by time, and exports are sometimes sorted by label. A worker needs
+well-mixed batches from up to 2 TB in bounded memory, and after a crash it needs the same batches
+as an unbroken run. A streaming shuffle buffer gives neither: its contents depend on everything
+read before, and it mixes only neighbors.
+
+## Measure
+
+The variance of the mean of a column over consecutive rows, divided by that under independent
+sampling. 1 is ideal; 256 means that a 256-row batch is worth one row. It is given for one batch
+and for 100 consecutive batches, because an optimizer averages over steps and a slow bias hurts it
+more than noise. The shard has 8M rows in row groups of 20,000, and memory holds 400,000 rows
+(block windows use a quarter of that). "Time" is the row index. "Burst" is a flag on the first 1%
+of the rows: the label in a label-sorted file. One seed.
+
+The first ten rows are simulations of the row order in NumPy. The last two run `ShardSampler`.
+
+| Order | Time, 1 batch | Time, 100 | Burst, 1 batch | Burst, 100 |
+|---|---|---|---|---|
+| File order | 256 | 25,600 | 256 | 24,695 |
+| Consecutive chunks, shuffled in memory | 255 | 25,528 | 50 | 4,831 |
+| Row groups in random order, each shuffled | 255 | 15,574 | 255 | 17,002 |
+| 20 random row groups at a time | 15.7 | 1,432 | 17.8 | 1,646 |
+| 20 stratified row groups at a time | 1.01 | 2.9 | 11.3 | 1,016 |
+| Random 1,024-row blocks | 3.2 | 212 | 3.7 | 247 |
+| Stratified 1,024-row blocks | 1.02 | 2.1 | 1.05 | 5.8 |
+| Random 32-row blocks | 1.07 | 8.4 | 1.05 | 6.2 |
+| Stratified 32-row blocks | 1.00 | 0.88 | 1.01 | 0.90 |
+| Uniform permutation | 1.00 | 1.00 | 1.00 | 0.94 |
+| `ShardSampler`, labels mixed: 12 segments | 1.14 | 14.8 | 6.0 | 495 |
+| `ShardSampler`, sorted by label: block cache | 1.00 | 0.88 | 0.99 | 0.78 |
+
+"Stratified" means that each run of consecutive items gives exactly one item to each window. By
+itself it takes the 100-batch time figure from 212 to 2.1 at the same I/O cost. Smaller blocks by
+themselves take it from 212 to 8.4.
+
+A uniform permutation on disk needs one read for each row. With `pread` on a 320 MB file of 80-byte
+rows, a batch cost 337 µs from the page cache and 15.7 ms after the file was evicted from it.
+With 32-row blocks it cost 13 µs and 291 µs. The blocks shuffle as well, at a 27th to a 54th of the
+cost.
+
+## Decision
+
+1. A shard that fits 64 MiB is permuted in memory: 12 µs a batch.
+2. Otherwise rows are encoded into a cache file and read as stratified 32-row blocks: 41 to 46 µs a
+   batch. PyArrow cannot seek inside a row group or a compressed CSV file, so these need the copy.
+3. The copy takes time and disk in proportion to the shard, which 2 TB cannot afford. Parquet with
+   many row groups is therefore cut into stratified segments of at least 32 row groups, and 1 or 2
+   applies to one segment at a time.
+4. The table shows that no choice of whole row groups mixes a label-sorted file: most segments
+   have no positive row. The footers hold the label's minimum and maximum, so the sampler detects
+   this without reading rows, and copies the whole shard. It starts slowly and trains correctly.
+
+Every generator is seeded by its position in the row sequence, so the only state is the step.
+
+The cache is not synced, because it is recomputable. Each block has a checksum seeded with its
+index, and the row count is in the file name, so a torn, zeroed or truncated file is rebuilt. Reuse
+takes a restart on a 4M-row CSV file from 6.5 s to 0.04 s.
+
+Start time, for a directory of hard links to one 36 MB file with eight row groups (so all reads
+hit the page cache); three runs each, one for the last:
+
+| Shard | Footers | First segment |
+|---|---|---|
+| 0.6 GB | at most 0.01 s | 1.5 to 1.7 s |
+| 5.8 GB | 0.03 to 0.05 s | 1.4 to 1.6 s |
+| 58 GB | 0.34 to 0.52 s | 1.5 to 1.9 s |
+| 575 GB | 4.7 s | 2.1 s |
+
+## Many processes on one machine
+
+A forked worker with a Parquet shard has one thread. With CSV it has three, because Arrow's
+streaming reader starts helpers even with `use_threads=False`; they idle after loading. Calling
+`release_unused` after decoding took a forked worker with 25,000 rows from 16.7 MB to 11.4 MB of
+private memory for Parquet, and from 28 MB to 18 MB for CSV. Releasing with
+`ARROW_DEFAULT_MEMORY_POOL=system` left 7 MB for both; a launcher has to set that before it imports
+PyArrow.
+
+## Wrong guesses and open problems
+
+- I expected segments of 32 row groups to match the simulated 20. They are worse (14.8 against
+  2.9). The likely cause is that 12 segments do not divide 400 row groups, so only some segments
+  get one from the end of the file. I did not isolate it.
+- Segments do not mix a burst that is confined to a few row groups of a file whose labels are
+  otherwise mixed (495 above). Each row still has equal weight in each epoch.
+- The next segment is decoded when it is needed, not ahead of time. That pause is 0.24 s for
+  16,384-row groups and 1.5 s for 131,072-row groups. Decoding a share of it in each step would
+  remove the pause without a thread, at twice the memory or cache size.
+- Reading footers is linear in the file count, at 0.3 ms a file. Caching them would remove that
+  from a restart.
