@@ -3,12 +3,16 @@
 journal/optimizer-defaults.md has the measurements behind the defaults.
 """
 
+import math
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
 OptimizerName = Literal["sgd", "momentum", "adam", "adamw"]
 ScheduleName = Literal["linear", "cosine", "constant"]
+
+_LOGISTIC_L2 = 1e-4
+_MLP_L2_PER_DEVIATION = 0.004
 
 _PositiveInt = Annotated[int, Meta(ge=1)]
 _PositiveFloat = Annotated[float, Meta(gt=0, le=1e6)]
@@ -25,14 +29,28 @@ class ModelConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         hidden_sizes: The width of each hidden layer of the MLP.
         embedding_size: The width of the MLP's embedding of one categorical value.
         factory: "module:function", called with this config and the encoding to create a `Trainer`.
-        l2: Adds 0.5 * l2 * |weights|^2 to the objective. Biases are not penalized.
+        l2: Adds 0.5 * l2 * |weights|^2 to the objective. Biases are not penalized. None selects
+            the default of `kind`; read the value with `compute_l2`.
     """
 
     kind: Literal["logistic", "mlp"] = "logistic"
     hidden_sizes: Annotated[tuple[_PositiveInt, ...], Meta(min_length=1)] = (32,)
     embedding_size: _PositiveInt = 4
     factory: _FactoryName | None = None
-    l2: _NonNegativeFloat = 1e-4
+    l2: _NonNegativeFloat | None = None
+
+    def compute_l2(self, positive_rate: float) -> float:
+        """Return `l2`, or its default for labels whose mean is `positive_rate`.
+
+        A hidden unit survives the penalty if its gradient exceeds a threshold proportional to l2.
+        The MLP's default therefore scales like the gradient's sampling noise, which is
+        proportional to the standard deviation of the label.
+        """
+        if self.l2 is not None:
+            return self.l2
+        if self.kind == "mlp":
+            return _MLP_L2_PER_DEVIATION * math.sqrt(positive_rate * (1 - positive_rate))
+        return _LOGISTIC_L2
 
 
 class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -62,6 +80,6 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     warmup_fraction: _Fraction = 0.02
     momentum: _Fraction = 0.9
     beta2: _Fraction = 0.999
-    epsilon: _PositiveFloat = 1e-3
+    epsilon: _PositiveFloat = 0.003
     weight_decay: _NonNegativeFloat = 0.01
     seed: Annotated[int, Meta(ge=0)] = 0

@@ -27,7 +27,7 @@ class LogisticTrainer:
                 TensorSpec("bias", (1,), is_penalized=False),
             ]
         )
-        self._penalty = L2Penalty(self.layout, config.l2)
+        self._penalty = L2Penalty(self.layout, config.compute_l2(encoding.positive_rate))
         self._positive_rate = encoding.positive_rate
 
     def create_parameters(self, seed: int) -> FloatVector:

@@ -28,15 +28,18 @@ class MlpTrainer:
             tensors.append(TensorSpec(f"layers.{index}.weight", shape))
             tensors.append(TensorSpec(f"layers.{index}.bias", shape[1:], is_penalized=False))
         self.layout = ParameterLayout(tensors)
-        self._penalty = L2Penalty(self.layout, config.l2)
+        self._penalty = L2Penalty(self.layout, config.compute_l2(encoding.positive_rate))
         self._positive_rate = encoding.positive_rate
 
     def create_parameters(self, seed: int) -> FloatVector:
         generator = np.random.default_rng(seed)
         parameters = np.zeros(self.layout.parameter_count, dtype=np.float32)
         _, layers = self._split_layers(parameters)
-        for weight, _ in layers:
+        # Embeddings start at zero, so that a key absent from the training data has no effect.
+        # Without numeric features, only a non-zero bias then gives a hidden unit a gradient.
+        for weight, bias in layers:
             weight[:] = generator.standard_normal(weight.shape) / np.sqrt(len(weight))
+            bias[:] = 0.1 * generator.standard_normal(bias.shape)
         layers[-1][1][:] = compute_prior_logit(self._positive_rate)
         return parameters
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from gradmesh.errors import InputError
+from gradmesh.storage.files import create_directory, sync_directory
 
 
 @contextmanager
@@ -17,7 +18,7 @@ def open_output_file(path: Path) -> Iterator[BinaryIO]:
         raise InputError(f"{path}: the output exists and is not a regular file. Name another path.")
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
     try:
-        path.parent.mkdir(parents=True, exist_ok=True)
+        create_directory(path.parent)
         stream = temporary_path.open("xb")
     except OSError as error:
         raise InputError(
@@ -31,8 +32,4 @@ def open_output_file(path: Path) -> Iterator[BinaryIO]:
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)
-    descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    sync_directory(path.parent)

@@ -5,10 +5,10 @@ import math
 from gradmesh.training.config import OptimizerName, TrainingConfig
 
 _DEFAULT_LEARNING_RATES: dict[OptimizerName, float] = {
-    "sgd": 0.1,
-    "momentum": 0.1,
-    "adam": 0.003,
-    "adamw": 0.003,
+    "sgd": 1.0,
+    "momentum": 1.0,
+    "adam": 0.1,
+    "adamw": 0.1,
 }
 
 
