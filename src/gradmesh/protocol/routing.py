@@ -3,7 +3,7 @@
 Every worker derives the same permutation of each site's dialable workers for a slot and an epoch.
 Inside a site, a dialable worker dials its successor in the permutation, so each slot is one cycle
 through the site and the pulls are doubly stochastic. Other dialers spread evenly over the
-permutation. The last slot crosses sites. Slots change epoch at different rounds, so a worker never
+permutation. Every second slot crosses sites. Slots change epoch at different rounds, so a worker never
 replaces all its connections at once.
 """
 
@@ -33,7 +33,10 @@ class Router:
             if site in dials and workers and workers != [index]
         }
         self._local_sites = [site for site in self._groups if member and site == member.site]
-        self._remote_sites = [site for site in self._groups if site not in self._local_sites]
+        # Listing sites cyclically from the own one makes each rotation a matching between sites.
+        names = list(membership.sites)
+        start = names.index(member.site) if member else 0
+        self._remote_sites = [s for s in names[start + 1 :] + names[:start] if s in self._groups]
         self._rank = sum(
             other.index < index and other.site == member.site
             for other in membership.members.values()
@@ -59,9 +62,9 @@ class Router:
         return [peer for peer in selected if peer is not None]
 
     def _iterate_candidates(self, slot: int, epoch: int) -> Iterator[int]:
-        rotation = (self._rank + epoch + slot) % max(1, len(self._remote_sites))
+        rotation = (self._rank + epoch + slot // 2) % max(1, len(self._remote_sites))
         remote_sites = self._remote_sites[rotation:] + self._remote_sites[:rotation]
-        if slot == self._slot_count - 1:
+        if slot % 2:
             sites = remote_sites + self._local_sites
         else:
             sites = self._local_sites + remote_sites

@@ -9,20 +9,18 @@ from gradmesh.protocol.settings import TrackingConfig
 from gradmesh.protocol.state import WorkerState
 from gradmesh.protocol.steps import StepResult
 
-# On balanced routes the push-sum weight varies around 1, and dividing by it only adds noise.
-_UNSCALED_WEIGHT = 2.0
-
 
 def compute_correction(state: WorkerState) -> FloatVector:
     """Return what the local steps add to each minibatch gradient.
 
     A gateway holds the tracker mass of many workers. Its tracker is divided by its push-sum weight,
-    so that its steps are no larger than those of others.
+    so that its steps are no larger than those of others. A small weight is never divided by, because
+    that of an outbound-only worker falls to zero.
     """
     correction = convert_to_float(state.ledger.balance, state.model.dtype)
     weight = 1 + float(correction[WEIGHT_INDEX])
-    if weight > _UNSCALED_WEIGHT:
-        correction -= (1 - _UNSCALED_WEIGHT / weight) * (state.smoothed_gradient + correction)
+    if weight > 1:
+        correction -= (1 - 1 / weight) * (state.smoothed_gradient + correction)
     return correction[: len(state.model)]
 
 

@@ -1,17 +1,22 @@
 """Weight tests with a random topology, random timing and a random mix of all faults.
 
 Faults end in the first part of the run, apart from a few permanent ones that leave a connected
-majority. The rest of the run is long enough for the model to converge.
+majority.
 """
 
+import dataclasses
 import random
-from typing import Any
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
 
 from gradmesh.protocol.membership import Amendment, Member, Membership, Site
 from gradmesh.protocol.settings import GenerationConfig, NetworkConfig, ProtocolSettings
 from gradmesh.testing import faults
 from gradmesh.testing.quadratic import create_topology, create_weight_test
 from gradmesh.testing.scenario import Scenario, Timing, decode_amendment
+
+WindowType = TypeVar("WindowType", bound=faults.Window)
 
 _ROUNDS = 700
 _FAULT_PERIOD = 0.35
@@ -67,6 +72,24 @@ def create_random_scenario(seed: int) -> Scenario:
             jitter=rng.choice((0.1, 0.9)),
         ),
         amendments=amendments,
+    )
+
+
+def extend_scenario(scenario: Scenario, factor: int) -> Scenario:
+    """Return a scenario with `factor` times the rounds and the same faults in the same rounds."""
+
+    def scale_window(window: WindowType) -> WindowType:
+        values = {name: getattr(window, name, None) for name in ("start", "end", "backup")}
+        return replace(window, **{name: value / factor for name, value in values.items() if value})
+
+    plan = scenario.faults
+    return dataclasses.replace(
+        scenario,
+        settings=replace(scenario.settings, rounds=scenario.settings.rounds * factor),
+        faults=faults.FaultPlan(
+            messages=scale_window(plan.messages), faults=tuple(map(scale_window, plan.faults))
+        ),
+        amendments=[(start / factor, amendment) for start, amendment in scenario.amendments],
     )
 
 
