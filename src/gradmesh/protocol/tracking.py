@@ -14,8 +14,8 @@ def compute_correction(state: WorkerState) -> FloatVector:
     """Return what the local steps add to each minibatch gradient.
 
     A gateway holds the tracker mass of many workers. Its tracker is divided by its push-sum weight,
-    so that its steps are no larger than those of others. A small weight is never divided by, because
-    that of an outbound-only worker falls to zero.
+    so that its steps are no larger than those of others. A small weight is never divided by,
+    because that of an outbound-only worker falls to zero.
     """
     correction = convert_to_float(state.ledger.balance, state.model.dtype)
     weight = 1 + float(correction[WEIGHT_INDEX])
