@@ -72,14 +72,14 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """
 
     rounds: _PositiveInt = 2000
-    batch_size: _PositiveInt = 256
-    local_steps: _PositiveInt = 4
+    batch_size: _PositiveInt = 512
+    local_steps: _PositiveInt = 2
     optimizer: OptimizerName = "adam"
     learning_rate: _PositiveFloat | None = None
     schedule: ScheduleName = "linear"
     warmup_fraction: _Fraction = 0.02
     momentum: _Fraction = 0.9
     beta2: _Fraction = 0.999
-    epsilon: _PositiveFloat = 0.003
+    epsilon: _PositiveFloat = 1e-3
     weight_decay: _NonNegativeFloat = 0.01
     seed: Annotated[int, Meta(ge=0)] = 0

@@ -7,8 +7,8 @@ from gradmesh.training.config import OptimizerName, TrainingConfig
 _DEFAULT_LEARNING_RATES: dict[OptimizerName, float] = {
     "sgd": 1.0,
     "momentum": 1.0,
-    "adam": 0.1,
-    "adamw": 0.1,
+    "adam": 0.05,
+    "adamw": 0.05,
 }
 
 
