@@ -15,6 +15,7 @@ from gradmesh.protocol.heartbeats import WINDOW_SIZE, HeartbeatTable, Phase
 from gradmesh.protocol.settings import ProtocolSettings
 
 _MIN_CLOCK_SAMPLE_SIZE = 5
+_MEMBERS_PER_LIAR = 20
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,6 +26,7 @@ class Limits:
         lead_rounds: How far a worker may run ahead of the clock.
         stale_rounds: The difference in `model_round` beyond which two models are not mixed.
         tick_seconds: The interval between heartbeats.
+        tolerated_count: The number of members that may lie, which is 5% of them, rounded down.
     """
 
     lead_rounds: int
@@ -32,6 +34,7 @@ class Limits:
     audit_rounds: int
     liveness_seconds: float
     tick_seconds: float
+    tolerated_count: int
 
 
 def compute_limits(settings: ProtocolSettings, member_count: int) -> Limits:
@@ -44,6 +47,7 @@ def compute_limits(settings: ProtocolSettings, member_count: int) -> Limits:
         audit_rounds=settings.generations.audit_rounds * window_count,
         liveness_seconds=timeout * window_count,
         tick_seconds=timeout / 8 * math.sqrt(window_count),
+        tolerated_count=member_count // _MEMBERS_PER_LIAR,
     )
 
 

@@ -15,6 +15,7 @@ from gradmesh.protocol.mixing import Mixer
 from gradmesh.protocol.online_audit import AuditTable
 from gradmesh.protocol.routing import Router
 from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol.signatures import KeyedHashSigner, Signer
 from gradmesh.protocol.state import WorkerState
 
 # An incarnation is a counter followed by this many random bits.
@@ -38,6 +39,7 @@ class WorkerContext:
         self.state = state
         self.index = state.ledger.index
         self.nonce = nonce
+        self.signer: Signer = KeyedHashSigner(self.index)
         self.phase = Phase.RECOVERING
         self.actions: list[Action] = []
         self.isolated_round_count = 0
@@ -56,6 +58,14 @@ class WorkerContext:
 
     def log(self, event: str, message: str, *, is_warning: bool = False) -> None:
         self.actions.append(Log(event, message, is_warning))
+
+    def report_liar(self, peer: int, reason: str) -> None:
+        """Act on first-hand proof that `peer` does not follow the protocol."""
+        self.log("liar", f"worker {peer}: {reason}", is_warning=True)
+
+    def is_excluded(self, peer: int) -> bool:
+        """Return whether `peer` is left out of votes, completion and the choice of neighbors."""
+        return False
 
     def get_view(self, now: float) -> ClusterView:
         """Return the view as of the latest change to the heartbeat table."""

@@ -1,6 +1,6 @@
 """The inputs of a simulation."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -38,6 +38,7 @@ class Scenario:
         create_observer: Called with the worker index at every start.
         amendments: Membership changes, each with the fraction of the run at which it is issued.
         core_type: Replaced by tests that plant bugs.
+        core_types: The workers that run another core than `core_type`, by index.
     """
 
     settings: ProtocolSettings
@@ -51,6 +52,7 @@ class Scenario:
     create_observer: Callable[[int], Observer] = lambda _: Observer()
     amendments: Sequence[tuple[float, Amendment]] = ()
     core_type: type[WorkerCore] = WorkerCore
+    core_types: Mapping[int, type[WorkerCore]] = field(default_factory=dict)
 
     def create_membership(self, amendment_count: int = 0) -> Membership:
         """Return the membership after some amendments."""

@@ -148,7 +148,8 @@ class SimulatedWorker:
             self._solver.restore_state(state.solver_state)
         membership = scenario.create_membership(self._amendment_count)
         nonce = self._rng.getrandbits(64)
-        self.core = scenario.core_type(scenario.settings, membership, state, nonce, self._now)
+        core_type = scenario.core_types.get(self.index, scenario.core_type)
+        self.core = core_type(scenario.settings, membership, state, nonce, self._now)
         self._timer_deadline = math.inf
         self.dispatch(lambda _: None)
 
