@@ -1,0 +1,80 @@
+"""The commands that put a job on several machines."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument, Option
+
+from gradmesh.cli import output
+from gradmesh.cli.parameters import JobPath, StatisticsDirectory
+
+app = typer.Typer()
+
+
+@app.command("check")
+def run_check_command(job_path: JobPath, statistics_directory: StatisticsDirectory = None) -> None:
+    """Check a job's settings, topology and data without starting it."""
+    from gradmesh.job import load_job
+    from gradmesh.runtime.preflight import check_job
+
+    has_addresses = any(site.addresses for site in load_job(job_path).sites)
+    output.print_plan(check_job(job_path, statistics_directory, needs_addresses=has_addresses))
+    print("the job is valid")
+
+
+@app.command("statistics")
+def run_statistics_command(
+    job_path: JobPath,
+    shard_path: Annotated[Path, Argument(metavar="SHARD", help="One worker's file or directory.")],
+    output_path: Annotated[Path, Option("--output", help="The .json file to write.")],
+) -> None:
+    """Summarize a shard, so that `provision` needs none of its rows."""
+    from gradmesh.runtime.statistics_file import write_statistics
+
+    statistics = write_statistics(job_path, shard_path, output_path)
+    print(f"wrote the statistics of {statistics.row_count} rows to {output_path}")
+
+
+@app.command("provision")
+def run_provision_command(
+    job_path: JobPath,
+    output_directory: Annotated[Path, Option(help="A new or empty directory for the kits.")],
+    statistics_directory: StatisticsDirectory = None,
+) -> None:
+    """Create the certificate authority, the manifest and one kit for each worker."""
+    from gradmesh.runtime.provision import provision_job
+
+    output.print_plan(provision_job(job_path, output_directory, statistics_directory))
+    print(
+        f"copy each {output_directory / 'worker-INDEX'} to its machine, and keep the rest private"
+    )
+
+
+@app.command("worker")
+def run_worker_command(
+    kit_directory: Annotated[Path, Argument(metavar="KIT", help="This worker's kit.")],
+    data_path: Annotated[Path, Option("--data", help="This worker's shard.")],
+    state_directory: Annotated[Path, Option(help="Its log and its result. Repeat it to resume.")],
+    listen: Annotated[
+        str | None, Option(help="The HOST:PORT to bind. By default, the port in the manifest.")
+    ] = None,
+    thread_count: Annotated[int, Option("--threads", min=1, help="BLAS threads.")] = 1,
+) -> None:
+    """Run one worker of a provisioned job."""
+    import logging
+
+    from gradmesh.runtime.factory_path import allow_factory_import
+    from gradmesh.runtime.host import WorkerHost
+    from gradmesh.runtime.kit import load_kit
+    from gradmesh.runtime.run_directory import MODEL_FILE_NAME
+    from gradmesh.runtime.topology import parse_address
+    from gradmesh.runtime.worker import run_worker
+
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    kit = load_kit(kit_directory)
+    allow_factory_import(kit.manifest.job.model.factory, Path.cwd())
+    host = WorkerHost(None if listen is None else parse_address(listen, "--listen"))
+    published = run_worker(kit, data_path, state_directory, host=host, thread_count=thread_count)
+    if published and published.progress.is_finished:
+        print(f"model: {state_directory / MODEL_FILE_NAME}")

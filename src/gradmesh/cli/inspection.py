@@ -1,0 +1,50 @@
+"""The commands that report on a running or stopped job."""
+
+from typing import Annotated
+
+import typer
+from typer import Option
+
+from gradmesh.cli import output
+from gradmesh.cli.parameters import IsJson, RunOrKit
+
+app = typer.Typer()
+
+
+@app.command("status")
+def run_status_command(path: RunOrKit, is_json: IsJson = False) -> None:
+    """Show each worker's round and state."""
+    from gradmesh.runtime.status import get_job_status
+
+    status = get_job_status(path)
+    if is_json:
+        output.print_json(status)
+        return
+    rows = [
+        [w.index, w.site, w.state, w.round, output.format_number(w.loss), w.pid]
+        for w in status.workers
+    ]
+    output.print_table([["worker", "site", "state", "round", "loss", "pid"], *rows])
+    audit = f"; online audit: {status.audit}" if status.audit else ""
+    print(f"job {status.job_id}: {status.total_rounds} rounds{audit}")
+
+
+@app.command("audit")
+def run_audit_command(
+    path: RunOrKit,
+    is_json: IsJson = False,
+    wait_seconds: Annotated[
+        float, Option(min=0, help="How long to wait for the first verdict of a running job.")
+    ] = 10.0,
+) -> None:
+    """Check that the trackers and the gradients have equal sums."""
+    from gradmesh.runtime.audit import audit_job
+
+    report = audit_job(path, wait_seconds)
+    if is_json:
+        output.print_json(report)
+    else:
+        output.print_audit(report)
+        if report.mode == "online" and report.verdict == "incomplete" and not report.snapshot_index:
+            print("  no snapshot is complete yet; one is taken every generations.audit_rounds")
+    output.exit_with_verdict(report)

@@ -1,0 +1,62 @@
+"""The `gradmesh` command. Each command imports what it needs, so that `--help` is fast."""
+
+import os
+import sys
+from typing import Annotated, Any
+
+import typer
+from typer.core import TyperGroup
+
+from gradmesh.cli import deployment, inspection, members, models, training
+from gradmesh.errors import GradmeshError, InputError
+
+
+class _ErrorReportingGroup(TyperGroup):
+    def invoke(self, ctx: Any) -> Any:
+        try:
+            return super().invoke(ctx)
+        except GradmeshError as error:
+            message, exit_code = str(error), error.exit_code
+        except OSError as error:
+            if error.filename is None:
+                raise
+            message = f"{error.filename}: {error.strerror}; check the path and its permissions"
+            exit_code = InputError.exit_code
+        print(f"error: {message}", file=sys.stderr)
+        raise typer.Exit(exit_code)
+
+
+app = typer.Typer(
+    cls=_ErrorReportingGroup,
+    no_args_is_help=True,
+    add_completion=False,
+    rich_markup_mode=None,
+    pretty_exceptions_enable=False,
+)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"gradmesh {version('gradmesh')}")
+        raise typer.Exit
+
+
+@app.callback()
+def configure_process(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print the version and exit.")
+    ] = False,
+) -> None:
+    """Train one model on private shards, with no central server.
+
+    Exit codes: 0 success, 1 failed run or audit, 2 bad input, 3 incomplete audit.
+    """
+    # OpenBLAS would start a thread for each core when NumPy is imported.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+
+for _commands in (training, inspection, models, deployment):
+    app.add_typer(_commands.app)
+app.add_typer(members.app, name="members")

@@ -1,0 +1,65 @@
+"""The commands that change the membership of a job."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument, Option
+
+app = typer.Typer(no_args_is_help=True, help="Add, remove or revoke workers, also in mid-run.")
+
+_KitsPath = Annotated[
+    Path, Argument(metavar="KITS", help="The output directory of `provision` or `train`.")
+]
+_Index = Annotated[int, Argument(min=0, help="The worker's index.")]
+
+
+@app.command("add")
+def run_add_command(
+    path: _KitsPath,
+    site: Annotated[str | None, Option(help="Required if the job has several sites.")] = None,
+    address: Annotated[
+        str | None, Option(help="HOST:PORT. Without it, a deployed worker is outbound-only.")
+    ] = None,
+    data_path: Annotated[Path | None, Option("--data", help="Its shard. A run needs it.")] = None,
+    statistics_path: Annotated[
+        Path | None, Option("--statistics", help="Its `statistics` file, for row weighting.")
+    ] = None,
+) -> None:
+    """Add a worker and write its kit."""
+    from gradmesh.runtime.members import add_member
+
+    index, kit_directory = add_member(
+        path, site=site, address=address, data_path=data_path, statistics_path=statistics_path
+    )
+    print(f"added worker {index} with the kit {kit_directory}")
+    run_deliver_command(path)
+
+
+@app.command("remove")
+def run_remove_command(path: _KitsPath, index: _Index) -> None:
+    """Remove a worker from the objective. It exits when it hears of this."""
+    from gradmesh.runtime.members import remove_member
+
+    remove_member(path, index, "remove")
+    run_deliver_command(path)
+
+
+@app.command("revoke")
+def run_revoke_command(path: _KitsPath, index: _Index) -> None:
+    """Remove a worker and refuse its certificate."""
+    from gradmesh.runtime.members import remove_member
+
+    remove_member(path, index, "revoke")
+    run_deliver_command(path)
+
+
+@app.command("deliver")
+def run_deliver_command(path: _KitsPath) -> None:
+    """Send the signed changes again, if no worker confirmed them."""
+    from gradmesh.runtime.members import deliver_amendments
+
+    if indexes := deliver_amendments(path):
+        print(f"workers {indexes} have logged the membership, and pass it on to the others")
+    else:
+        print("the membership is stored in the run, and workers read it when they start")

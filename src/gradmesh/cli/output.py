@@ -1,0 +1,86 @@
+"""Results as text or JSON, and their exit codes."""
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+import typer
+
+if TYPE_CHECKING:
+    from gradmesh.audit.offline import AuditReport
+    from gradmesh.runtime.preflight import JobPlan
+    from gradmesh.runtime.report import JobReport
+    from gradmesh.training.metrics import Metrics
+
+_AUDIT_EXIT_CODES = {"passed": 0, "failed": 1, "incomplete": 3}
+
+
+def print_json(value: object) -> None:
+    import msgspec
+
+    print(msgspec.json.encode(value).decode())
+
+
+def print_table(rows: Sequence[Sequence[object]]) -> None:
+    cells = [["-" if value is None else str(value) for value in row] for row in rows]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    for row in cells:
+        print("  ".join(map(str.ljust, row, widths)).rstrip())
+
+
+def print_metrics(columns: "dict[str, Metrics]") -> None:
+    """Print one column for each model."""
+    names = next(iter(columns.values())).__struct_fields__
+    rows = [[name, *(format_number(getattr(m, name)) for m in columns.values())] for name in names]
+    print_table([["metric", *columns], *rows])
+
+
+def format_number(value: float | None) -> str | None:
+    if value is None:
+        return None
+    return str(value) if isinstance(value, int) else f"{value:.5f}"
+
+
+def print_audit(report: "AuditReport") -> None:
+    error = "unknown" if report.relative_error is None else f"{report.relative_error:.3g}"
+    print(f"audit: {report.verdict}; relative error {error}; generation {report.generation}")
+    if report.missing_workers:
+        print(f"  not covered: workers {list(report.missing_workers)}")
+    for remainder in report.remainders:
+        print(
+            f"  generation {remainder.generation} has a remainder of norm {remainder.norm:.3g} "
+            f"from workers {list(remainder.workers)}"
+        )
+    for violation in report.violations:
+        print(f"  violation: {violation}")
+
+
+def print_report(report: "JobReport") -> None:
+    if report.missing_workers:
+        print(f"missing workers: {list(report.missing_workers)} did not finish")
+    resets = ", ".join(f"{reset.cause} (worker {reset.worker})" for reset in report.resets)
+    print(f"resets: {resets or 'none'}")
+    print(
+        f"consensus: {'reached' if report.has_consensus else 'FAILED'}; models differ by "
+        f"{report.model_distance:.2g}, and the tolerance is {report.consensus_tolerance:g}"
+    )
+    print_audit(report.audit)
+
+
+def print_plan(plan: "JobPlan") -> None:
+    manifest = plan.manifest
+    rows = [
+        [m.index, m.site, m.address or ("yes" if m.is_dialable else "no"), s.row_count, s.path]
+        for m, s in zip(manifest.members, plan.shards, strict=True)
+    ]
+    print_table([["worker", "site", "listens", "rows", "shard"], *rows])
+    print(f"features: {', '.join(manifest.encoding.get_column_names())}")
+    print(f"positive rate: {manifest.encoding.positive_rate:.4g}")
+    print(f"parameters: {plan.parameter_count}")
+
+
+def get_exit_code(report: "JobReport") -> int:
+    return _AUDIT_EXIT_CODES[report.audit.verdict] if report.has_consensus else 1
+
+
+def exit_with_verdict(report: "AuditReport") -> None:
+    raise typer.Exit(_AUDIT_EXIT_CODES[report.verdict])

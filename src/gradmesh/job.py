@@ -1,0 +1,94 @@
+"""The job file. docs/configuration.md describes each key."""
+
+from pathlib import Path
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct, field
+
+from gradmesh.config_file import convert_document, read_toml
+from gradmesh.data.config import DataConfig
+from gradmesh.errors import InputError
+from gradmesh.protocol.settings import (
+    GenerationConfig,
+    NetworkConfig,
+    ProtocolSettings,
+    TrackingConfig,
+)
+from gradmesh.training.config import ModelConfig, TrainingConfig
+
+# Rounds are 32-bit integers in messages.
+_MAX_ROUNDS = 1_000_000_000
+
+
+class SiteConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """One [[sites]] table.
+
+    Attributes:
+        workers: The number of workers. Sites take workers in index order.
+        dials: The sites that its workers may dial. None selects all.
+        addresses: "host:port" for each worker that accepts connections. Only `provision` uses it.
+    """
+
+    name: Annotated[str, Meta(min_length=1)]
+    workers: Annotated[int, Meta(ge=1)]
+    dials: tuple[str, ...] | None = None
+    addresses: tuple[str, ...] = ()
+
+
+class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The tables of a job file."""
+
+    data: DataConfig
+    model: ModelConfig = field(default_factory=ModelConfig)
+    training: TrainingConfig = field(default_factory=TrainingConfig)
+    network: NetworkConfig = field(default_factory=NetworkConfig)
+    tracking: TrackingConfig = field(default_factory=TrackingConfig)
+    generations: GenerationConfig = field(default_factory=GenerationConfig)
+    sites: tuple[SiteConfig, ...] = ()
+
+    def create_protocol_settings(self) -> ProtocolSettings:
+        return ProtocolSettings(
+            rounds=self.training.rounds,
+            seed=self.training.seed,
+            network=self.network,
+            tracking=self.tracking,
+            generations=self.generations,
+        )
+
+
+def load_job(path: Path) -> Job:
+    """Read and validate a job file. It opens no shard."""
+    document = read_toml(path)
+    job = convert_document(path, document, Job)
+    for message, is_violated in _list_contradictions(job, document).items():
+        if is_violated:
+            raise InputError(f"{path}: {message}")
+    return job
+
+
+def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
+    """Map the message of each rule to whether `job` violates it. An ignored key is a violation."""
+    model_keys, network = document.get("model", {}), job.network
+    rules = {
+        "model.kind and model.factory are both set; remove one of them": (
+            "kind" in model_keys and "factory" in model_keys
+        ),
+        'training.weight_decay has no effect; remove it, or set training.optimizer = "adamw"': (
+            "weight_decay" in document.get("training", {}) and job.training.optimizer != "adamw"
+        ),
+        f"training.rounds = {job.training.rounds} is above {_MAX_ROUNDS}; lower it": (
+            job.training.rounds > _MAX_ROUNDS
+        ),
+    }
+    is_logistic = job.model.kind == "logistic" and job.model.factory is None
+    for key in ("hidden_sizes", "embedding_size"):
+        message = f'model.{key} has no effect; remove it, or set model.kind = "mlp"'
+        rules[message] = is_logistic and key in model_keys
+    for key in ("start_timeout_seconds", "linger_seconds"):
+        message = (
+            f"network.{key} = {getattr(network, key):g} would expire before a worker is known to "
+            f"be absent; raise it to network.liveness_timeout_seconds = "
+            f"{network.liveness_timeout_seconds:g} or more"
+        )
+        rules[message] = getattr(network, key) < network.liveness_timeout_seconds
+    return rules

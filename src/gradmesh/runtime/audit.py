@@ -1,0 +1,91 @@
+"""`gradmesh audit`: the workers' online verdict, or the offline audit of a stopped run."""
+
+import time
+from pathlib import Path
+from typing import Literal
+
+from msgspec.structs import asdict
+
+from gradmesh.audit.offline import AuditReport, audit_states
+from gradmesh.protocol.status import AuditVerdict
+from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.runtime.states import read_member_states
+from gradmesh.storage.lock import is_directory_locked
+
+DEFAULT_WAIT_SECONDS = 10.0
+_POLL_SECONDS = 0.2
+_ALARM = "the online audit raised an alarm"
+
+
+class JobAudit(AuditReport, frozen=True, kw_only=True):
+    """`snapshot_index` is that of an online verdict, and 0 if there has been none."""
+
+    mode: Literal["online", "offline"]
+    snapshot_index: int = 0
+
+
+def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudit:
+    """Audit a run or the job of a kit. Wait up to `wait_seconds` for a first online verdict."""
+    cluster = open_cluster(path)
+    deadline = time.monotonic() + wait_seconds
+    while True:
+        if cluster.run and (report := _audit_disks(cluster, cluster.run)):
+            return JobAudit(**asdict(report), mode="offline")
+        result = cluster.query_members()
+        if not result.answers and cluster.run is None:
+            raise create_unreachable_error(result)
+        verdicts = [answer.status.audit for answer in result.answers]
+        no_verdict = AuditVerdict(missing_workers=tuple(cluster.membership.members))
+        verdict = max(verdicts, key=_rank_verdict, default=no_verdict)
+        if verdict.snapshot_index or verdict.verdict == "failed" or time.monotonic() >= deadline:
+            return _convert_verdict(verdict, cluster)
+        time.sleep(_POLL_SECONDS)
+
+
+def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
+    """Return None if a worker ran at any time during the reads, which makes them inconsistent."""
+    indexes = range(cluster.membership.index_count)
+
+    def is_stopped() -> bool:
+        return not any(is_directory_locked(run.get_state_directory(index)) for index in indexes)
+
+    start_counts = run.process_table.rows["start_count"].copy()
+    if not is_stopped() or any(map(run.process_table.find_pid, indexes)):
+        return None
+    states, member_indexes = read_member_states(run, cluster.kit)
+    if not is_stopped() or (start_counts != run.process_table.rows["start_count"]).any():
+        return None
+    return audit_states(states, member_indexes)
+
+
+def _rank_verdict(verdict: AuditVerdict) -> tuple[bool, bool, int, int]:
+    return (
+        verdict.verdict == "failed",
+        verdict.verdict == "passed",
+        verdict.snapshot_index,
+        -len(verdict.missing_workers),
+    )
+
+
+def _convert_verdict(verdict: AuditVerdict, cluster: Cluster) -> JobAudit:
+    missing = set(verdict.missing_workers)
+    if cluster.run is not None:
+        # Peers notice a dead worker only after a liveness timeout.
+        table = cluster.run.process_table
+        missing.update(
+            index
+            for index in cluster.membership.members
+            if not table.find_pid(index) and not table.rows["is_finished"][index]
+        )
+    name = "incomplete" if missing and verdict.verdict == "passed" else verdict.verdict
+    return JobAudit(
+        passed=name == "passed",
+        verdict=name,
+        relative_error=verdict.relative_error,
+        generation=verdict.generation,
+        missing_workers=tuple(sorted(missing)),
+        violations=(_ALARM,) if name == "failed" else (),
+        mode="online",
+        snapshot_index=verdict.snapshot_index,
+    )

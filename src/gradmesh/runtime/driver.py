@@ -1,0 +1,237 @@
+"""Drives one worker's core on an event loop, with real sockets, files and time."""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from gradmesh.errors import GradmeshError
+from gradmesh.protocol.actions import Log, Persist, Send
+from gradmesh.protocol.commits import Publication
+from gradmesh.protocol.core import WorkerCore
+from gradmesh.protocol.membership import Membership
+from gradmesh.protocol.messages import Reply, Request, decode_message, encode_message
+from gradmesh.protocol.steps import LocalSolver, StepResult
+from gradmesh.runtime.event_log import EventLog
+from gradmesh.runtime.executor import AdaptiveExecutor
+from gradmesh.runtime.host import WorkerHost
+from gradmesh.runtime.kit import Kit
+from gradmesh.runtime.observer import Observer
+from gradmesh.runtime.persistence import persist_record
+from gradmesh.runtime.queries import Answer, Query
+from gradmesh.storage.log import CommitLog
+from gradmesh.transport.certificates import Identity
+from gradmesh.transport.endpoint import Endpoint
+from gradmesh.transport.handshake import Address
+
+# journal/worker-process.md has the measurements behind both limits.
+MAX_INLINE_ROUND_SECONDS = 0.02
+MAX_INLINE_COMMIT_SECONDS = 0.005
+# uvloop rounds a delay to milliseconds, and a shorter one would spin until the deadline.
+_MIN_TIMER_SECONDS = 0.001
+
+
+@dataclass(frozen=True)
+class WorkerComponents:
+    """What one start of a worker consists of. `membership` is the object that `core` updates."""
+
+    index: int
+    kit: Kit
+    membership: Membership
+    core: WorkerCore
+    solver: LocalSolver
+    commit_log: CommitLog
+    event_log: EventLog
+    observer: Observer
+    host: WorkerHost
+    max_message_bytes: int
+    save_result: Callable[[Publication], None]
+
+
+class WorkerDriver:
+    """The `Handler` of a worker's endpoint. Create it on the running loop.
+
+    Any exception on the loop ends `run`, because the core may then be ahead of its log.
+    """
+
+    def __init__(self, components: WorkerComponents) -> None:
+        self.components = components
+        self._core = components.core
+        self._loop = asyncio.get_running_loop()
+        self._outcome: asyncio.Future[None] = self._loop.create_future()
+        self._endpoint = self.create_endpoint()
+        self._rounds = AdaptiveExecutor("rounds", MAX_INLINE_ROUND_SECONDS)
+        self._commits = AdaptiveExecutor("commits", MAX_INLINE_COMMIT_SECONDS)
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = math.inf
+        self._membership_version = components.membership.version
+        self._durable_membership_version = 0
+        self._is_result_saved = False
+
+    def create_endpoint(self, create: Callable[..., Endpoint] = Endpoint) -> Endpoint:
+        kit, max_bytes = self.components.kit, self.components.max_message_bytes
+        hello = kit.manifest.create_hello()
+        return create(self.components.index, kit.credentials, hello, max_bytes, self)
+
+    async def run(self) -> None:
+        """Return once the core is done."""
+        self._loop.set_exception_handler(self._handle_exception)
+        try:
+            await self._listen()
+            self._advance()
+            await self._outcome
+        finally:
+            self._endpoint.close()
+            self._commits.close()
+            self._rounds.close()
+
+    def request_stop(self) -> None:
+        self._core.request_stop()
+        self._advance()
+
+    def finish_round(self, result: StepResult) -> None:
+        self._core.finish_round(result, time.monotonic())
+        self._advance()
+
+    def get_address(self, peer: int) -> Address | None:
+        membership = self.components.membership
+        if not membership.can_dial(self.components.index, peer):
+            return None
+        return self.components.host.get_address(membership.members[peer])
+
+    def is_authorized(self, peer: int, serial: int) -> bool:
+        """Admit an unknown index too: its first message carries the amendment that adds it."""
+        return peer not in self.components.membership.revoked_indexes
+
+    def handle_request(self, peer: int, payload: bytes) -> None:
+        self._receive_message(peer, payload, Request)
+
+    def handle_reply(self, peer: int, payload: bytes) -> None:
+        self._receive_message(peer, payload, Reply)
+
+    def handle_link_failure(self, peer: int, reason: str) -> None:
+        self.components.event_log.write_peer_warning("link_failure", peer, reason)
+        self._core.handle_link_failure(peer, time.monotonic())
+        self._advance()
+
+    def handle_control(self, identity: Identity, payload: bytes) -> bytes:
+        if self._outcome.done():
+            return b""
+        try:
+            query = msgspec.msgpack.decode(payload, type=Query)
+            self._core.handle_amendments(list(query.signed_amendments))
+        except ValueError as error:
+            self.components.event_log.write_peer_warning(
+                "invalid_query", -1, f"{identity}: {error}"
+            )
+        self._advance()
+        status = self._core.get_status(time.monotonic())
+        self.components.observer.observe_status(status.round)
+        return msgspec.msgpack.encode(Answer(status, self._durable_membership_version))
+
+    async def _listen(self) -> None:
+        host = self.components.host
+        member = self.components.membership.members.get(self.components.index)
+        if member and member.is_dialable and (address := host.get_listen_address(member)):
+            host.report_port(await self._endpoint.listen(*address))
+
+    def _receive_message(self, peer: int, payload: bytes, expected_type: type) -> None:
+        self.components.observer.observe_receive(peer, payload)
+        try:
+            message = decode_message(payload)
+            if not isinstance(message, expected_type):
+                raise ValueError(f"expected a {expected_type.__name__} on this connection")
+        except ValueError as error:
+            problem = f"worker {peer}: {error}"
+            self.components.event_log.write_peer_warning("invalid_message", peer, problem)
+            return
+        self._core.handle_message(peer, message, time.monotonic())
+        self._advance()
+
+    def _advance(self) -> None:
+        """Follow an event with the steps of the driver contract."""
+        if self._outcome.done():
+            return
+        core, now = self._core, time.monotonic()
+        for action in core.poll(now):
+            if isinstance(action, Send):
+                self._send_message(action)
+            elif isinstance(action, Persist):
+                finish_commit = partial(self._finish_commit, self.components.membership.version)
+                self._commits.submit(partial(self._write_record, action), finish_commit)
+            else:
+                self._write_event(action)
+        if self._membership_version != self.components.membership.version:
+            self._disconnect_revoked_peers()
+        if core.is_done:
+            self._outcome.set_result(None)
+            return
+        if task := core.start_round(now):
+            self._rounds.submit(partial(self.components.solver.run_steps, task), self.finish_round)
+        if core.deadline < self._timer_deadline:
+            self._set_timer(core.deadline, now)
+
+    def _send_message(self, action: Send) -> None:
+        payload = encode_message(action.message)
+        self.components.observer.observe_send(action.peer, payload)
+        if isinstance(action.message, Request):
+            self._endpoint.send_request(action.peer, payload)
+        else:
+            self._endpoint.send_reply(action.peer, payload)
+
+    def _write_event(self, action: Log) -> None:
+        level = logging.WARNING if action.is_warning else logging.INFO
+        self.components.event_log.write_event(action.event, action.message, level)
+
+    def _write_record(self, action: Persist) -> None:
+        try:
+            persist_record(self.components.commit_log, action, self.components.observer)
+        except OSError as error:
+            raise GradmeshError(
+                f"worker {self.components.index} cannot write or sync its log: {error.strerror}; "
+                "check the disk of its state directory and its free space, then restart it"
+            ) from error
+
+    def _finish_commit(self, membership_version: int, _: None) -> None:
+        self._core.handle_commit(time.monotonic())
+        self._durable_membership_version = membership_version
+        published = self._core.published
+        if published and published.progress.is_finished and not self._is_result_saved:
+            self.components.save_result(published)
+            self._is_result_saved = True
+        self._report_progress()
+        self._advance()
+
+    def _report_progress(self) -> None:
+        round_number = self.components.host.report_progress(self._core.published, time.monotonic())
+        if round_number is not None:
+            self.components.observer.observe_status(round_number)
+
+    def _disconnect_revoked_peers(self) -> None:
+        self._membership_version = self.components.membership.version
+        for peer in self.components.membership.revoked_indexes:
+            self._endpoint.disconnect(peer)
+
+    def _set_timer(self, deadline: float, now: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_deadline = deadline
+        delay = max(deadline - now, _MIN_TIMER_SECONDS)
+        self._timer = self._loop.call_later(delay, self._expire_timer)
+
+    def _expire_timer(self) -> None:
+        self._timer, self._timer_deadline = None, math.inf
+        self._report_progress()
+        self._advance()
+
+    def _handle_exception(self, _: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        if not self._outcome.done():
+            self._outcome.set_exception(
+                context.get("exception") or RuntimeError(context["message"])
+            )

@@ -1,0 +1,45 @@
+"""How a worker finds its peers and shows its progress to the machine that it runs on."""
+
+import ipaddress
+
+from gradmesh.protocol.commits import Publication
+from gradmesh.protocol.membership import Member
+from gradmesh.runtime.topology import parse_address
+from gradmesh.transport.handshake import Address
+
+_ALL_INTERFACES = ""
+
+
+class WorkerHost:
+    """A machine of a deployment, where every worker has its address in the manifest."""
+
+    def __init__(self, listen_address: Address | None = None) -> None:
+        self._listen_address = listen_address
+
+    def get_address(self, member: Member) -> Address | None:
+        return None if member.address is None else parse_address(member.address)
+
+    def get_listen_address(self, member: Member) -> Address | None:
+        """Return where a dialable worker listens.
+
+        The address that peers dial may belong to a NAT gateway, so only its port is bound, unless
+        it is a loopback address.
+        """
+        address = self.get_address(member)
+        if self._listen_address or address is None or _is_loopback(address[0]):
+            return self._listen_address or address
+        return _ALL_INTERFACES, address[1]
+
+    def report_port(self, port: int) -> None:
+        """The worker now listens on `port`."""
+
+    def report_progress(self, published: Publication | None, now: float) -> int | None:
+        """Called after every commit and timer. Return the round if clients can newly see it."""
+        return None
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -1,0 +1,116 @@
+"""Kits: the files with which a worker, or the operator, takes part in a job.
+
+The output directory of `provision` is the operator's kit. It has the workers' kits as
+subdirectories, and the authority's private key, which is in none of them.
+"""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from gradmesh.errors import InputError
+from gradmesh.protocol.membership import Amendment, Membership
+from gradmesh.runtime.manifest import AmendmentRecord, Manifest, verify_document
+from gradmesh.storage.files import write_atomically
+from gradmesh.transport.certificates import Credentials, get_identity
+
+MANIFEST_FILE_NAME = "manifest.json"
+AUTHORITY_FILE_NAME = "authority.pem"
+AUTHORITY_KEY_FILE_NAME = "authority-key.pem"
+AMENDMENTS_FILE_NAME = "amendments.jsonl"
+CERTIFICATE_FILE_NAME = "certificate.pem"
+PRIVATE_KEY_FILE_NAME = "private-key.pem"
+PRIVATE_MODE = 0o600
+
+
+@dataclass(frozen=True)
+class Kit:
+    """A kit's verified content. `index` is None for the operator."""
+
+    index: int | None
+    credentials: Credentials
+    manifest: Manifest
+    signed_manifest: bytes
+    signed_amendments: tuple[bytes, ...] = ()
+
+    def create_membership(self) -> Membership:
+        def verify_amendment(signed: bytes) -> Amendment:
+            return self._verify_record(signed).amendment
+
+        membership = Membership(self.manifest.sites, self.manifest.members, verify_amendment)
+        membership.apply_amendments(self.signed_amendments)
+        return membership
+
+    def get_row_count(self, index: int) -> int:
+        """Return the signed row count of a worker."""
+        row_counts = dict(enumerate(self.manifest.row_counts))
+        for record in map(self._verify_record, self.signed_amendments):
+            row_counts.setdefault(record.amendment.member.index, record.row_count)
+        return row_counts[index]
+
+    def _verify_record(self, signed: bytes) -> AmendmentRecord:
+        return verify_document(self.credentials.authority_pem, signed, AmendmentRecord)
+
+
+def get_worker_kit_directory(kits_directory: Path, index: int) -> Path:
+    return kits_directory / f"worker-{index}"
+
+
+def write_kit(directory: Path, kit: Kit) -> None:
+    """Write the manifest last, so that a kit that has one is complete."""
+    credentials = kit.credentials
+    write_atomically(directory / PRIVATE_KEY_FILE_NAME, credentials.private_key_pem, PRIVATE_MODE)
+    write_atomically(directory / CERTIFICATE_FILE_NAME, credentials.certificate_pem)
+    if kit.signed_amendments:
+        write_amendments(directory, kit.signed_amendments)
+    write_manifest(directory, kit)
+
+
+def write_manifest(directory: Path, kit: Kit) -> None:
+    write_atomically(directory / AUTHORITY_FILE_NAME, kit.credentials.authority_pem)
+    write_atomically(directory / MANIFEST_FILE_NAME, kit.signed_manifest)
+
+
+def write_amendments(directory: Path, signed_amendments: tuple[bytes, ...]) -> None:
+    write_atomically(directory / AMENDMENTS_FILE_NAME, b"\n".join(signed_amendments) + b"\n")
+
+
+def read_amendments(directory: Path) -> tuple[bytes, ...]:
+    path = directory / AMENDMENTS_FILE_NAME
+    return tuple(read_kit_file(path).splitlines()) if path.exists() else ()
+
+
+def read_manifest(directory: Path) -> Manifest:
+    """Return the manifest of a kit or a state directory."""
+    path = directory / MANIFEST_FILE_NAME
+    signed_manifest = read_kit_file(path)
+    try:
+        authority_pem = read_kit_file(directory / AUTHORITY_FILE_NAME)
+        return verify_document(authority_pem, signed_manifest, Manifest)
+    except ValueError as error:
+        raise InputError(
+            f"{path}: {error}; copy the unchanged kit again, and use the gradmesh release that "
+            "wrote it or a later one"
+        ) from None
+
+
+def load_kit(directory: Path) -> Kit:
+    manifest = read_manifest(directory)
+    names = (AUTHORITY_FILE_NAME, CERTIFICATE_FILE_NAME, PRIVATE_KEY_FILE_NAME)
+    credentials = Credentials(*(read_kit_file(directory / name) for name in names))
+    signed_manifest = read_kit_file(directory / MANIFEST_FILE_NAME)
+    try:
+        index = get_identity(credentials.certificate_pem).index
+        kit = Kit(index, credentials, manifest, signed_manifest, read_amendments(directory))
+        kit.create_membership()
+    except ValueError as error:
+        raise InputError(f"{directory}: the kit is damaged: {error}; copy it again") from None
+    return kit
+
+
+def read_kit_file(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InputError(
+            f"{path}: {error.strerror}; name a complete kit from `gradmesh provision`"
+        ) from None

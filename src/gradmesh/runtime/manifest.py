@@ -1,0 +1,76 @@
+"""The manifest, which fixes a job for all its workers, and the amendments to its membership."""
+
+from typing import Literal, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.job import Job
+from gradmesh.protocol.membership import Amendment, Member, Site
+from gradmesh.protocol.messages import PROTOCOL_VERSION
+from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
+from gradmesh.transport.handshake import Hello
+
+
+class Manifest(Struct, frozen=True, kw_only=True):
+    """Everything about a job that its workers must agree on.
+
+    Attributes:
+        row_counts: The size of each member's shard at provisioning, which fixes the row weighting.
+        model_layout: The fingerprint of the model's tensors.
+    """
+
+    format_version: Literal[1] = 1
+    job_id: str
+    job: Job
+    sites: tuple[Site, ...]
+    members: tuple[Member, ...]
+    row_counts: tuple[int, ...]
+    encoding: FeatureEncoding
+    model_layout: str
+
+    def create_hello(self) -> Hello:
+        feature_schema = self.encoding.compute_fingerprint()
+        return Hello(PROTOCOL_VERSION, self.job_id, self.model_layout, feature_schema)
+
+    def compute_objective_weight(self, row_count: int) -> float:
+        """Return the weight of a worker with `row_count` rows. The original members average 1."""
+        if self.job.data.weighting == "workers":
+            return 1.0
+        return row_count * len(self.row_counts) / sum(self.row_counts)
+
+
+class AmendmentRecord(Struct, frozen=True, kw_only=True):
+    """What the authority signs for a membership change. `row_count` is that of an added member."""
+
+    format_version: Literal[1] = 1
+    amendment: Amendment
+    row_count: int = 0
+
+
+class _SignedDocument(Struct):
+    signature: bytes
+    content: msgspec.Raw
+
+
+DocumentType = TypeVar("DocumentType", Manifest, AmendmentRecord)
+_SIGNATURE_DOMAINS = {Manifest: "manifest", AmendmentRecord: "amendment"}
+
+
+def sign_document(authority: Authority, document: Manifest | AmendmentRecord) -> bytes:
+    """Return one line of JSON with `document` and its signature."""
+    content = msgspec.json.encode(document)
+    signature = sign_bytes(authority, _SIGNATURE_DOMAINS[type(document)], content)
+    return msgspec.json.encode(_SignedDocument(signature, msgspec.Raw(content)))
+
+
+def verify_document(
+    authority_pem: bytes, signed_document: bytes, document_type: type[DocumentType]
+) -> DocumentType:
+    """Invert `sign_document`, or raise ValueError."""
+    signed = msgspec.json.decode(signed_document, type=_SignedDocument)
+    domain, content = _SIGNATURE_DOMAINS[document_type], bytes(signed.content)
+    if not verify_signature(authority_pem, domain, content, signed.signature):
+        raise ValueError(f"the signature of the {domain} is not from this job's authority")
+    return msgspec.json.decode(content, type=document_type)

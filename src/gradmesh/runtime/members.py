@@ -1,0 +1,179 @@
+"""`gradmesh members`: signed changes to the membership of a job.
+
+An amendment is stored in the operator's kit before any worker sees it, so a version number is
+never signed twice. Workers spread it to each other.
+"""
+
+import dataclasses
+import fcntl
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Literal
+
+from gradmesh.config_file import suggest_name
+from gradmesh.data.reader import iterate_batches
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.protocol.membership import MAX_WORKER_COUNT, Amendment, Member
+from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.runtime.kit import (
+    AUTHORITY_KEY_FILE_NAME,
+    Kit,
+    get_worker_kit_directory,
+    read_kit_file,
+    write_amendments,
+    write_kit,
+)
+from gradmesh.runtime.manifest import AmendmentRecord, sign_document
+from gradmesh.runtime.preflight import prefix_errors
+from gradmesh.runtime.queries import Query
+from gradmesh.runtime.statistics_file import read_statistics
+from gradmesh.runtime.topology import check_connectivity, parse_address
+from gradmesh.storage.files import create_directory, sync_directory
+from gradmesh.transport.certificates import Authority, issue_certificate
+
+_CONFIRMATION_TIMEOUT_SECONDS = 30.0
+_POLL_SECONDS = 0.1
+
+
+def add_member(
+    path: Path,
+    *,
+    site: str | None = None,
+    address: str | None = None,
+    data_path: Path | None = None,
+    statistics_path: Path | None = None,
+) -> tuple[int, Path]:
+    """Add a worker to a run or to provisioned kits, and return its index and its kit directory.
+
+    Args:
+        address: Where the worker accepts connections. In a deployment, None makes it outbound-only.
+        data_path: Its shard. A run needs it, and row weighting needs it or `statistics_path`.
+    """
+    with _open_authority(path) as (cluster, authority):
+        member = _create_member(cluster, site, address)
+        row_count = _count_rows(cluster, data_path, statistics_path)
+        kit = _amend_kit(cluster, authority, "add", member, row_count)
+        directory = get_worker_kit_directory(cluster.kit_directory, member.index)
+        credentials = issue_certificate(authority, member.index)
+        write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
+        if cluster.run is not None and data_path is not None:
+            _link_shard(cluster.run.get_added_shard_link(member.index), data_path)
+        write_amendments(cluster.kit_directory, kit.signed_amendments)
+    return member.index, directory
+
+
+def remove_member(path: Path, index: int, action: Literal["remove", "revoke"] = "remove") -> None:
+    """Remove a worker, or also refuse its certificate. Repeating a call changes nothing."""
+    with _open_authority(path) as (cluster, authority):
+        membership = cluster.membership
+        member = membership.members.get(index) or membership.former_members.get(index)
+        if member is None:
+            raise InputError(
+                f"the job has no worker {index}; use an index below {membership.index_count}"
+            )
+        if set(membership.members) == {index}:
+            raise InputError(f"worker {index} is the last member; stop it instead")
+        is_done = membership.revoked_indexes if action == "revoke" else membership.former_members
+        if index not in is_done:
+            kit = _amend_kit(cluster, authority, action, member)
+            write_amendments(cluster.kit_directory, kit.signed_amendments)
+
+
+def deliver_amendments(path: Path) -> list[int]:
+    """Return workers that have all amendments in their logs, once there is at least one.
+
+    The result is empty for a run without reachable workers, which read the amendments at start.
+    """
+    cluster = open_cluster(path)
+    query = Query(cluster.kit.signed_amendments)
+    deadline = time.monotonic() + _CONFIRMATION_TIMEOUT_SECONDS
+    while (result := cluster.query_members(query)).answers and time.monotonic() < deadline:
+        version = cluster.membership.version
+        indexes = [
+            a.status.index for a in result.answers if a.durable_membership_version >= version
+        ]
+        if indexes:
+            return sorted(indexes)
+        time.sleep(_POLL_SECONDS)
+    if not result.answers and cluster.run is not None:
+        return []
+    cause = "workers are still recovering" if result.answers else create_unreachable_error(result)
+    raise GradmeshError(
+        f"the change is signed and stored, but no worker has confirmed it; retry with "
+        f"`gradmesh members deliver {path}`. Cause: {cause}"
+    )
+
+
+@contextmanager
+def _open_authority(path: Path) -> Iterator[tuple[Cluster, Authority]]:
+    key_path = open_cluster(path).kit_directory / AUTHORITY_KEY_FILE_NAME
+    if not key_path.exists():
+        raise InputError(
+            f"{key_path} is missing; name the --output-directory of `gradmesh provision` or "
+            "`gradmesh train`, with the authority's key in it"
+        )
+    with key_path.open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        cluster = open_cluster(path)
+        yield cluster, Authority(cluster.kit.credentials.authority_pem, read_kit_file(key_path))
+
+
+def _amend_kit(
+    cluster: Cluster,
+    authority: Authority,
+    action: Literal["add", "remove", "revoke"],
+    member: Member,
+    row_count: int = 0,
+) -> Kit:
+    amendment = Amendment(cluster.membership.version + 1, action, member)
+    signed = sign_document(authority, AmendmentRecord(amendment=amendment, row_count=row_count))
+    kit = dataclasses.replace(
+        cluster.kit, signed_amendments=(*cluster.kit.signed_amendments, signed)
+    )
+    # A stolen key must be revocable even if that splits the job.
+    if action != "revoke":
+        with prefix_errors(f"cannot {action} worker {member.index}"):
+            check_connectivity(kit.create_membership())
+    return kit
+
+
+def _create_member(cluster: Cluster, site: str | None, address: str | None) -> Member:
+    membership = cluster.membership
+    names = list(membership.sites)
+    if site is None and len(names) == 1:
+        site = names[0]
+    if site is None or site not in names:
+        raise InputError(f"--site must name a site of the job; {suggest_name(site or '', names)}")
+    if membership.index_count >= MAX_WORKER_COUNT:
+        raise InputError(f"all {MAX_WORKER_COUNT} worker indexes are used; provision a new job")
+    is_site_dialed = any(site in other.dials for other in membership.sites.values())
+    if address is not None:
+        if cluster.run is not None or not is_site_dialed:
+            raise InputError("--address has no effect in a run or an undialed site; omit it")
+        used = {parse_address(m.address) for m in membership.members.values() if m.address}
+        if parse_address(address, "--address") in used:
+            raise InputError(f"--address: a member already has {address}; choose another port")
+    is_dialable = is_site_dialed and (cluster.run is not None or address is not None)
+    return Member(membership.index_count, site, is_dialable, address)
+
+
+def _count_rows(cluster: Cluster, data_path: Path | None, statistics_path: Path | None) -> int:
+    manifest = cluster.kit.manifest
+    if data_path is not None:
+        return sum(len(batch.labels) for batch in iterate_batches(data_path, manifest.encoding))
+    if cluster.run is not None:
+        raise InputError("--data is missing; a run needs the path of the new worker's shard")
+    if statistics_path is not None:
+        return read_statistics(statistics_path, manifest.job.data).row_count
+    if manifest.job.data.weighting == "rows":
+        raise InputError('data.weighting = "rows" needs a row count; pass --statistics or --data')
+    return 0
+
+
+def _link_shard(link: Path, data_path: Path) -> None:
+    create_directory(link.parent)
+    link.unlink(missing_ok=True)
+    link.symlink_to(data_path.resolve())
+    sync_directory(link.parent)

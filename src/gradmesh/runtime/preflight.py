@@ -1,0 +1,103 @@
+"""Checks a job against its data, and derives the manifest. Nothing here writes a run or a kit."""
+
+import os
+import secrets
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NoReturn
+
+from gradmesh.data.reader import iterate_batches
+from gradmesh.data.shards import find_shards
+from gradmesh.data.statistics import ShardStatistics, compute_statistics, merge_statistics
+from gradmesh.errors import InputError
+from gradmesh.job import Job, load_job
+from gradmesh.protocol.membership import Membership
+from gradmesh.runtime.factory_path import allow_factory_import
+from gradmesh.runtime.manifest import Manifest
+from gradmesh.runtime.statistics_file import find_statistics_files, read_statistics
+from gradmesh.runtime.topology import assign_addresses, check_connectivity, create_topology
+from gradmesh.training.factory import create_trainer
+
+_MAX_PROFILING_THREADS = 4
+
+
+@dataclass(frozen=True)
+class JobPlan:
+    """A job that has passed the preflight check.
+
+    Attributes:
+        shards: The statistics of each worker's shard, with its path.
+    """
+
+    manifest: Manifest
+    shards: list[ShardStatistics]
+    parameter_count: int
+
+
+def check_job(
+    job_path: Path, statistics_directory: Path | None = None, *, needs_addresses: bool = False
+) -> JobPlan:
+    """Validate the topology, the model and every row, or raise InputError.
+
+    Args:
+        statistics_directory: Holds one file from `write_statistics` for each worker. With it, no
+            shard and no holdout is read.
+        needs_addresses: Whether the workers run on the machines that `sites.addresses` names.
+    """
+    job = load_job(job_path)
+    allow_factory_import(job.model.factory, job_path.parent)
+    with prefix_errors(job_path):
+        if statistics_directory is None:
+            paths = find_shards(job.data, job_path.parent)
+        else:
+            paths = find_statistics_files(statistics_directory)
+        sites, members = create_topology(job, len(paths))
+        check_connectivity(Membership(sites, members, _refuse_amendment))
+        if needs_addresses:
+            members = assign_addresses(job, members)
+        if statistics_directory is None:
+            shards = _profile_shards(paths, job)
+        else:
+            shards = [read_statistics(path, job.data) for path in paths]
+        encoding = merge_statistics(shards, job.data)
+        layout = create_trainer(job.model, encoding).layout
+    manifest = Manifest(
+        job_id=secrets.token_hex(8),
+        job=job,
+        sites=sites,
+        members=members,
+        row_counts=tuple(shard.row_count for shard in shards),
+        encoding=encoding,
+        model_layout=layout.compute_fingerprint(),
+    )
+    if statistics_directory is None and job.data.holdout is not None:
+        with prefix_errors(f"{job_path}: data.holdout"):
+            _check_holdout(job_path.parent / job.data.holdout, manifest)
+    return JobPlan(manifest, shards, layout.parameter_count)
+
+
+@contextmanager
+def prefix_errors(source: Path | str) -> Iterator[None]:
+    """Put `source` before the message of an InputError."""
+    try:
+        yield
+    except InputError as error:
+        raise InputError(f"{source}: {error}") from None
+
+
+def _profile_shards(paths: list[Path], job: Job) -> list[ShardStatistics]:
+    thread_count = min(_MAX_PROFILING_THREADS, len(os.sched_getaffinity(0)))
+    with ThreadPoolExecutor(thread_count) as executor:
+        return list(executor.map(lambda path: compute_statistics(path, job.data), paths))
+
+
+def _check_holdout(path: Path, manifest: Manifest) -> None:
+    if not sum(len(batch.labels) for batch in iterate_batches(path, manifest.encoding)):
+        raise InputError(f"{path} has no rows; name data with labelled rows, or remove the key")
+
+
+def _refuse_amendment(_: bytes) -> NoReturn:
+    raise ValueError("a job without an authority has no amendments")

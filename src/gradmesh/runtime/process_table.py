@@ -1,0 +1,130 @@
+"""The processes of a local run: who is alive, on which port, and how far.
+
+Worker `i` holds a POSIX lock on byte `i` of a lock file, so the kernel knows its process ID, and a
+dead worker can never appear alive. Its row in a mapped file has the rest. A row is valid only
+while the lock is held, apart from the fields that describe how the process ended. Workers listen
+on ports that the kernel chooses at each start, so no other program can take their addresses.
+"""
+
+import fcntl
+import os
+import struct
+from pathlib import Path
+
+import numpy as np
+
+from gradmesh.protocol.commits import Publication
+from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.membership import MAX_WORKER_COUNT, Member
+from gradmesh.runtime.host import WorkerHost
+from gradmesh.transport.handshake import Address
+
+LOOPBACK_HOST = "127.0.0.1"
+NO_EXIT_CODE = -1
+
+_ROW_TYPE = np.dtype(
+    [
+        ("updated_at", "<f8"),
+        ("step_index", "<i8"),
+        ("loss", "<f4"),
+        ("round", "<i4"),
+        ("position", "<i4"),
+        ("start_count", "<i4"),
+        ("port", "<u2"),
+        ("phase", "<u2"),
+        ("exit_code", "<i2"),
+        ("is_finished", "?"),
+        ("is_fatal", "?"),
+    ]
+)
+_HEADER_TYPE = np.dtype([("fault_digest", "<u8"), ("is_stop_requested", "<u8")])
+_TABLE_TYPE = np.dtype([("header", _HEADER_TYPE), ("rows", _ROW_TYPE, MAX_WORKER_COUNT)])
+# The number in both names is the format version.
+_TABLE_FILE_NAME = "processes-1.table"
+_LOCK_FILE_NAME = "processes-1.lock"
+# struct flock on 64-bit Linux: type, whence, start, length, process ID.
+_FLOCK = struct.Struct("hhqqi4x")
+
+
+class ProcessTable:
+    """A worker must open this only once: closing a second copy would release its lock."""
+
+    def __init__(self, run_directory: Path) -> None:
+        self._lock_file = (run_directory / _LOCK_FILE_NAME).open("ab", buffering=0)
+        table = map_array(run_directory / _TABLE_FILE_NAME, _TABLE_TYPE)
+        self.header = table["header"][0]
+        self.rows = table["rows"][0]
+
+    def find_pid(self, index: int) -> int | None:
+        return find_lock_holder(self._lock_file.fileno(), index)
+
+    def register_worker(self, index: int) -> bool:
+        """Become the process of worker `index`, or return False if it has one."""
+        try:
+            fcntl.lockf(self._lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, index)
+        except (BlockingIOError, PermissionError):
+            return False
+        self.clear_row(index)
+        self.rows["start_count"][index] += 1
+        return True
+
+    def clear_row(self, index: int) -> None:
+        row = self.rows[index]
+        row["port"], row["phase"], row["updated_at"] = 0, Phase.RECOVERING, 0
+        row["exit_code"], row["is_fatal"] = NO_EXIT_CODE, False
+
+    def get_address(self, index: int) -> Address | None:
+        port = int(self.rows["port"][index])
+        return (LOOPBACK_HOST, port) if port and self.find_pid(index) else None
+
+    def close(self) -> None:
+        self._lock_file.close()
+
+
+class LocalHost(WorkerHost):
+    """The machine of a local run, as worker `index` sees it."""
+
+    def __init__(self, table: ProcessTable, index: int) -> None:
+        self._table = table
+        self._row = table.rows[index]
+        self._reported_round: int | None = None
+
+    def get_address(self, member: Member) -> Address | None:
+        return self._table.get_address(member.index)
+
+    def get_listen_address(self, member: Member) -> Address | None:
+        return LOOPBACK_HOST, 0
+
+    def report_port(self, port: int) -> None:
+        self._row["port"] = port
+
+    def report_progress(self, published: Publication | None, now: float) -> int | None:
+        row = self._row
+        row["updated_at"] = now
+        if published is None:
+            row["phase"] = Phase.RECOVERING
+            return None
+        progress = published.progress
+        row["is_finished"] = progress.is_finished
+        is_new_round = published.phase >= Phase.TRAINING and progress.round != self._reported_round
+        if published.phase >= Phase.TRAINING:
+            row["position"], row["step_index"] = progress.position, progress.step_index
+            row["round"], row["loss"] = progress.round, progress.loss
+            self._reported_round = progress.round
+        row["phase"] = published.phase
+        return progress.round if is_new_round else None
+
+
+def map_array(path: Path, dtype: np.dtype) -> np.ndarray:
+    """Return one element of `dtype` that processes share through `path`. It starts as zeros."""
+    with path.open("a+b") as file:
+        # Allocating, unlike truncating, makes a full disk an error here instead of a later SIGBUS.
+        os.posix_fallocate(file.fileno(), 0, dtype.itemsize)
+        return np.asarray(np.memmap(file, dtype, "r+", shape=(1,)))
+
+
+def find_lock_holder(descriptor: int, offset: int = 0) -> int | None:
+    """Return the other process that has locked the byte at `offset` of a file."""
+    request = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, offset, 1, 0)
+    lock_type, *_, pid = _FLOCK.unpack(fcntl.fcntl(descriptor, fcntl.F_GETLK, request))
+    return None if lock_type == fcntl.F_UNLCK else int(pid)

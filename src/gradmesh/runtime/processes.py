@@ -1,0 +1,110 @@
+"""Starts, finds and ends the worker processes of a local run."""
+
+import dataclasses
+import importlib
+import os
+import signal
+import sys
+import time
+import traceback
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.protocol.rounds import DivergenceError
+from gradmesh.runtime.factory_path import allow_factory_import
+from gradmesh.runtime.fork_server import ForkServer
+from gradmesh.runtime.kit import get_worker_kit_directory, load_kit, read_amendments
+from gradmesh.runtime.process_table import LocalHost, ProcessTable
+from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.runtime.stop import send_signal, stop_processes
+from gradmesh.runtime.worker import DriverFactory, ObserverFactory, limit_threads, run_worker
+from gradmesh.storage.lock import DirectoryLockedError
+
+_KILL_POLL_SECONDS = 0.002
+
+
+class WorkerProcesses:
+    """Workers that an earlier launcher started are treated exactly like those of this one."""
+
+    def __init__(
+        self, run: RunDirectory, create_observer: ObserverFactory, create_driver: DriverFactory
+    ) -> None:
+        self.run = run
+        self._create_observer = create_observer
+        self._create_driver = create_driver
+        # The processes that have been forked but not yet seen in the process table.
+        self._starting_pids: dict[int, int] = {}
+        self._fork_server = ForkServer(self._preload_modules, self._run_worker)
+
+    def start_worker(self, index: int) -> None:
+        self.run.process_table.clear_row(index)
+        self._starting_pids[index] = self._fork_server.start_child(index)
+
+    def find_pid(self, index: int) -> int | None:
+        pid = self.run.process_table.find_pid(index)
+        starting_pid = self._starting_pids.get(index)
+        if pid is None and starting_pid is not None and send_signal(starting_pid, 0):
+            return starting_pid
+        self._starting_pids.pop(index, None)
+        return pid
+
+    def kill_workers(self, indexes: Collection[int]) -> None:
+        """Send SIGKILL to all, and return when their processes are gone."""
+        while pids := [pid for pid in map(self.find_pid, indexes) if pid]:
+            for pid in pids:
+                send_signal(pid, signal.SIGKILL)
+            time.sleep(_KILL_POLL_SECONDS)
+
+    def stop_workers(self, indexes: Collection[int]) -> None:
+        stop_processes(lambda: [pid for pid in map(self.find_pid, indexes) if pid])
+
+    def close(self) -> None:
+        self._fork_server.close()
+
+    def _preload_modules(self) -> None:
+        # A worker that fails to import the factory reports the error itself.
+        with suppress(Exception):
+            factory = load_kit(self.run.kits_directory).manifest.job.model.factory
+            allow_factory_import(factory, Path(self.run.read_record().job_directory))
+            if factory is not None:
+                importlib.import_module(factory.partition(":")[0])
+        limit_threads(1)
+
+    def _run_worker(self, index: int) -> int:
+        """The main function of a worker process."""
+        table = ProcessTable(self.run.path)
+        if not table.register_worker(index):
+            return 0
+        row, exit_code = table.rows[index], 0
+        try:
+            _redirect_output(self.run.get_output_path(index))
+            kit = load_kit(get_worker_kit_directory(self.run.kits_directory, index))
+            amendments = read_amendments(self.run.kits_directory)
+            run_worker(
+                dataclasses.replace(kit, signed_amendments=amendments),
+                self.run.find_shard(index),
+                self.run.get_state_directory(index),
+                host=LocalHost(table, index),
+                create_observer=self._create_observer,
+                create_driver=self._create_driver,
+            )
+        except GradmeshError as error:
+            print(error, file=sys.stderr)
+            # The lock of a killed process can outlast its entry in the process table briefly.
+            is_transient = isinstance(error, DirectoryLockedError)
+            row["is_fatal"] = isinstance(error, InputError | DivergenceError) and not is_transient
+            exit_code = error.exit_code
+        except Exception:
+            traceback.print_exc()
+            exit_code = 1
+        row["exit_code"] = exit_code
+        return exit_code
+
+
+def _redirect_output(path: Path) -> None:
+    path.parent.mkdir(exist_ok=True)
+    with path.open("wb") as file:
+        os.dup2(file.fileno(), 1)
+        os.dup2(file.fileno(), 2)

@@ -1,0 +1,78 @@
+"""Control queries: what the command line asks running workers."""
+
+import asyncio
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from itertools import islice
+
+import msgspec
+from msgspec import Struct
+
+from gradmesh.protocol.status import WorkerStatus
+from gradmesh.runtime.kit import Kit
+from gradmesh.transport.control import query_worker
+from gradmesh.transport.errors import LinkError
+from gradmesh.transport.handshake import Address
+
+# Each worker knows the whole cluster by gossip, so a few answers are enough.
+_FIRST_BATCH_SIZE = 5
+_LATER_BATCH_SIZE = 64
+_TIMEOUT_SECONDS = 5.0
+# After the first answer, a paused or cut-off worker may delay the result by this much.
+_STRAGGLER_SECONDS = 0.5
+
+
+class Query(Struct, frozen=True):
+    """Asks for the status, after applying the amendments that are new to the worker."""
+
+    signed_amendments: tuple[bytes, ...] = ()
+
+
+class Answer(Struct, frozen=True):
+    """`durable_membership_version` is the number of amendments that are in the worker's log."""
+
+    status: WorkerStatus
+    durable_membership_version: int
+
+
+@dataclass
+class QueryResult:
+    """`failures` has a message for each worker that could not be reached."""
+
+    answers: list[Answer] = field(default_factory=list)
+    failures: list[str] = field(default_factory=list)
+
+
+def query_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> QueryResult:
+    """Ask a few workers, spread over all of `addresses`, and more until one answers."""
+    indexes = sorted(addresses)
+    stride = max(1, len(indexes) // _FIRST_BATCH_SIZE)
+    remaining = (index for offset in range(stride) for index in indexes[offset::stride])
+    result, batch_size = QueryResult(), _FIRST_BATCH_SIZE
+    while not result.answers and (batch := list(islice(remaining, batch_size))):
+        asyncio.run(_query_batch(kit, {index: addresses[index] for index in batch}, query, result))
+        batch_size = _LATER_BATCH_SIZE
+    return result
+
+
+async def _query_batch(
+    kit: Kit, addresses: Mapping[int, Address], query: Query, result: QueryResult
+) -> None:
+    hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(query)
+
+    async def collect_answer(index: int, address: Address) -> None:
+        try:
+            reply = await query_worker(
+                address, index, kit.credentials, hello, payload, _TIMEOUT_SECONDS
+            )
+            result.answers.append(msgspec.msgpack.decode(reply, type=Answer))
+        except LinkError as error:
+            result.failures.append(str(error))
+        except msgspec.DecodeError as error:
+            result.failures.append(f"Worker {index} sent an invalid answer: {error}.")
+
+    pending = {asyncio.create_task(collect_answer(*item)) for item in addresses.items()}
+    while pending and not result.answers:
+        _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+    if pending:
+        await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)

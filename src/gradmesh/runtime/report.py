@@ -1,0 +1,72 @@
+"""The outcome of a job, from the states of its stopped workers."""
+
+from collections.abc import Collection, Mapping
+from pathlib import Path
+
+from msgspec import Struct
+
+from gradmesh.arrays import FloatVector
+from gradmesh.audit.offline import AuditReport, audit_states
+from gradmesh.data.reader import iterate_batches
+from gradmesh.errors import GradmeshError
+from gradmesh.protocol.messages import Generation
+from gradmesh.protocol.mixing import measure_distance
+from gradmesh.protocol.state import WorkerState
+from gradmesh.runtime.manifest import Manifest
+from gradmesh.training.factory import create_trainer
+from gradmesh.training.metrics import Metrics
+from gradmesh.training.scoring import evaluate_parameters
+
+
+class JobReport(Struct, frozen=True, kw_only=True):
+    """The outcome of `train` or `simulate`.
+
+    Attributes:
+        result_worker: The worker whose model is the result.
+        model_distance: The largest relative distance of a finished worker's model from the result.
+        missing_workers: The members that did not finish.
+        resets: The generations after the first.
+        metrics: The result's metrics on the holdout, if the job has one.
+    """
+
+    audit: AuditReport
+    result_worker: int
+    model_distance: float
+    consensus_tolerance: float
+    missing_workers: tuple[int, ...]
+    resets: tuple[Generation, ...]
+    metrics: Metrics | None = None
+
+    @property
+    def has_consensus(self) -> bool:
+        return self.model_distance <= self.consensus_tolerance
+
+
+def create_report(
+    manifest: Manifest, states: Mapping[int, WorkerState], member_indexes: Collection[int]
+) -> JobReport:
+    """Audit `states` and compare their final models."""
+    finished = [i for i in sorted(member_indexes) if i in states and states[i].progress.is_finished]
+    if not finished:
+        raise GradmeshError("no worker has a final model; run the same command again to resume")
+    result = states[finished[0]]
+    resets = {
+        generation.number: generation
+        for state in states.values()
+        for generation, _ in state.ledger.accounts.history
+        if generation.number
+    }
+    return JobReport(
+        audit=audit_states(states, member_indexes),
+        result_worker=finished[0],
+        model_distance=max(measure_distance(states[i].model, result.model) for i in finished),
+        consensus_tolerance=manifest.job.tracking.consensus_tolerance,
+        missing_workers=tuple(sorted(set(member_indexes) - set(finished))),
+        resets=tuple(resets[number] for number in sorted(resets)),
+    )
+
+
+def evaluate_holdout(manifest: Manifest, model: FloatVector, holdout_path: Path) -> Metrics:
+    trainer = create_trainer(manifest.job.model, manifest.encoding)
+    batches = iterate_batches(holdout_path, manifest.encoding)
+    return evaluate_parameters(trainer, model, batches, str(holdout_path))

@@ -1,0 +1,143 @@
+"""Creates a run, or checks that an existing one belongs to the job.
+
+The record is written first and marks the directory as a run. The operator's manifest is written
+last and marks the set-up as complete. A set-up that was killed in between is done again.
+"""
+
+import hashlib
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from gradmesh.data.files import translate_read_errors
+from gradmesh.data.shards import find_shards, list_files
+from gradmesh.errors import InputError
+from gradmesh.job import Job, load_job
+from gradmesh.runtime.kit import read_manifest
+from gradmesh.runtime.preflight import JobPlan, check_job, prefix_errors
+from gradmesh.runtime.provision import write_kits
+from gradmesh.runtime.run_directory import FileFingerprint, RunDirectory, RunRecord
+from gradmesh.storage.files import create_directory, write_atomically
+from gradmesh.storage.lock import DirectoryLock, DirectoryLockedError
+
+# These keys say where files are. The shards themselves are compared by content.
+_RELOCATABLE_KEYS = ("data.shards", "data.holdout")
+_MAX_LISTED_DIFFERENCES = 10
+
+
+@contextmanager
+def open_run(job_path: Path, run: RunDirectory) -> Iterator[Job]:
+    """Set the run up if necessary, and hold the launcher's lock on it."""
+    job = load_job(job_path)
+    # Bad input must leave no directory behind, so the check comes before the lock.
+    plan = None if run.is_set_up else check_job(job_path)
+    create_directory(run.path)
+    try:
+        lock = DirectoryLock(run.path)
+    except DirectoryLockedError:
+        raise InputError(
+            f"{run.path} is in use by another `gradmesh train`; watch it with `gradmesh status`, "
+            "end it with `gradmesh stop`, or choose another output directory"
+        ) from None
+    try:
+        if plan is not None and not run.is_set_up:
+            _create_run(job_path, plan, run)
+        else:
+            _check_run(job_path, job, run)
+        run.process_table.header["is_stop_requested"] = False
+        yield job
+    finally:
+        lock.release()
+
+
+def _create_run(job_path: Path, plan: JobPlan, run: RunDirectory) -> None:
+    paths = [run.workers_directory, run.model_path]
+    if not run.record_path.exists():
+        paths.append(run.kits_directory)
+    for path in paths:
+        if path.exists():
+            raise InputError(
+                f"{path} exists, but {run.path} is not a complete run; choose another output "
+                "directory"
+            )
+    shards = [Path(shard.path) for shard in plan.shards]
+    write_atomically(run.record_path, msgspec.json.encode(_create_record(job_path, shards, {})))
+    if run.kits_directory.exists():
+        shutil.rmtree(run.kits_directory)
+    write_kits(plan.manifest, run.kits_directory)
+
+
+def _check_run(job_path: Path, job: Job, run: RunDirectory) -> None:
+    previous = run.read_record()
+    with prefix_errors(job_path):
+        record = _create_record(job_path, find_shards(job.data, job_path.parent), previous.files)
+    differences = [
+        *_compare_jobs(read_manifest(run.kits_directory).job, job),
+        *_compare_shards(previous, record),
+    ]
+    if differences:
+        raise InputError(
+            f"{job_path} differs from the job that {run.path} was started with: "
+            f"{'; '.join(differences[:_MAX_LISTED_DIFFERENCES])}. Undo the change to resume, or "
+            "choose another output directory."
+        )
+    if record != previous:
+        write_atomically(run.record_path, msgspec.json.encode(record))
+
+
+def _create_record(
+    job_path: Path, shards: list[Path], known_files: dict[str, FileFingerprint]
+) -> RunRecord:
+    """Describe `shards`. A file whose size and modification time are known is not read again."""
+    directory = job_path.parent
+
+    def get_name(path: Path) -> str:
+        return str(path.relative_to(directory) if path.is_relative_to(directory) else path)
+
+    files = {
+        get_name(file): _fingerprint_file(file, known_files.get(get_name(file)))
+        for shard in shards
+        for file in list_files(shard)
+    }
+    names = [get_name(shard) for shard in shards]
+    return RunRecord(job_directory=os.path.realpath(directory), shards=names, files=files)
+
+
+def _fingerprint_file(path: Path, known: FileFingerprint | None) -> FileFingerprint:
+    with translate_read_errors(path), path.open("rb") as file:
+        status = os.fstat(file.fileno())
+        if known and (known.size, known.modified_ns) == (status.st_size, status.st_mtime_ns):
+            return known
+        digest = hashlib.file_digest(file, "sha256").hexdigest()
+    return FileFingerprint(status.st_size, status.st_mtime_ns, digest)
+
+
+def _compare_jobs(previous_job: Job, job: Job) -> Iterator[str]:
+    previous_values, values = _flatten_job(previous_job), _flatten_job(job)
+    for key, value in values.items():
+        if value != previous_values[key] and key not in _RELOCATABLE_KEYS:
+            yield f"{key} was {previous_values[key]} and is now {value}"
+
+
+def _flatten_job(job: Job) -> dict[str, str]:
+    tables: dict[str, Any] = msgspec.to_builtins(job)
+    values = {"sites": tables.pop("sites")}
+    values |= {f"{name}.{key}": value for name in tables for key, value in tables[name].items()}
+    return {key: msgspec.json.encode(value).decode() for key, value in values.items()}
+
+
+def _compare_shards(previous: RunRecord, record: RunRecord) -> list[str]:
+    differences = [f"{name} was removed" for name in previous.files if name not in record.files]
+    for name, fingerprint in record.files.items():
+        if name not in previous.files:
+            differences.append(f"{name} was added")
+        elif fingerprint.digest != previous.files[name].digest:
+            differences.append(f"the content of {name} changed")
+    if not differences and previous.shards != record.shards:
+        differences.append("data.shards assigns the files to other workers")
+    return differences

@@ -1,0 +1,55 @@
+"""Reads workers' state directories without a lock. A corrupt log counts as an empty one."""
+
+from dataclasses import replace
+from pathlib import Path
+
+from gradmesh.protocol.state import (
+    Progress,
+    WorkerState,
+    decode_checkpoint,
+    decode_commit,
+    recover_state,
+)
+from gradmesh.runtime.kit import Kit
+from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.storage.log import CorruptLogError, read_records
+from gradmesh.storage.segments import FILE_NAMES
+
+
+def is_state_directory(path: Path) -> bool:
+    return (path / FILE_NAMES[0]).exists()
+
+
+def read_state(directory: Path) -> WorkerState | None:
+    records = _read_intact_records(directory)
+    return recover_state(records) if records else None
+
+
+def read_member_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, WorkerState], list[int]]:
+    """Return the members' states and indexes, as of the latest amendment that a worker logged.
+
+    The states are a consistent snapshot only if no worker runs during the call.
+    """
+    states = {
+        index: state
+        for index in range(kit.create_membership().index_count)
+        if (state := read_state(run.get_state_directory(index)))
+    }
+    logged = max((state.signed_amendments for state in states.values()), key=len, default=[])
+    members = replace(kit, signed_amendments=tuple(logged)).create_membership().members
+    return {index: state for index, state in states.items() if index in members}, sorted(members)
+
+
+def read_progress(directory: Path) -> Progress:
+    """Return the progress of the last record, without replaying the ledger."""
+    records = _read_intact_records(directory)
+    if len(records) > 1:
+        return decode_commit(records[-1]).progress
+    return decode_checkpoint(records[0]).progress if records else Progress()
+
+
+def _read_intact_records(directory: Path) -> list[bytes]:
+    try:
+        return read_records(directory)
+    except (CorruptLogError, FileNotFoundError):
+        return []

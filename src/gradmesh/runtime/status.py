@@ -1,0 +1,146 @@
+"""`gradmesh status`: each worker's round and state.
+
+Every source gives rounds that were durable, but a source can lag or be lost. So a worker's round
+is the highest of all sources, one of which is the previous report.
+"""
+
+import fcntl
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from gradmesh.protocol.clock import compute_limits
+from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.status import WorkerStateName, WorkerStatus
+from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.runtime.states import read_progress
+from gradmesh.storage.files import write_atomically
+
+_REPORTED_ROUNDS_FILE_NAME = "reported-rounds.json"
+
+
+class WorkerSummary(Struct, kw_only=True):
+    """`pid` is None unless the worker is running as part of a local run."""
+
+    index: int
+    round: int
+    state: WorkerStateName
+    pid: int | None = None
+    site: str
+    loss: float | None = None
+
+
+class JobStatus(Struct, frozen=True, kw_only=True):
+    """`generation` and `audit` are None if no worker answered."""
+
+    job_id: str
+    total_rounds: int
+    generation: int | None
+    audit: Literal["passed", "failed", "incomplete"] | None
+    workers: list[WorkerSummary]
+
+
+class _ReportedRounds(Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    job_id: str
+    rounds: dict[int, int]
+
+
+def get_job_status(path: Path) -> JobStatus:
+    """Report on a run, or on the job of a kit, which needs a reachable worker."""
+    cluster = open_cluster(path)
+    result = cluster.query_members()
+    if not result.answers and cluster.run is None:
+        raise create_unreachable_error(result)
+    statuses = [answer.status for answer in result.answers]
+    # The worker that reaches the most members is on the larger side of a partition.
+    view = max(statuses, key=_rank_view, default=None)
+    workers = _summarize_view(cluster, view)
+    _merge_rounds(workers, statuses)
+    if cluster.run is not None:
+        _add_local_processes(workers, cluster, cluster.run, has_view=view is not None)
+    manifest = cluster.kit.manifest
+    # A kit may be read-only.
+    with suppress(OSError):
+        _merge_reported_rounds(workers, cluster.kit_directory, manifest.job_id)
+    return JobStatus(
+        job_id=manifest.job_id,
+        total_rounds=manifest.job.training.rounds,
+        generation=view.generations[-1].number if view and view.generations else None,
+        audit=view.audit.verdict if view else None,
+        workers=list(workers.values()),
+    )
+
+
+def _rank_view(status: WorkerStatus) -> tuple[int, int]:
+    live_count = sum(member.state != "unreachable" for member in status.members)
+    return status.membership_version, live_count
+
+
+def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, WorkerSummary]:
+    workers = {
+        index: WorkerSummary(index=index, round=0, state="unreachable", site=member.site)
+        for index, member in sorted(cluster.membership.members.items())
+    }
+    if view is None:
+        return workers
+    gossiped = {
+        m.index: WorkerSummary(
+            index=m.index, round=0, state=m.state, site=m.site, loss=m.loss or None
+        )
+        for m in view.members
+    }
+    if view.membership_version > cluster.membership.version:
+        return gossiped
+    return {index: gossiped.get(index, worker) for index, worker in workers.items()}
+
+
+def _merge_rounds(workers: dict[int, WorkerSummary], statuses: Sequence[WorkerStatus]) -> None:
+    for member in (member for status in statuses for member in status.members):
+        if worker := workers.get(member.index):
+            worker.round = max(worker.round, member.round)
+
+
+def _add_local_processes(
+    workers: dict[int, WorkerSummary], cluster: Cluster, run: RunDirectory, *, has_view: bool
+) -> None:
+    settings = cluster.kit.manifest.job.create_protocol_settings()
+    liveness_seconds = compute_limits(settings, len(workers)).liveness_seconds
+    for index, worker in workers.items():
+        worker.pid = run.process_table.find_pid(index)
+        row = run.process_table.rows[index].copy()
+        worker.round = max(worker.round, int(row["round"]))
+        if worker.pid is None or row["phase"] < Phase.TRAINING:
+            progress = read_progress(run.get_state_directory(index))
+            worker.round, worker.loss = max(worker.round, progress.round), progress.loss or None
+            idle_state: WorkerStateName = "stopped" if worker.pid is None else "recovering"
+            worker.state = "finished" if progress.is_finished else idle_state
+        elif row["is_finished"]:
+            worker.state = "finished"
+        elif time.monotonic() - row["updated_at"] > liveness_seconds:
+            worker.state = "unreachable"
+        elif not has_view or worker.state == "recovering":
+            worker.state = "training"
+
+
+def _merge_reported_rounds(workers: dict[int, WorkerSummary], directory: Path, job_id: str) -> None:
+    path = directory / _REPORTED_ROUNDS_FILE_NAME
+    with path.with_suffix(".lock").open("ab") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        previous: dict[int, int] = {}
+        with suppress(FileNotFoundError, ValueError):
+            reported = msgspec.json.decode(path.read_bytes(), type=_ReportedRounds)
+            previous = reported.rounds if reported.job_id == job_id else {}
+        for index, worker in workers.items():
+            worker.round = max(worker.round, previous.get(index, 0))
+        rounds = previous | {index: worker.round for index, worker in workers.items()}
+        if rounds != previous:
+            write_atomically(
+                path, msgspec.json.encode(_ReportedRounds(job_id=job_id, rounds=rounds))
+            )

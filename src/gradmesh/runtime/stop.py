@@ -1,0 +1,76 @@
+"""Graceful stops: each worker finishes its round and writes a checkpoint."""
+
+import os
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from gradmesh.errors import InputError
+from gradmesh.runtime.kit import load_kit
+from gradmesh.runtime.process_table import find_lock_holder
+from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.runtime.states import is_state_directory
+from gradmesh.storage.lock import LOCK_FILE_NAME, is_directory_locked
+
+# SIGKILL follows after this time. It loses nothing that was published.
+_STOP_TIMEOUT_SECONDS = 60.0
+_POLL_SECONDS = 0.02
+
+
+def stop_job(path: Path) -> int:
+    """Stop the launcher and workers of a run, or the worker of a state directory.
+
+    Returns:
+        The number of workers that were running.
+    """
+    run = RunDirectory(path)
+    if run.record_path.exists():
+        return _stop_run(run)
+    if not is_state_directory(path):
+        raise InputError(
+            f"{path} is not a run or a state directory; name the --output-directory of "
+            "`gradmesh train` or the --state-directory of `gradmesh worker`"
+        )
+    with (path / LOCK_FILE_NAME).open("a+b") as file:
+        return stop_processes(lambda: list(filter(None, [find_lock_holder(file.fileno())])))
+
+
+def stop_processes(find_pids: Callable[[], list[int]]) -> int:
+    """Stop processes until `find_pids` returns none, and return their number."""
+    deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+    signaled_pids: set[int] = set()
+    while pids := find_pids():
+        for pid in pids:
+            if pid not in signaled_pids:
+                send_signal(pid, signal.SIGTERM)
+            send_signal(pid, signal.SIGKILL if time.monotonic() > deadline else signal.SIGCONT)
+        signaled_pids.update(pids)
+        time.sleep(_POLL_SECONDS)
+    return len(signaled_pids)
+
+
+def send_signal(pid: int, signal_number: int) -> bool:
+    """Return whether the process exists."""
+    try:
+        os.kill(pid, signal_number)
+    except ProcessLookupError:
+        return False
+    return True
+
+
+def _stop_run(run: RunDirectory) -> int:
+    table = run.process_table
+
+    def find_pids() -> list[int]:
+        index_count = run.is_set_up and load_kit(run.kits_directory).create_membership().index_count
+        return [pid for pid in map(table.find_pid, range(index_count)) if pid]
+
+    worker_count = len(find_pids())
+    # The launcher must end first, or it would restart the workers.
+    deadline = time.monotonic() + 2 * _STOP_TIMEOUT_SECONDS
+    while is_directory_locked(run.path) and time.monotonic() < deadline:
+        table.header["is_stop_requested"] = True
+        time.sleep(_POLL_SECONDS)
+    stop_processes(find_pids)
+    return worker_count

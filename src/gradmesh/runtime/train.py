@@ -1,0 +1,78 @@
+"""`gradmesh train`: all workers of a job on this machine."""
+
+import signal
+import threading
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from gradmesh.runtime.export import save_worker_model
+from gradmesh.runtime.factory_path import allow_factory_import
+from gradmesh.runtime.kit import load_kit
+from gradmesh.runtime.launcher import FaultInjector, Launcher, LaunchListener
+from gradmesh.runtime.processes import WorkerProcesses
+from gradmesh.runtime.report import JobReport, create_report, evaluate_holdout
+from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.runtime.run_setup import open_run
+from gradmesh.runtime.states import read_member_states
+from gradmesh.runtime.worker import ObserverFactory, create_null_observer
+from gradmesh.testing.process_faults import create_fault_injector
+
+
+def train_job(
+    job_path: Path,
+    output_directory: Path,
+    faults_path: Path | None = None,
+    *,
+    listener: LaunchListener | None = None,
+    create_observer: ObserverFactory = create_null_observer,
+) -> JobReport:
+    """Start, resume or adopt a run, and write its model.
+
+    This forks, so call it before starting threads that hold locks.
+
+    Args:
+        create_observer: Called in the worker's process, with its index, at every start. It may be
+            a closure, but the descriptors that it inherits are closed.
+
+    Raises:
+        RunStoppedError: After SIGINT, SIGTERM or `stop_job`.
+    """
+    run = RunDirectory(output_directory.absolute())
+    injector = FaultInjector()
+    if faults_path is not None:
+        injector = create_fault_injector(faults_path, job_path, run)
+    with (
+        closing(WorkerProcesses(run, create_observer, injector.create_driver)) as processes,
+        open_run(job_path, run) as job,
+    ):
+        with _stop_on_signals(run):
+            Launcher(processes, injector, listener or LaunchListener()).run()
+        allow_factory_import(job.model.factory, job_path.parent)
+        kit = load_kit(run.kits_directory)
+        states, member_indexes = read_member_states(run, kit)
+        report = create_report(kit.manifest, states, member_indexes)
+        result = states[report.result_worker]
+        progress = replace(result.progress, missing_workers=report.missing_workers)
+        save_worker_model(run.model_path, kit.manifest, result.model, progress)
+    if job.data.holdout is None:
+        return report
+    holdout_path = job_path.parent / job.data.holdout
+    return replace(report, metrics=evaluate_holdout(kit.manifest, result.model, holdout_path))
+
+
+@contextmanager
+def _stop_on_signals(run: RunDirectory) -> Iterator[None]:
+    def request_stop(*_: object) -> None:
+        run.process_table.header["is_stop_requested"] = True
+
+    is_main_thread = threading.current_thread() is threading.main_thread()
+    numbers = (signal.SIGINT, signal.SIGTERM) if is_main_thread else ()
+    previous_handlers = {number: signal.signal(number, request_stop) for number in numbers}
+    try:
+        yield
+    finally:
+        for number, handler in previous_handlers.items():
+            signal.signal(number, handler)

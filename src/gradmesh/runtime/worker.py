@@ -1,0 +1,181 @@
+"""The worker process. `gradmesh worker` and the launcher both call `run_worker`."""
+
+import asyncio
+import logging
+import secrets
+import signal
+import threading
+import time
+from collections.abc import Callable
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+
+import uvloop
+from threadpoolctl import ThreadpoolController
+
+from gradmesh.data.sampler import ShardSampler
+from gradmesh.errors import InputError
+from gradmesh.protocol.commits import Publication
+from gradmesh.protocol.core import WorkerCore
+from gradmesh.protocol.messages import compute_max_message_bytes
+from gradmesh.protocol.steps import LocalSolver
+from gradmesh.runtime.driver import WorkerComponents, WorkerDriver
+from gradmesh.runtime.event_log import EventLog
+from gradmesh.runtime.export import save_worker_model
+from gradmesh.runtime.host import WorkerHost
+from gradmesh.runtime.kit import (
+    CERTIFICATE_FILE_NAME,
+    MANIFEST_FILE_NAME,
+    Kit,
+    read_manifest,
+    write_manifest,
+)
+from gradmesh.runtime.manifest import Manifest
+from gradmesh.runtime.observer import Observer
+from gradmesh.runtime.persistence import load_state
+from gradmesh.runtime.run_directory import MODEL_FILE_NAME
+from gradmesh.storage.disk import DirectoryDisk
+from gradmesh.storage.log import CommitLog
+from gradmesh.training.factory import create_trainer
+from gradmesh.training.solver import create_solver
+from gradmesh.training.trainer import Trainer
+
+ObserverFactory = Callable[[int], Observer]
+DriverFactory = Callable[[WorkerComponents], WorkerDriver]
+
+_CACHE_DIRECTORY_NAME = "cache"
+_SEED_STRIDE = 2**16
+
+
+def create_null_observer(index: int) -> Observer:
+    return Observer()
+
+
+def run_worker(
+    kit: Kit,
+    data_path: Path,
+    state_directory: Path,
+    *,
+    host: WorkerHost | None = None,
+    thread_count: int = 1,
+    create_observer: ObserverFactory = create_null_observer,
+    create_driver: DriverFactory = WorkerDriver,
+) -> Publication | None:
+    """Run until the job is over, the worker is removed, or SIGTERM or SIGINT arrives.
+
+    Args:
+        thread_count: The size of the BLAS and OpenMP thread pools.
+        create_observer: Called once, with the worker's index. `observe_write` and `observe_sync`
+            may be called on another thread than the other methods.
+
+    Returns:
+        The last durable state, or None if the worker never heard from a peer.
+    """
+    if (index := kit.index) is None:
+        raise InputError("this is the operator's kit; name one of its worker-INDEX directories")
+    manifest = kit.manifest
+    trainer = create_checked_trainer(manifest)
+    limit_threads(thread_count)
+    _check_state_directory(state_directory, manifest)
+    with (
+        closing(CommitLog(DirectoryDisk(state_directory))) as commit_log,
+        closing(EventLog(state_directory, index)) as event_log,
+    ):
+        try:
+            observer = create_observer(index)
+            initial_model = trainer.create_parameters(manifest.job.training.seed)
+            state = load_state(commit_log, manifest.job_id, index, initial_model, observer)
+            write_manifest(state_directory, kit)
+            cache_directory = state_directory / _CACHE_DIRECTORY_NAME
+            sampler = create_sampler(manifest, index, data_path, cache_directory)
+            # A shard that does not fit the encoding must fail before the worker joins.
+            sampler.read_batch(state.progress.step_index)
+            solver = create_worker_solver(manifest, trainer, sampler, kit.get_row_count(index))
+            if state.solver_state is not None:
+                solver.restore_state(state.solver_state)
+            settings, membership = manifest.job.create_protocol_settings(), kit.create_membership()
+            core = WorkerCore(settings, membership, state, secrets.randbits(64), time.monotonic())
+            components = WorkerComponents(
+                index=index,
+                kit=kit,
+                membership=membership,
+                core=core,
+                solver=solver,
+                commit_log=commit_log,
+                event_log=event_log,
+                observer=observer,
+                host=host or WorkerHost(),
+                max_message_bytes=compute_max_message_bytes(len(initial_model)),
+                save_result=partial(_save_result, state_directory, manifest),
+            )
+            event_log.write_event("start", f"{sampler.row_count} rows, job {manifest.job_id}")
+            uvloop.run(_drive_core(components, create_driver))
+        except Exception as error:
+            event_log.write_event("error", f"{type(error).__name__}: {error}", logging.ERROR)
+            raise
+        event_log.write_event("exit", f"at round {state.progress.round}")
+    return core.published
+
+
+def create_checked_trainer(manifest: Manifest) -> Trainer:
+    trainer = create_trainer(manifest.job.model, manifest.encoding)
+    if (fingerprint := trainer.layout.compute_fingerprint()) != manifest.model_layout:
+        raise InputError(
+            f"the model layout is {fingerprint} here and {manifest.model_layout} in the manifest; "
+            "install the model code that the job was provisioned with"
+        )
+    return trainer
+
+
+def create_sampler(
+    manifest: Manifest, index: int, data_path: Path, cache_directory: Path | None = None
+) -> ShardSampler:
+    training = manifest.job.training
+    seed = training.seed * _SEED_STRIDE + index
+    return ShardSampler(data_path, manifest.encoding, training.batch_size, seed, cache_directory)
+
+
+def create_worker_solver(
+    manifest: Manifest, trainer: Trainer, sampler: ShardSampler, row_count: int
+) -> LocalSolver:
+    weight = manifest.compute_objective_weight(row_count)
+    return create_solver(trainer, sampler, manifest.job.training, weight)
+
+
+def limit_threads(thread_count: int) -> None:
+    # Setting OpenBLAS's limit starts its threads, also if the limit is unchanged.
+    for pool in ThreadpoolController().lib_controllers:
+        if pool.num_threads != thread_count:
+            pool.set_num_threads(thread_count)
+
+
+def _check_state_directory(directory: Path, manifest: Manifest) -> None:
+    """Refuse before anything is written. `load_state` checks the log itself."""
+    if (directory / CERTIFICATE_FILE_NAME).exists():
+        raise InputError(f"{directory} is a kit; give the state a directory of its own")
+    if not (directory / MANIFEST_FILE_NAME).exists():
+        return
+    try:
+        job_id = read_manifest(directory).job_id
+    except InputError:
+        # A damaged copy is replaced.
+        return
+    if job_id != manifest.job_id:
+        raise InputError(
+            f"the state directory {directory} belongs to job {job_id}, but the kit is for job "
+            f"{manifest.job_id}; name this job's state directory, or a new one"
+        )
+
+
+def _save_result(state_directory: Path, manifest: Manifest, published: Publication) -> None:
+    path = state_directory / MODEL_FILE_NAME
+    save_worker_model(path, manifest, published.model, published.progress)
+
+
+async def _drive_core(components: WorkerComponents, create_driver: DriverFactory) -> None:
+    driver = create_driver(components)
+    if threading.current_thread() is threading.main_thread():
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, driver.request_stop)
+    await driver.run()

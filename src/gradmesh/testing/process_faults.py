@@ -1,0 +1,214 @@
+"""`--faults` for real processes. The launcher keeps the schedule and sends the signals."""
+
+import random
+import signal
+import statistics
+import time
+from collections.abc import Collection, Sequence
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from gradmesh.config_file import convert_document, read_toml
+from gradmesh.data.shards import find_shards
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.job import Job, load_job
+from gradmesh.protocol.clock import compute_limits
+from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.membership import Member
+from gradmesh.runtime.driver import WorkerComponents, WorkerDriver
+from gradmesh.runtime.launcher import FaultInjector, LaunchListener
+from gradmesh.runtime.preflight import prefix_errors
+from gradmesh.runtime.processes import WorkerProcesses
+from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.runtime.stop import send_signal
+from gradmesh.runtime.topology import create_topology
+from gradmesh.testing.fault_schedule import FaultSchedule
+from gradmesh.testing.faults import (
+    SIMULATOR_ONLY_FAULTS,
+    DiskCorruption,
+    DiskFault,
+    DiskRollback,
+    FaultPlan,
+    Kill,
+    Partition,
+    Pause,
+)
+from gradmesh.testing.process_disks import copy_log, corrupt_log, erase_directory
+from gradmesh.testing.process_worker import FaultyDriver, FollowedSchedule, SharedClock
+
+_POLL_SECONDS = 0.005
+_PERIOD_WINDOW_SECONDS = 0.1
+# If no worker advances for this many liveness timeouts, the next fault boundary is due.
+_STALL_TIMEOUTS = 4
+_GIVE_UP_TIMEOUTS = 60
+
+
+def load_fault_plan(path: Path, members: Sequence[Member]) -> FaultPlan:
+    """Read a fault file, and check its workers and sites against `members`."""
+    plan = convert_document(path, read_toml(path), FaultPlan)
+    with prefix_errors(path):
+        FaultSchedule(plan, members)
+    return plan
+
+
+def create_fault_injector(faults_path: Path, job_path: Path, run: RunDirectory) -> FaultInjector:
+    job = load_job(job_path)
+    with prefix_errors(job_path):
+        _, members = create_topology(job, len(find_shards(job.data, job_path.parent)))
+    plan = load_fault_plan(faults_path, members)
+    for index, fault in enumerate(plan.faults):
+        if isinstance(fault, SIMULATOR_ONLY_FAULTS):
+            raise InputError(
+                f"{faults_path}: faults[{index}].kind: {fault.kind} needs a simulated machine; "
+                "remove it, or use `gradmesh simulate`"
+            )
+    return ProcessFaultInjector(plan, job, members, run)
+
+
+class ProcessFaultInjector(FaultInjector):
+    """A launcher that resumes a run with the same plan repeats no fault that has passed."""
+
+    def __init__(
+        self, plan: FaultPlan, job: Job, members: Sequence[Member], run: RunDirectory
+    ) -> None:
+        self.digest = xxhash.xxh3_64_intdigest(msgspec.json.encode(plan))
+        self._plan = plan
+        self._members = members
+        self._run = run
+        self._total_rounds = job.training.rounds
+        self._local_steps = job.training.local_steps
+        limits = compute_limits(job.create_protocol_settings(), len(members))
+        self._liveness_seconds = limits.liveness_seconds
+        self._directory = run.path / f"faults-{self.digest:016x}"
+        self._rng = random.Random(job.training.seed)
+        self._paused_pids: set[int] = set()
+        self._unimpaired_indexes: list[int] = []
+        self._step_indexes: list[int] = []
+        self._advanced_at = self._measured_at = time.monotonic()
+
+    def create_driver(self, components: WorkerComponents) -> WorkerDriver:
+        return FaultyDriver(components, self._follow_schedule())
+
+    def attach(self, processes: WorkerProcesses, listener: LaunchListener) -> None:
+        self._processes, self._listener = processes, listener
+        self._directory.mkdir(exist_ok=True)
+        self._followed = self._follow_schedule()
+        self._schedule = self._followed.get_current()
+        self._advanced_at = time.monotonic()
+        self._update_pauses()
+
+    def run_for(self, seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        self._update_pauses()
+        while time.monotonic() < deadline:
+            progress = self._measure_progress()
+            while (boundary := self._schedule.next_boundary) is not None and boundary <= progress:
+                self._pass_boundary(boundary)
+            time.sleep(_POLL_SECONDS)
+
+    def is_held_down(self, index: int) -> bool:
+        return self._schedule.is_held_down(index)
+
+    def is_complete(self, finished: Collection[int], unfinished: Collection[int]) -> bool:
+        is_blocked = self._schedule.is_blocked
+        sources = [index for index in finished if not self._is_frozen(index)]
+        return self._schedule.next_boundary is None and not any(
+            not is_blocked(index, source) and not is_blocked(source, index)
+            for index in unfinished
+            if not self._is_frozen(index)
+            for source in sources
+        )
+
+    def _follow_schedule(self) -> FollowedSchedule:
+        schedule = FaultSchedule(self._plan, self._members)
+        return FollowedSchedule(schedule, SharedClock(self._directory / "clock"))
+
+    def _is_frozen(self, index: int) -> bool:
+        return self.is_held_down(index) or self._schedule.find_active(Pause, index) is not None
+
+    def _measure_progress(self) -> float:
+        """Return the fraction of the rounds that the typical worker has passed."""
+        rows = self._run.process_table.rows[self._unimpaired_indexes]
+        rows = rows[rows["phase"] >= Phase.TRAINING]
+        positions: list[int] = rows["position"].tolist()
+        progress = statistics.median_low(positions or [-1]) / self._total_rounds
+        self._measure_speed()
+        stalled_timeouts = (time.monotonic() - self._advanced_at) / self._liveness_seconds
+        boundary = self._schedule.next_boundary
+        if boundary is not None and self._schedule.progress >= 0:
+            return max(progress, boundary) if stalled_timeouts > _STALL_TIMEOUTS else progress
+        if stalled_timeouts > _GIVE_UP_TIMEOUTS and self._has_permanent_outage():
+            raise GradmeshError(
+                "the job cannot finish, because faults without an `end` leave no connected "
+                "majority of the workers; give them an `end`, or resume without --faults"
+            )
+        return progress
+
+    def _has_permanent_outage(self) -> bool:
+        outages = (Kill, Pause, Partition)
+        return any(isinstance(fault, outages) and fault.end is None for fault in self._plan.faults)
+
+    def _measure_speed(self) -> None:
+        """Note whether any worker advances, and publish the round period for the slow ones."""
+        now = time.monotonic()
+        if now - self._measured_at < _PERIOD_WINDOW_SECONDS:
+            return
+        step_indexes = self._run.process_table.rows["step_index"][: len(self._members)].tolist()
+        previous = self._step_indexes or step_indexes
+        if self._step_indexes and step_indexes == previous:
+            return
+        step_counts = [
+            step_indexes[index] - previous[index]
+            for index in self._unimpaired_indexes
+            if self._schedule.get_speed(index) == 1
+        ]
+        round_count = statistics.median(step_counts or [0]) / self._local_steps
+        seconds = now - self._measured_at
+        self._followed.clock.round_seconds = seconds / round_count if round_count >= 1 else 0.0
+        self._step_indexes, self._measured_at, self._advanced_at = step_indexes, now, now
+
+    def _pass_boundary(self, boundary: float) -> None:
+        self._followed.pass_boundary()
+        for rollback, index in self._schedule.iterate_targets(DiskRollback):
+            if min(rollback.backup, rollback.start) == boundary:
+                copy_log(self._run.get_state_directory(index), self._get_backup(rollback, index))
+        kills = [*self._schedule.iterate_targets(Kill), *self._schedule.iterate_targets(DiskFault)]
+        victims = [(fault, index) for fault, index in kills if fault.start == boundary]
+        self._processes.kill_workers([index for _, index in victims])
+        for fault, index in victims:
+            if isinstance(fault, DiskFault):
+                self._damage_disk(fault, index)
+        self._followed.clock.boundary_count += 1
+        self._advanced_at = time.monotonic()
+        self._update_pauses()
+        for fault in self._plan.faults:
+            if boundary in (fault.start, fault.end):
+                verb = "begins" if fault.start == boundary else "ends"
+                targets = ", ".join(map(str, (*fault.workers, *fault.sites)))
+                self._listener.show_event(
+                    f"fault {verb} at {boundary:.0%}: {fault.kind} ({targets})"
+                )
+
+    def _damage_disk(self, fault: DiskFault, index: int) -> None:
+        directory = self._run.get_state_directory(index)
+        self._run.process_table.rows["is_finished"][index] = False
+        if isinstance(fault, DiskCorruption):
+            corrupt_log(directory, self._rng)
+        elif isinstance(fault, DiskRollback):
+            copy_log(self._get_backup(fault, index), directory)
+        else:
+            erase_directory(directory)
+
+    def _get_backup(self, fault: DiskRollback, index: int) -> Path:
+        return self._directory / f"backup-{self._plan.faults.index(fault)}-{index}"
+
+    def _update_pauses(self) -> None:
+        indexes = [member.index for member in self._members]
+        paused_indexes = [index for index in indexes if self._schedule.find_active(Pause, index)]
+        pids = {pid for pid in map(self._processes.find_pid, paused_indexes) if pid}
+        for pid in pids ^ self._paused_pids:
+            send_signal(pid, signal.SIGSTOP if pid in pids else signal.SIGCONT)
+        self._paused_pids = pids
+        self._unimpaired_indexes = [index for index in indexes if not self._is_frozen(index)]
