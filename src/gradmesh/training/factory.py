@@ -1,6 +1,7 @@
 """Creation of the `Trainer` that a [model] table names."""
 
 import pkgutil
+import sys
 
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.errors import InputError
@@ -28,9 +29,14 @@ def _call_factory(name: str, model_config: ModelConfig, encoding: FeatureEncodin
             "Correct the name, or install the module or add its directory to PYTHONPATH."
         ) from error
     trainer = factory(model_config, encoding) if callable(factory) else None
+    # PyTorch is optional, and a factory that returns a module has already imported it.
+    if "torch" in sys.modules and isinstance(trainer, sys.modules["torch"].nn.Module):
+        from gradmesh.pytorch.trainer import TorchTrainer
+
+        return TorchTrainer(model_config, lambda: factory(model_config, encoding))
     if not isinstance(trainer, Trainer):
         raise InputError(
-            f"model.factory = {name!r} must be a function that returns a Trainer: an object with "
-            "layout, create_parameters, compute_gradient and predict."
+            f"model.factory = {name!r} must be a function that returns a torch.nn.Module or a "
+            "Trainer: an object with layout, create_parameters, compute_gradient and predict."
         )
     return trainer

@@ -10,7 +10,7 @@ from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.optimizer import Optimizer
 from gradmesh.training.schedule import compute_learning_rate
-from gradmesh.training.trainer import Trainer
+from gradmesh.training.trainer import SolverProvider, Trainer
 
 
 def create_solver(
@@ -20,6 +20,8 @@ def create_solver(
     objective_weight: float = 1.0,
 ) -> LocalSolver:
     """Create the solver of a worker whose term of the objective has `objective_weight`."""
+    if isinstance(trainer, SolverProvider):
+        return trainer.create_solver(batch_source, training_config, objective_weight)
     return _MinibatchSolver(trainer, batch_source, training_config, objective_weight)
 
 

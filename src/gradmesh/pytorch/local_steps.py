@@ -1,0 +1,170 @@
+"""The optimizer steps of one round, for the built-in training loop and for the user's own.
+
+Every trainable parameter receives the tracking correction, also one that this worker's data never
+reaches: other workers' gradients arrive only through it. The correction is dense, so a sparse
+embedding table takes one step a round, with its mean gradient, instead of one a minibatch.
+journal/pytorch-adapter.md compares the alternatives.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer, SparseAdam
+from torch.optim.lr_scheduler import LRScheduler
+
+from gradmesh.errors import InputError
+from gradmesh.protocol.steps import StepResult, StepTask
+from gradmesh.pytorch import optimizer_state
+from gradmesh.pytorch.flat_module import FlatModule
+from gradmesh.pytorch.schedule import ClockSchedule
+
+
+@dataclass(frozen=True, slots=True)
+class _Slot:
+    """A trainable parameter and its views of the round's vectors."""
+
+    parameter: Tensor
+    correction: Tensor
+    mean_gradient: Tensor
+    l2: float
+
+
+class LocalSteps:
+    """Call `start_round`, then `apply_step` after each of `step_count` backward passes.
+
+    Args:
+        l2: The regularizer's coefficient for the penalized tensors of the layout.
+        objective_weight: The factor of this worker's gradients.
+    """
+
+    def __init__(
+        self,
+        flat_module: FlatModule,
+        optimizers: Sequence[Optimizer],
+        schedulers: Sequence[LRScheduler],
+        step_count: int,
+        l2: float = 0.0,
+        objective_weight: float = 1.0,
+    ) -> None:
+        self._flat_module = flat_module
+        self._optimizers = optimizers
+        self._schedules = [ClockSchedule(scheduler) for scheduler in schedulers]
+        self._step_count = step_count
+        self._l2 = l2
+        self._objective_weight = objective_weight
+        self._optimized = _collect_parameters(optimizers)
+        if not self._optimized <= set(flat_module.get_tensors()):
+            raise InputError("the optimizer has a parameter that is not in the module; add it")
+        self._sparse_only = _collect_parameters(
+            [optimizer for optimizer in optimizers if isinstance(optimizer, SparseAdam)]
+        )
+        tables = self._sparse_only | {
+            module.weight
+            for module in flat_module.module.modules()
+            if isinstance(module, nn.Embedding | nn.EmbeddingBag) and module.sparse
+        }
+        # Reusing these buffers avoids the page faults of a new allocation in every round.
+        self._table_directions = {table: torch.empty_like(table) for table in tables}
+        self._slots: list[_Slot] = []
+        self._remaining_step_count = 0
+
+    @property
+    def is_round_complete(self) -> bool:
+        return self._remaining_step_count == 0
+
+    def start_round(self, task: StepTask) -> None:
+        """Load the mixed model into the module, and set the round's hyperparameters."""
+        flat_module = self._flat_module
+        flat_module.bind_vector(task.model)
+        for schedule in self._schedules:
+            schedule.set_round(task.schedule_round)
+        self._mean_gradient = _create_zeros(len(task.model), flat_module.device)
+        self._slots = [
+            _Slot(tensor, correction, mean_gradient, self._l2 * spec.is_penalized)
+            for tensor, correction, mean_gradient, spec in zip(
+                flat_module.get_tensors(),
+                flat_module.split_tensor(flat_module.convert_vector(task.correction)),
+                flat_module.split_tensor(self._mean_gradient),
+                flat_module.layout.tensors,
+                strict=True,
+            )
+            if tensor.requires_grad and tensor in self._optimized
+        ]
+        self._remaining_step_count = self._step_count
+
+    @torch.no_grad()
+    def apply_step(self) -> None:
+        """Consume each parameter's `grad` and step the optimizers. A missing one counts as zero."""
+        self._remaining_step_count -= 1
+        squared_norm = torch.zeros((), device=self._flat_module.device)
+        for slot in self._slots:
+            is_table = slot.parameter in self._table_directions
+            direction = self._accumulate_table(slot) if is_table else self._correct_gradient(slot)
+            if direction is not None:
+                values = direction.reshape(-1)
+                squared_norm += values.dot(values)
+                if slot.parameter in self._sparse_only:
+                    direction = direction.to_sparse(1)
+            slot.parameter.grad = direction
+        # The protocol discards a round with a non-finite gradient, but not the optimizer's moments.
+        is_finite = math.isfinite(squared_norm)
+        for optimizer in self._optimizers:
+            if is_finite:
+                optimizer.step()
+        for slot in self._slots:
+            slot.parameter.grad = None
+
+    def finish_round(self, task: StepTask, loss: float) -> StepResult:
+        """Return the result. The module must not be modified until the next `start_round`."""
+        flat_module, solver_state = self._flat_module, None
+        gradient = self._mean_gradient.cpu().numpy()
+        self._slots = []
+        del self._mean_gradient
+        if task.include_solver_state:
+            buffers = flat_module.get_integer_buffers()
+            solver_state = optimizer_state.serialize_state(self._optimizers, buffers)
+        model = flat_module.store_vector(task.model)
+        return StepResult(model, gradient, loss, self._step_count, solver_state)
+
+    def restore_state(self, solver_state: bytes) -> None:
+        buffers = self._flat_module.get_integer_buffers()
+        optimizer_state.restore_state(solver_state, self._optimizers, buffers)
+
+    def _correct_gradient(self, slot: _Slot) -> Tensor:
+        parameter = slot.parameter
+        gradient = torch.zeros_like(parameter) if parameter.grad is None else parameter.grad
+        gradient = gradient.to_dense()
+        if self._objective_weight != 1.0:
+            gradient *= self._objective_weight
+        if slot.l2:
+            gradient.add_(parameter, alpha=slot.l2 * self._objective_weight)
+        slot.mean_gradient.add_(gradient, alpha=1 / self._step_count)
+        return gradient.add_(slot.correction)
+
+    def _accumulate_table(self, slot: _Slot) -> Tensor | None:
+        """Add a table's gradient to its mean, and return its direction in the round's last step."""
+        parameter, weight = slot.parameter, self._objective_weight
+        if parameter.grad is not None:
+            slot.mean_gradient.add_(parameter.grad, alpha=weight / self._step_count)
+        if not self.is_round_complete:
+            return None
+        if slot.l2:
+            slot.mean_gradient.add_(parameter, alpha=slot.l2 * weight)
+        return torch.add(slot.mean_gradient, slot.correction, out=self._table_directions[parameter])
+
+
+def _collect_parameters(optimizers: Sequence[Optimizer]) -> set[Tensor]:
+    groups = (group for optimizer in optimizers for group in optimizer.param_groups)
+    return {parameter for group in groups for parameter in group["params"]}
+
+
+def _create_zeros(size: int, device: torch.device) -> Tensor:
+    # NumPy requests zeroed huge pages from the kernel, while torch.zeros writes every small page.
+    is_cpu = device.type == "cpu"
+    return (
+        torch.from_numpy(np.zeros(size, np.float32)) if is_cpu else torch.zeros(size, device=device)
+    )

@@ -1,0 +1,165 @@
+"""A `Trainer` for any `nn.Module` that maps numeric and categorical inputs to logits."""
+
+from collections.abc import Callable, Sequence
+from functools import cached_property
+from pathlib import Path
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from gradmesh.arrays import FloatVector
+from gradmesh.data.batch import Batch, BatchSource
+from gradmesh.errors import InputError
+from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
+from gradmesh.pytorch.flat_module import FlatModule
+from gradmesh.pytorch.local_steps import LocalSteps
+from gradmesh.pytorch.optimizers import create_job_optimizer, create_job_scheduler
+from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.model_file import load_model
+from gradmesh.training.objective import L2Penalty, compute_probabilities
+
+OptimizerFactory = Callable[[nn.Module, TrainingConfig], Optimizer | Sequence[Optimizer]]
+SchedulerFactory = Callable[[Optimizer, TrainingConfig], LRScheduler]
+LossFunction = Callable[[Tensor, Tensor], Tensor]
+
+
+class TorchTrainer:
+    """Trains the module that `create_module` returns, on the device of its parameters.
+
+    The module is called as `module(numeric, categorical)`, with float32 and int64 matrices, and
+    returns one logit for each row.
+
+    Args:
+        config: Only `l2` is read. Its default is 0 here.
+        create_module: Returns a new module on every call. PyTorch's generator is seeded before.
+        create_optimizer: Returns one optimizer or several. The default follows [training].
+        create_scheduler: Called for each optimizer. The scheduler takes one step for each round of
+            the cluster clock. The default follows [training].
+        loss_function: Maps logits and labels to the mean loss.
+    """
+
+    def __init__(
+        self,
+        config: ModelConfig,
+        create_module: Callable[[], nn.Module],
+        create_optimizer: OptimizerFactory = create_job_optimizer,
+        create_scheduler: SchedulerFactory = create_job_scheduler,
+        loss_function: LossFunction = nn.functional.binary_cross_entropy_with_logits,
+    ) -> None:
+        self._l2 = config.l2 or 0.0
+        self._create_module = create_module
+        self._create_optimizer = create_optimizer
+        self._create_scheduler = create_scheduler
+        self._loss_function = loss_function
+        self.layout = self._create_flat_module().layout
+
+    def create_parameters(self, seed: int) -> FloatVector:
+        return self._create_flat_module(seed).create_vector()
+
+    def create_module(self, parameters: FloatVector) -> nn.Module:
+        """Return a new module in evaluation mode. On the CPU it shares `parameters`' memory."""
+        flat_module = self._create_flat_module()
+        flat_module.bind_vector(parameters)
+        return flat_module.module.eval()
+
+    def create_solver(
+        self, batch_source: BatchSource, config: TrainingConfig, objective_weight: float
+    ) -> LocalSolver:
+        """Return a solver with its own module, optimizers and schedulers."""
+        flat_module = self._create_flat_module()
+        created = self._create_optimizer(flat_module.module, config)
+        optimizers = [created] if isinstance(created, Optimizer) else created
+        schedulers = [self._create_scheduler(optimizer, config) for optimizer in optimizers]
+        steps = LocalSteps(
+            flat_module, optimizers, schedulers, config.local_steps, self._l2, objective_weight
+        )
+        return _ModuleSolver(
+            steps,
+            lambda index: self._run_backward(flat_module, batch_source.read_batch(index)),
+            config.seed,
+        )
+
+    def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
+        flat_module = self._scoring_module
+        # A forward pass in training mode writes to buffers.
+        flat_module.bind_vector(parameters.copy())
+        flat_module.module.train()
+        loss = self._run_backward(flat_module, batch)
+        penalty, gradient = L2Penalty(self.layout, self._l2).compute_gradient(parameters)
+        views = flat_module.split_tensor(torch.from_numpy(gradient))
+        for tensor, view in zip(flat_module.get_tensors(), views, strict=True):
+            if tensor.grad is not None:
+                view += tensor.grad.cpu()
+                tensor.grad = None
+        return float(loss) + penalty, gradient
+
+    @torch.no_grad()
+    def predict(self, parameters: FloatVector, batch: Batch) -> FloatVector:
+        flat_module = self._scoring_module
+        flat_module.bind_vector(parameters)
+        flat_module.module.eval()
+        return compute_probabilities(_compute_logits(flat_module, batch).float().cpu().numpy())
+
+    @cached_property
+    def _scoring_module(self) -> FlatModule:
+        return self._create_flat_module()
+
+    def _create_flat_module(self, seed: int = 0) -> FlatModule:
+        """Tensors outside the vector, such as random integer buffers, always come from seed 0."""
+        with torch.random.fork_rng(devices=[]):
+            torch.manual_seed(seed)
+            return FlatModule(self._create_module().train())
+
+    def _run_backward(self, flat_module: FlatModule, batch: Batch) -> Tensor | float:
+        """Set the gradients and return the loss. An empty batch has neither."""
+        if len(batch.labels) == 0:
+            return 0.0
+        labels = torch.tensor(batch.labels, device=flat_module.device)
+        loss = self._loss_function(_compute_logits(flat_module, batch), labels)
+        torch.autograd.backward(loss)
+        return loss.detach()
+
+
+class _ModuleSolver:
+    def __init__(
+        self, steps: LocalSteps, run_backward: Callable[[int], Tensor | float], seed: int
+    ) -> None:
+        self._steps = steps
+        self._run_backward = run_backward
+        self._seed = seed
+
+    def run_steps(self, task: StepTask) -> StepResult:
+        # Dropout then depends on the data position, and not on restarts or other solvers.
+        torch.default_generator.manual_seed(hash((self._seed, task.step_index)))
+        self._steps.start_round(task)
+        losses: list[Tensor | float] = []
+        while not self._steps.is_round_complete:
+            losses.append(self._run_backward(task.step_index + len(losses)))
+            self._steps.apply_step()
+        return self._steps.finish_round(task, float(sum(losses)) / len(losses))
+
+    def restore_state(self, solver_state: bytes) -> None:
+        self._steps.restore_state(solver_state)
+
+
+def load_module(path: Path | str, factory: str) -> nn.Module:
+    """Return the module of a model file, in evaluation mode. This imports `factory`."""
+    model = load_model(Path(path), factory)
+    if not isinstance(model.trainer, TorchTrainer):
+        raise InputError(f"{path}: not a PyTorch model; use gradmesh predict or load_model")
+    return model.trainer.create_module(model.parameters)
+
+
+def _compute_logits(flat_module: FlatModule, batch: Batch) -> Tensor:
+    numeric = torch.tensor(batch.numeric, device=flat_module.device)
+    categorical = torch.tensor(batch.categorical, dtype=torch.int64, device=flat_module.device)
+    logits: Tensor = flat_module.module(numeric, categorical)
+    row_count = len(numeric)
+    if logits.shape not in ((row_count,), (row_count, 1)):
+        raise InputError(
+            f"{type(flat_module.module).__name__}.forward returned shape {tuple(logits.shape)}, "
+            f"expected ({row_count},) or ({row_count}, 1); return one logit for each row"
+        )
+    return logits.reshape(row_count)
