@@ -32,22 +32,34 @@ def check_history(
     events = history.events if isinstance(history, History) else read_histories(history)
     evidence = Evidence(frozenset(damaged_disks))
     report, ledgers, used_links = evidence.report, {}, set()
+    unconfirmed_indexes = []
     unchecked_indexes = set(events)
     for index in sorted(events):
         checker = WorkerChecker(index, evidence)
         checker.check_events(events[index])
         ledgers[index] = checker.ledger
         used_links |= checker.used_links
+        if checker.has_published_alone:
+            unconfirmed_indexes.append(index)
         unchecked_indexes.remove(index)
         # Dropping each link once both its ends are known halves the peak memory.
         for key in [key for key in evidence.links if unchecked_indexes.isdisjoint(key[::2])]:
             check_link(key, evidence.links.pop(key), report)
     check_conservation(ledgers, evidence, expect_delivery=expect_delivery)
     report.counts["workers"] = len(ledgers)
+    for index in unconfirmed_indexes:
+        if ledgers.keys() - evidence.removed_workers - {index}:
+            report.add_finding("recovery", f"worker {index} published before it heard from a peer")
     if can_dial:
-        report.counts["links"] = len(used_links)
-        for dialer, target in sorted(used_links):
-            if not can_dial(dialer, target):
-                message = f"worker {dialer} used a link to worker {target}, which it may not dial"
-                report.add_finding("dial_rules", message)
+        _check_dial_rules(used_links, can_dial, report)
     return report
+
+
+def _check_dial_rules(
+    used_links: set[tuple[int, int]], can_dial: Callable[[int, int], bool], report: HistoryReport
+) -> None:
+    report.counts["links"] = len(used_links)
+    for dialer, target in sorted(used_links):
+        if not can_dial(dialer, target):
+            message = f"worker {dialer} used a link to worker {target}, which it may not dial"
+            report.add_finding("dial_rules", message)

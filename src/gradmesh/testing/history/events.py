@@ -58,7 +58,7 @@ class Write(_Compact, frozen=True, tag=5):
 
     Attributes:
         digest: Identifies the latest checkpoint and the commits after it, including this record.
-        balance: The fingerprint of the balance in a checkpoint. None in a commit.
+        balances: The fingerprint of a checkpoint's balance in each generation. None in a commit.
     """
 
     digest: int
@@ -66,7 +66,7 @@ class Write(_Compact, frozen=True, tag=5):
     generation: int
     round: int
     entries: list[Entry]
-    balance: int | None
+    balances: dict[int, int] | None
 
 
 class Sync(_Compact, frozen=True, tag=6):

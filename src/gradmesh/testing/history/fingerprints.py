@@ -1,9 +1,10 @@
 """The checker's own share decoder and linear fingerprint.
 
-The fingerprint of a sum of vectors is the sum of their fingerprints, modulo `MODULUS`.
+The fingerprint of a sum of vectors is the sum of their fingerprints, modulo `MODULUS`. A
+checkpoint keeps only a checksum of each retired balance, so the fingerprint is a second
+implementation of that stored checksum.
 """
 
-import hashlib
 from functools import lru_cache
 
 import numpy as np
@@ -32,5 +33,16 @@ def fingerprint_share(share: bytes, fraction: int = WHOLE) -> int:
 
 @lru_cache(maxsize=4)
 def _get_coefficients(count: int) -> NDArray[np.int64]:
-    random_bytes = hashlib.shake_128(b"gradmesh history").digest(8 * count)
-    return np.frombuffer(random_bytes, np.dtype(np.int64).newbyteorder("<")) | 1
+    coefficients = np.outer(_generate_odd_numbers(1, count // 64), _generate_odd_numbers(2, 64))
+    return coefficients.ravel().view(np.int64)
+
+
+def _generate_odd_numbers(state: int, count: int) -> NDArray[np.uint64]:
+    """Return outputs of SplitMix64 with their lowest bit set."""
+    numbers = []
+    for _ in range(count):
+        number = state = (state + 0x9E3779B97F4A7C15) % MODULUS
+        for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1)):
+            number = (number ^ number >> shift) * multiplier % MODULUS
+        numbers.append(number | 1)
+    return np.array(numbers, np.uint64)

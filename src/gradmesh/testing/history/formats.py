@@ -77,7 +77,7 @@ class Checkpoint(NamedTuple):
     """A whole ledger.
 
     Attributes:
-        balance: The fingerprint of the balance.
+        balances: The fingerprint of the current balance and of each retired one, by generation.
         outbound: The last settled sequence number and the pending push, by peer.
         inbound: The last receipt and the generation of its push, by peer.
     """
@@ -85,7 +85,7 @@ class Checkpoint(NamedTuple):
     round: int
     generation: int
     incarnation: int
-    balance: int
+    balances: dict[int, int]
     peer_incarnations: dict[int, int]
     outbound: dict[int, tuple[int, Push | None]]
     inbound: dict[int, tuple[Receipt, int]]
@@ -132,11 +132,14 @@ def read_commit(record: bytes) -> Commit:
 def read_checkpoint(record: bytes) -> Checkpoint:
     fields = decode(record)
     accounts = fields["accounts"]
+    generation = accounts["history"][-1][0][0]
+    balances = {number: sketch[0] for number, sketch in accounts["retired"].items()}
+    balance = fingerprint_vector(np.frombuffer(fields["balance"], "<i8"))
     return Checkpoint(
         fields["progress"]["round"],
-        accounts["history"][-1][0][0],
+        generation,
         fields["incarnation"],
-        fingerprint_vector(np.frombuffer(fields["balance"], "<i8")),
+        balances | {generation: balance},
         accounts["incarnations"],
         {
             peer: (link["sequence"], link["pending"] and _read_push(link["pending"]))

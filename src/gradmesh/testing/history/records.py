@@ -42,18 +42,18 @@ class RecordSummarizer:
         if is_checkpoint:
             checkpoint = formats.read_checkpoint(record)
             entries = self._infer_entries(checkpoint)
-            round_number, balance = checkpoint.round, checkpoint.balance
+            round_number, balances = checkpoint.round, checkpoint.balances
             self._generation = checkpoint.generation
         else:
             commit = formats.read_commit(record)
             entries = [self._convert_change(change) for change in commit.changes]
-            round_number, balance = commit.round, None
+            round_number, balances = commit.round, None
             if commit.generation is not None:
                 self._generation = commit.generation
         # A record is encoded before it is written, so an arrival is in one of the next two.
         self._earlier_arrivals, self._arrivals = self._arrivals, {}
         return Write(
-            self.digest, self._incarnation, self._generation, round_number, entries, balance
+            self.digest, self._incarnation, self._generation, round_number, entries, balances
         )
 
     def _clear_links(self, incarnation: int) -> None:

@@ -60,8 +60,10 @@ class LedgerReplay:
                 self._settle_push(entry)
             else:
                 self._close_links(entry)
-        if write.balance is not None:
-            self._check_balance(write, write.balance)
+        if write.balances is not None:
+            self.evidence.report.counts["checkpoints"] += 1
+            for generation in sorted(write.balances.keys() | self.balances.keys()):
+                self._check_balance(write, generation, write.balances.get(generation, 0))
 
     def _log_push(self, entry: Logged) -> None:
         evidence, key = self.evidence, self.get_outbound_key(entry.peer)
@@ -128,18 +130,17 @@ class LedgerReplay:
     def _is_peer_lost(self, entry: Identified) -> bool:
         return entry.incarnation == REMOVED_INCARNATION or entry.peer in self.evidence.damaged_disks
 
-    def _check_balance(self, write: Write, balance: int) -> None:
-        self.evidence.report.counts["checkpoints"] += 1
-        if (balance - self.balances[write.generation]) % MODULUS == 0:
+    def _check_balance(self, write: Write, generation: int, balance: int) -> None:
+        if (balance - self.balances[generation]) % MODULUS == 0:
             return
         # A checkpoint keeps no trace of the last pushes on a link that it closes.
         is_hidden = any(isinstance(e, Identified) and self._is_peer_lost(e) for e in write.entries)
         if is_hidden:
-            self.evidence.unreplayed_generations.add(write.generation)
+            self.evidence.unreplayed_generations.add(generation)
         self.evidence.report.add_finding(
             "balance",
             f"worker {self.index} checkpointed a balance in round {write.round} that differs "
-            f"from the sum of its flows in generation {write.generation}",
+            f"from the sum of its flows in generation {generation}",
             is_exempt=is_hidden,
         )
-        self.balances[write.generation] = balance
+        self.balances[generation] = balance

@@ -24,12 +24,14 @@ class WorkerChecker:
     Attributes:
         ledger: The durable ledger after the events so far.
         used_links: The dialer and the target of each link that carried a message.
+        has_published_alone: Whether a start published a round or a push before any peer spoke.
     """
 
     def __init__(self, index: int, evidence: Evidence) -> None:
         self._index, self._evidence, self._report = index, evidence, evidence.report
         self.ledger = LedgerReplay(index, 0, evidence)
         self.used_links: set[tuple[int, int]] = set()
+        self.has_published_alone = self._has_heard_peer = False
         # Each durable write, with the index of the write that it followed, or -1.
         self._writes: list[tuple[Write, int]] = []
         self._head_index = -1
@@ -59,6 +61,7 @@ class WorkerChecker:
 
     def _check_start(self, event: Start) -> None:
         self._report.counts["starts"] += 1
+        self._has_heard_peer = False
         if self._unsynced and self._unsynced.digest == event.digest:
             self._report.counts["unsynced_records_recovered"] += 1
             self._make_durable(event)
@@ -126,6 +129,7 @@ class WorkerChecker:
         link = self._evidence.links[event.link]
         identity = (event.sequence, event.generation, event.share)
         link.sent.add(identity)
+        self.has_published_alone |= not self._has_heard_peer
         self._report.counts["queries_sent" if event.share is None else "pushes_sent"] += 1
         if identity in link.logged:
             return
@@ -148,10 +152,12 @@ class WorkerChecker:
             )
 
     def _note_peer(self, event: PeerHeard) -> None:
+        self._has_heard_peer = True
         self._published_round = max(self._published_round, event.round)
 
     def _check_round(self, event: RoundPublished) -> None:
         self._report.counts["rounds_published"] += 1
+        self.has_published_alone |= not self._has_heard_peer
         prefix = f"worker {self._index} published round {event.round}"
         if event.round > self._highest_durable_round:
             message = f"{prefix} while its durable round was {self._highest_durable_round}"
