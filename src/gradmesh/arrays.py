@@ -1,9 +1,15 @@
 """Array type aliases."""
 
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 FloatVector = NDArray[np.floating[Any]]
 FixedVector = NDArray[np.int64]
+
+if TYPE_CHECKING:
+    Buffer = bytes | memoryview
+else:
+    # msgspec encodes both types alike, and decodes a memoryview field without a copy.
+    Buffer = memoryview

@@ -8,7 +8,8 @@ MASK_64 = 2**64 - 1
 
 def generate_integers(seed: int, count: int) -> NDArray[np.uint64]:
     """Return the first `count` outputs of the SplitMix64 generator started at `seed`."""
-    values = np.arange(1, count + 1, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    values: NDArray[np.uint64] = np.arange(1, count + 1, dtype=np.uint64)
+    values *= np.uint64(0x9E3779B97F4A7C15)
     values += np.uint64(seed & MASK_64)
     values = (values ^ (values >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     values = (values ^ (values >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)

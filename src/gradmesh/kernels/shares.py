@@ -7,9 +7,12 @@ Encoding: one byte with the mantissa width in bits, one exponent byte for each b
 `BLOCK_SIZE` values, then the little-endian mantissas. A value is `mantissa << exponent`.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
-from gradmesh.arrays import FixedVector, FloatVector
+from gradmesh.arrays import Buffer, FixedVector, FloatVector
+from gradmesh.kernels import _native
 
 FIXED_POINT_SCALE = 2.0**36
 BLOCK_SIZE = 64
@@ -21,19 +24,45 @@ MAX_SHARE_VALUE = 2.0 ** (MAX_SHARE_BITS - 2) / FIXED_POINT_SCALE
 _MANTISSA_TYPES = {8: "<i1", 16: "<i2", 64: "<i8"}
 
 
-def encode_share(values: FloatVector, mantissa_bits: int) -> bytes:
-    """Encode finite `values`, whose length is a multiple of `BLOCK_SIZE`, rounding to nearest."""
-    blocks = values.clip(-MAX_SHARE_VALUE, MAX_SHARE_VALUE).reshape(-1, BLOCK_SIZE)
-    largest_mantissa = 2.0 ** (mantissa_bits - 1) - 1
-    _, exponents = np.frexp(np.abs(blocks).max(axis=1) * (FIXED_POINT_SCALE / largest_mantissa))
-    np.maximum(exponents, 0, out=exponents)
-    blocks *= np.ldexp(FIXED_POINT_SCALE, -exponents).astype(blocks.dtype)[:, None]
-    mantissas = np.rint(blocks, out=blocks).astype(_MANTISSA_TYPES[mantissa_bits])
-    return b"".join((bytes([mantissa_bits]), exponents.astype(np.uint8).data, mantissas.data))
+class Part(NamedTuple):
+    """Selects `whole * v + take_fraction(v, fraction)` of each value `v` of a share."""
+
+    whole: int
+    fraction: int = 0
 
 
-def decode_share(share: bytes, size: int) -> FixedVector:
-    """Decode a share of `size` values. Raise ValueError if it is malformed or out of range."""
+WHOLE_SHARE = Part(1)
+NEGATED_SHARE = Part(-1)
+
+
+def get_accepted_part(fraction: int) -> Part:
+    return WHOLE_SHARE if fraction == WHOLE_FRACTION else Part(0, fraction)
+
+
+def get_refunded_part(fraction: int) -> Part:
+    return Part(0) if fraction == WHOLE_FRACTION else Part(1, -fraction)
+
+
+def encode_share(
+    values: FloatVector, mantissa_bits: int, balance: FixedVector | None = None, scale: float = 1.0
+) -> bytes:
+    """Encode `scale * (values + balance)`, rounding to nearest and clipping to `MAX_SHARE_VALUE`.
+
+    `values` must be finite, and its length a multiple of `BLOCK_SIZE`.
+    """
+    return _native.encode_share(values, balance, scale, mantissa_bits)
+
+
+def add_share(balance: FixedVector, share: Buffer, part: Part) -> int:
+    """Add `part` of `share` in place, and return the bit length of the largest balance value."""
+    return _native.add_share(balance, share, *part).bit_length()
+
+
+def decode_share(share: Buffer, size: int) -> FixedVector:
+    """Decode a share of `size` values. Raise ValueError if it is malformed or out of range.
+
+    The offline audit uses this, so it shares no code with the native kernels that it checks.
+    """
     block_count = size // BLOCK_SIZE
     mantissa_bits = share[0] if share else 0
     expected_length = 1 + block_count + size * mantissa_bits // 8
@@ -41,13 +70,12 @@ def decode_share(share: bytes, size: int) -> FixedVector:
         raise ValueError(f"a share of {len(share)} bytes does not encode {size} values")
     exponents = np.frombuffer(share, np.uint8, block_count, offset=1)
     mantissas = np.frombuffer(share, _MANTISSA_TYPES[mantissa_bits], offset=1 + block_count)
-    if mantissa_bits == 64:
-        magnitude_bits = max(int(mantissas.max()), -int(mantissas.min())).bit_length()
-    else:
-        magnitude_bits = mantissa_bits - 1
-    if magnitude_bits + int(exponents.max()) > MAX_SHARE_BITS:
-        raise ValueError(f"a share has a value above 2**{MAX_SHARE_BITS}")
     values = mantissas.astype(np.int64).reshape(block_count, BLOCK_SIZE)
+    magnitudes = np.abs(values).view(np.uint64).max(axis=1, initial=0)
+    if mantissa_bits < 64:
+        magnitudes.fill(2 ** (mantissa_bits - 1) - 1)
+    if exponents.max() > MAX_SHARE_BITS or (magnitudes >> (MAX_SHARE_BITS - exponents)).any():
+        raise ValueError(f"a share has a value above 2**{MAX_SHARE_BITS}")
     values <<= exponents.astype(np.int64)[:, None]
     return values.reshape(size)
 
@@ -57,8 +85,15 @@ def take_fraction(values: FixedVector, fraction: int) -> FixedVector:
     return values if fraction == WHOLE_FRACTION else values // WHOLE_FRACTION * fraction
 
 
+def convert_balance(
+    balance: FixedVector, gradient: FloatVector, shrinkage: float = 0.0
+) -> FloatVector:
+    """Return `balance - shrinkage * (gradient + balance)`, in the type and size of `gradient`."""
+    output = np.empty_like(gradient)
+    _native.convert_balance(output, balance, gradient, shrinkage)
+    return output
+
+
 def convert_to_float(values: FixedVector, dtype: np.dtype[np.floating]) -> FloatVector:
     """Convert fixed-point `values` to gradient units."""
-    converted = values.astype(dtype)
-    converted *= 1 / FIXED_POINT_SCALE
-    return converted
+    return convert_balance(values, np.empty(len(values), dtype))

@@ -5,18 +5,17 @@ The checksum shows whether a sum is exactly zero, and the projection estimates i
 ledgers contain these values: the multipliers are part of the state format.
 """
 
-from functools import lru_cache
 from typing import Any, Self
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.arrays import FixedVector
-from gradmesh.kernels.hashing import MASK_64, generate_integers
-from gradmesh.kernels.shares import BLOCK_SIZE, FIXED_POINT_SCALE
-
-PROJECTION_SIZE = 8
+from gradmesh.arrays import Buffer, FixedVector
+from gradmesh.kernels import _native
+from gradmesh.kernels.hashing import MASK_64
+from gradmesh.kernels.shares import FIXED_POINT_SCALE, WHOLE_SHARE, Part
+from gradmesh.kernels.vectors import PROJECTION_SIZE, summarize_vector
 
 
 class Sketch(msgspec.Struct, frozen=True, array_like=True):
@@ -38,29 +37,28 @@ class Sketch(msgspec.Struct, frozen=True, array_like=True):
 
 
 def compute_checksum(values: FixedVector) -> int:
-    blocks = values.view(np.uint64).reshape(-1, BLOCK_SIZE)
-    return int(_get_multipliers(1, len(blocks)) @ (blocks @ _get_multipliers(2, BLOCK_SIZE)))
+    return compute_sketch(values).checksum
 
 
 def compute_projection(values: NDArray[Any]) -> NDArray[Any]:
-    """Project integer or float `values` on `PROJECTION_SIZE` disjoint random sign vectors."""
-    blocks = values.reshape(-1, BLOCK_SIZE)
-    column_sums = (_get_signs(3, len(blocks)) @ blocks) * _get_signs(4, BLOCK_SIZE)
-    projection: NDArray[Any] = column_sums.reshape(-1, PROJECTION_SIZE).sum(axis=0)
-    return projection
+    """Project int64 or float `values` on `PROJECTION_SIZE` disjoint random sign vectors."""
+    if values.dtype.kind == "f":
+        return summarize_vector(values).projection
+    return np.frombuffer(_native.sketch_vector(values, PROJECTION_SIZE)[1], np.int64)
 
 
 def compute_sketch(values: FixedVector) -> Sketch:
-    projection = compute_projection(values).view(np.uint64)
-    return Sketch(compute_checksum(values), tuple(projection.tolist()))
+    return _create_sketch(*_native.sketch_vector(values, PROJECTION_SIZE))
 
 
-@lru_cache(maxsize=8)
-def _get_multipliers(stream: int, count: int) -> NDArray[np.uint64]:
-    # Odd multipliers are invertible, so an error in a single value always changes the checksum.
-    return generate_integers(stream, count) | np.uint64(1)
+def sketch_share(share: Buffer, size: int, part: Part = WHOLE_SHARE) -> Sketch:
+    """Sketch `part` of a share of `size` values, without decoding it into memory.
+
+    Raises:
+        ValueError: The share is malformed or out of range.
+    """
+    return _create_sketch(*_native.sketch_share(share, size, *part, PROJECTION_SIZE))
 
 
-@lru_cache(maxsize=8)
-def _get_signs(stream: int, count: int) -> NDArray[np.int8]:
-    return (generate_integers(stream, count) >> np.uint64(63)).astype(np.int8) * np.int8(2) - 1
+def _create_sketch(checksum: int, projection: bytes) -> Sketch:
+    return Sketch(checksum, tuple(memoryview(projection).cast("Q")))

@@ -7,11 +7,9 @@ holds both back until their commit is durable, and applies each at most once.
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-import numpy as np
-
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.kernels.shares import WHOLE_FRACTION, decode_share
-from gradmesh.kernels.sketches import compute_checksum, compute_projection
+from gradmesh.kernels.shares import WHOLE_FRACTION
+from gradmesh.kernels.sketches import compute_projection, sketch_share
 from gradmesh.protocol.accounts import (
     GenerationStarted,
     OutboundLink,
@@ -24,8 +22,8 @@ from gradmesh.protocol.accounts import (
 from gradmesh.protocol.messages import Generation, Push, Receipt, ResetCause
 from gradmesh.protocol.state import WorkerState
 
-# A receiver refuses shares while its balance is this large, so the int64 values cannot overflow.
-_MAX_BALANCE = 2**61
+# A receiver refuses shares while its balance exceeds this, so the int64 values cannot overflow.
+_MAX_BALANCE_BITS = 61
 
 
 class StaleStateError(Exception):
@@ -83,20 +81,18 @@ class Delivery:
 
     def join_snapshot(self, snapshot_index: int) -> None:
         if snapshot_index > self._ledger.snapshot_index:
-            gradient = np.zeros_like(self._state.gradient)
-            parameter_count = len(self._state.model)
-            gradient[:parameter_count] = self._state.gradient[:parameter_count]
+            gradient = self._state.gradient[: len(self._state.model)]
             projection = tuple(compute_projection(gradient).tolist())
             self._ledger.record(SnapshotTaken(snapshot_index, projection))
 
     def log_push(self, peer: int, share: bytes) -> None:
         """Move `share` from the balance to the link to `peer`, which has no pending push."""
         link = self._accounts.outbound.get(peer) or OutboundLink()
-        values = decode_share(share, len(self._ledger.balance))
-        checksum = (link.checksum + compute_checksum(values)) & MASK_64
+        sketch = sketch_share(share, len(self._ledger.balance))
+        checksum = (link.checksum + sketch.checksum) & MASK_64
         ledger = self._ledger
         push = Push(link.sequence + 1, checksum, ledger.generation, ledger.snapshot_index, share)
-        ledger.record(PushSent(peer, push), values)
+        ledger.record(PushSent(peer, push))
 
     def receive_push(self, peer: int, push: Push) -> None:
         """Apply `push` if it is the next on its link. A push without a share is refused.
@@ -112,17 +108,17 @@ class Delivery:
             )
         if push.sequence <= previous.sequence:
             return
-        values, fraction = None, 0
+        fraction = 0
         if push.share:
-            values = decode_share(push.share, len(self._ledger.balance))
-            if (previous.checksum + compute_checksum(values)) & MASK_64 != push.checksum:
+            sketch = sketch_share(push.share, len(self._ledger.balance))
+            if (previous.checksum + sketch.checksum) & MASK_64 != push.checksum:
                 # The histories differ. The sender learns that from the receipt in the reply.
                 return
-            if np.abs(self._ledger.balance).max() < _MAX_BALANCE:
+            if self._ledger.balance_bits <= _MAX_BALANCE_BITS:
                 fraction = WHOLE_FRACTION
         self.join_generation(push.generation)
         self.join_snapshot(push.snapshot_index)
-        self._ledger.record(PushReceived(peer, push, fraction), values)
+        self._ledger.record(PushReceived(peer, push, fraction))
 
     def receive_receipt(self, peer: int, receipt: Receipt) -> None:
         """Settle the pending push if `receipt` is for it.

@@ -15,8 +15,16 @@ import xxhash
 
 from gradmesh.arrays import FixedVector
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.kernels.shares import BLOCK_SIZE, WHOLE_FRACTION, decode_share, take_fraction
-from gradmesh.kernels.sketches import Sketch, compute_checksum, compute_sketch
+from gradmesh.kernels.shares import (
+    BLOCK_SIZE,
+    NEGATED_SHARE,
+    WHOLE_FRACTION,
+    Part,
+    add_share,
+    get_accepted_part,
+    get_refunded_part,
+)
+from gradmesh.kernels.sketches import Sketch, compute_sketch, sketch_share
 from gradmesh.protocol.accounts import (
     Accounts,
     Entry,
@@ -32,7 +40,7 @@ from gradmesh.protocol.accounts import (
     Snapshot,
     SnapshotTaken,
 )
-from gradmesh.protocol.messages import Generation, Receipt
+from gradmesh.protocol.messages import Generation, Push, Receipt
 
 WEIGHT_INDEX = -BLOCK_SIZE
 
@@ -42,11 +50,16 @@ def compute_ledger_size(parameter_count: int) -> int:
 
 
 class Ledger:
-    """One incarnation's balance and accounts, and the entries that are not yet in a commit."""
+    """One incarnation's balance and accounts, and the entries that are not yet in a commit.
+
+    Attributes:
+        balance_bits: The bit length of the largest balance value, or 0 until a share is applied.
+    """
 
     def __init__(self, index: int, balance: FixedVector, accounts: Accounts) -> None:
         self.index = index
         self.balance = balance
+        self.balance_bits = 0
         self.accounts = accounts
         self.uncommitted_entries: list[Entry] = []
 
@@ -66,20 +79,19 @@ class Ledger:
         """Return an incident that may have left a remainder in `generation`."""
         return next((i for i in self.accounts.incidents if i.generation >= generation), None)
 
-    def record(self, entry: Entry, decoded_share: FixedVector | None = None) -> None:
+    def record(self, entry: Entry) -> None:
         """Apply `entry` now and include it in the next commit."""
-        self.apply(entry, decoded_share)
+        self.apply(entry)
         self.uncommitted_entries.append(entry)
 
-    def apply(self, entry: Entry, decoded_share: FixedVector | None = None) -> None:
-        """Apply `entry`. `decoded_share` saves decoding the entry's share a second time."""
+    def apply(self, entry: Entry) -> None:
         match entry:
             case PushSent(peer, push):
                 link = self.accounts.outbound.setdefault(peer, OutboundLink())
                 link.pending, link.generation = push, push.generation.number
-                self.balance -= self._decode(push.share, decoded_share)
+                self.balance_bits = add_share(self.balance, push.share, NEGATED_SHARE)
             case PushReceived():
-                self._receive(entry, decoded_share)
+                self._receive(entry)
             case PushSettled(peer, receipt):
                 self._settle(peer, receipt)
             case PeerIdentified():
@@ -89,21 +101,22 @@ class Ledger:
                 self.accounts.history.append((generation, position))
                 self.accounts.link_digest = 0
                 self.balance.fill(0)
+                self.balance_bits = 0
             case SnapshotTaken():
                 self._take_snapshot(entry)
             case IncidentRecorded(incident):
                 self._add_incident(incident)
 
-    def _receive(self, entry: PushReceived, decoded_share: FixedVector | None) -> None:
+    def _receive(self, entry: PushReceived) -> None:
         push, generation = entry.push, entry.push.generation.number
         link = self.accounts.inbound.setdefault(entry.peer, InboundLink())
         if entry.fraction:
-            accepted = take_fraction(self._decode(push.share, decoded_share), entry.fraction)
-            self._credit(generation, accepted)
+            accepted = get_accepted_part(entry.fraction)
+            self._credit(push, accepted)
             if entry.fraction == WHOLE_FRACTION:
                 accepted_checksum = push.checksum - link.receipt.checksum
             else:
-                accepted_checksum = compute_checksum(accepted)
+                accepted_checksum = sketch_share(push.share, len(self.balance), accepted).checksum
             link.accepted_checksum = (link.accepted_checksum + accepted_checksum) & MASK_64
         link.receipt = Receipt(push.sequence, push.checksum, entry.fraction, self.snapshot_index)
         link.generation = generation
@@ -117,10 +130,9 @@ class Ledger:
         assert push is not None and push.sequence == receipt.sequence
         refund_sketch = Sketch()
         if receipt.fraction != WHOLE_FRACTION:
-            share = self._decode(push.share)
-            refund = share - take_fraction(share, receipt.fraction)
-            refund_sketch = compute_sketch(refund)
-            self._credit(push.generation.number, refund)
+            refund = get_refunded_part(receipt.fraction)
+            refund_sketch = sketch_share(push.share, len(self.balance), refund)
+            self._credit(push, refund)
         digest = _compute_push_digest(self.index, peer, push.sequence)
         if push.generation.number == self.generation.number:
             self.accounts.link_digest = (self.accounts.link_digest - digest) & MASK_64
@@ -132,7 +144,7 @@ class Ledger:
                 snapshot.sketch += refund_sketch
                 snapshot.link_digest = (snapshot.link_digest - digest) & MASK_64
             else:
-                snapshot.sketch += compute_sketch(self._decode(push.share))
+                snapshot.sketch += sketch_share(push.share, len(self.balance))
         accepted_checksum = push.checksum - link.checksum - refund_sketch.checksum
         link.accepted_checksum = (link.accepted_checksum + accepted_checksum) & MASK_64
         link.sequence, link.checksum, link.pending = push.sequence, push.checksum, None
@@ -174,15 +186,13 @@ class Ledger:
         if incident not in self.accounts.incidents:
             self.accounts.incidents.append(incident)
 
-    def _credit(self, generation: int, values: FixedVector) -> None:
+    def _credit(self, push: Push, part: Part) -> None:
+        generation, retired = push.generation.number, self.accounts.retired
         if generation == self.generation.number:
-            self.balance += values
+            self.balance_bits = add_share(self.balance, push.share, part)
         else:
-            retired = self.accounts.retired
-            retired[generation] = retired.get(generation, Sketch()) + compute_sketch(values)
-
-    def _decode(self, share: bytes, decoded_share: FixedVector | None = None) -> FixedVector:
-        return decode_share(share, len(self.balance)) if decoded_share is None else decoded_share
+            sketch = sketch_share(push.share, len(self.balance), part)
+            retired[generation] = retired.get(generation, Sketch()) + sketch
 
 
 def compute_outflow_checksum(link: OutboundLink) -> int:

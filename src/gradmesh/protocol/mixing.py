@@ -11,6 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from gradmesh.arrays import FloatVector
+from gradmesh.kernels.vectors import add_difference, summarize_vector
 from gradmesh.protocol.messages import Header
 from gradmesh.protocol.state import WorkerState
 
@@ -42,7 +43,7 @@ class Mixer:
         if len(model) != own_model.nbytes:
             raise ValueError(f"a model has {len(model)} bytes, expected {own_model.nbytes}")
         parameters = np.frombuffer(model, own_model.dtype)
-        if not np.isfinite(parameters).all():
+        if not math.isfinite(summarize_vector(parameters).magnitude):
             raise ValueError("a model has non-finite values")
         if header.is_final or header.model_round + self.stale_rounds >= self._model_round:
             self.pulled_models[peer] = PulledModel(parameters, header.model_round, header.is_final)
@@ -89,11 +90,10 @@ class Mixer:
         if not models:
             return own_model.copy()
         # Mixing differences leaves equal models bit-identical, which frozen parameters rely on.
-        mixed = models[0] - own_model
+        weight = (1 - (1 - self._mixing_weight) ** len(models)) / len(models)
+        mixed = add_difference(own_model, models[0], own_model, weight)
         for model in models[1:]:
-            mixed += model - own_model
-        mixed *= (1 - (1 - self._mixing_weight) ** len(models)) / len(models)
-        mixed += own_model
+            add_difference(mixed, model, own_model, weight, output=mixed)
         return mixed
 
     @property
@@ -103,5 +103,5 @@ class Mixer:
 
 def measure_distance(model: FloatVector, reference: FloatVector) -> float:
     """Return the distance between two models, relative to the larger of 1 and the second's norm."""
-    difference = np.square(model - reference).sum(dtype=np.float64)
-    return float(np.sqrt(difference / max(1.0, np.square(reference).sum(dtype=np.float64))))
+    squared_distance = summarize_vector(model, reference).squared_norm
+    return math.sqrt(squared_distance / max(1.0, summarize_vector(reference).squared_norm))

@@ -1,0 +1,209 @@
+/* The Python bindings. Every length is checked here, so no argument can make a kernel overrun. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <sys/mman.h>
+
+#include "deltas.h"
+#include "residues.h"
+#include "shares.h"
+#include "vectors.h"
+
+#define MAX_BUFFER_COUNT 4
+#define HUGE_PAGE_BYTES (1 << 21)
+/* Below this size, taking the GIL back from a busy thread would cost more than the kernel. */
+#define MIN_RELEASE_SIZE (1 << 18)
+
+#define RUN(size, statement)                                                          \
+    do {                                                                              \
+        PyThreadState *saved = (size) >= MIN_RELEASE_SIZE ? PyEval_SaveThread() : NULL; \
+        statement;                                                                    \
+        if (saved) PyEval_RestoreThread(saved);                                       \
+    } while (0)
+#define REQUIRE(condition) \
+    if (!(condition)) return PyErr_Format(PyExc_ValueError, "expected %s", #condition)
+
+/* Receives the buffer arguments as vectors, and the numeric ones as doubles. */
+typedef PyObject *(*Function)(const Vector *vectors, const double *numbers);
+
+/* `signature` has one letter for each argument: f floats, i int64 values, b bytes, n a number.
+ * A capital letter is a writable buffer. None is allowed, as an empty vector. */
+static PyObject *call_function(
+    Function function, const char *signature, PyObject *const *arguments, Py_ssize_t count
+) {
+    Py_buffer buffers[MAX_BUFFER_COUNT];
+    Vector vectors[MAX_BUFFER_COUNT] = {{0}};
+    double numbers[MAX_BUFFER_COUNT];
+    int buffer_count = 0, vector_count = 0, number_count = 0;
+    REQUIRE(count == (Py_ssize_t)strlen(signature));
+    for (int i = 0; i < count && !PyErr_Occurred(); i++) {
+        char kind = signature[i] | ('a' - 'A');
+        int flags = PyBUF_ND | (kind == signature[i] ? 0 : PyBUF_WRITABLE);
+        Py_buffer *buffer = &buffers[buffer_count];
+        if (kind == 'n') {
+            numbers[number_count++] = PyFloat_AsDouble(arguments[i]);
+        } else if (arguments[i] == Py_None) {
+            vector_count++;
+        } else if (PyObject_GetBuffer(arguments[i], buffer, flags) == 0) {
+            Py_ssize_t item_bytes = kind == 'b' ? 1 : kind == 'f' && buffer->itemsize == 4 ? 4 : 8;
+            vectors[vector_count++] = (Vector){buffer->buf, buffer->len / item_bytes, item_bytes};
+            buffer_count++;
+            if (buffer->itemsize != item_bytes) {
+                PyErr_Format(PyExc_TypeError, "argument %d has items of %zd bytes", i, buffer->itemsize);
+            }
+        }
+    }
+    PyObject *result = PyErr_Occurred() ? NULL : function(vectors, numbers);
+    while (buffer_count) PyBuffer_Release(&buffers[--buffer_count]);
+    return result;
+}
+
+#define BIND(name, signature)                                                                \
+    static PyObject *run_##name(const Vector *vectors, const double *numbers);               \
+    static PyObject *call_##name(PyObject *_, PyObject *const *arguments, Py_ssize_t count) { \
+        return call_function(run_##name, signature, arguments, count);                       \
+    }                                                                                        \
+    static PyObject *run_##name(const Vector *vectors, const double *numbers)
+
+/* Huge pages make the first write to a large buffer several times faster. */
+static PyObject *allocate_bytes(Py_ssize_t size, uint8_t **data) {
+    PyObject *bytes = PyBytes_FromStringAndSize(NULL, size);
+    if (!bytes) return NULL;
+    *data = (uint8_t *)PyBytes_AsString(bytes);
+#ifdef MADV_HUGEPAGE
+    if (size >= 2 * HUGE_PAGE_BYTES) {
+        uintptr_t padding = -(uintptr_t)*data % HUGE_PAGE_BYTES;
+        madvise(*data + padding, size - padding, MADV_HUGEPAGE);
+    }
+#endif
+    return bytes;
+}
+
+static bool is_mantissa_width(double bits) { return bits == 8 || bits == 16 || bits == 64; }
+
+static bool is_projection_size(double size) { return size >= 1 && size <= BLOCK_SIZE; }
+
+static bool parse_share(Share *share, Vector encoded, Py_ssize_t size, const double *factors) {
+    *share = (Share){(uint8_t *)encoded.data, size / BLOCK_SIZE, factors[0], factors[1]};
+    if (size >= 0 && size % BLOCK_SIZE == 0 && encoded.size && is_mantissa_width(share->data[0]) &&
+        encoded.size == count_share_bytes(share->block_count, share->data[0])) {
+        return true;
+    }
+    PyErr_Format(PyExc_ValueError, "a share of %zd bytes does not encode %zd values", encoded.size, size);
+    return false;
+}
+
+static PyObject *create_sketch(Share share, Vector fixed, double projection_size) {
+    uint64_t checksum = 0, projection[BLOCK_SIZE] = {0};
+    bool is_in_range;
+    REQUIRE(is_projection_size(projection_size));
+    RUN(share.block_count * BLOCK_SIZE,
+        is_in_range = compute_sketch(&checksum, projection, projection_size, share, fixed));
+    if (!is_in_range) {
+        return PyErr_Format(PyExc_ValueError, "a share has a value above 2**%d", MAX_SHARE_BITS);
+    }
+    Py_ssize_t byte_count = (Py_ssize_t)projection_size * sizeof *projection;
+    return Py_BuildValue("Ky#", (unsigned long long)checksum, (char *)projection, byte_count);
+}
+
+BIND(sketch_vector, "in") {
+    Vector fixed = vectors[0];
+    REQUIRE(fixed.size % BLOCK_SIZE == 0);
+    return create_sketch((Share){NULL, fixed.size / BLOCK_SIZE}, fixed, numbers[0]);
+}
+
+BIND(sketch_share, "bnnnn") {
+    Share share;
+    if (!parse_share(&share, vectors[0], numbers[0], numbers + 1)) return NULL;
+    return create_sketch(share, (Vector){0}, numbers[3]);
+}
+
+BIND(add_share, "Ibnn") {
+    Share share;
+    uint64_t bound;
+    if (!parse_share(&share, vectors[1], vectors[0].size, numbers)) return NULL;
+    RUN(vectors[0].size, bound = add_share(vectors[0], share));
+    return PyLong_FromUnsignedLongLong(bound);
+}
+
+BIND(encode_share, "finn") {
+    Vector values = vectors[0], balance = vectors[1];
+    double bits = numbers[1];
+    uint8_t *data;
+    REQUIRE(is_mantissa_width(bits) && values.size % BLOCK_SIZE == 0);
+    REQUIRE(!balance.data || balance.size == values.size);
+    PyObject *share = allocate_bytes(count_share_bytes(values.size / BLOCK_SIZE, bits), &data);
+    if (share) RUN(values.size, encode_share(data, values, balance, numbers[0], bits));
+    return share;
+}
+
+BIND(convert_balance, "Fifn") {
+    Vector output = vectors[0], balance = vectors[1];
+    REQUIRE(balance.size >= count_blocks(output.size) * BLOCK_SIZE);
+    RUN(output.size, convert_balance(output, balance, vectors[2], numbers[0]));
+    Py_RETURN_NONE;
+}
+
+BIND(summarize_vector, "ffn") {
+    Vector values = vectors[0], reference = vectors[1];
+    Summary summary = {0};
+    REQUIRE(is_projection_size(numbers[0]) && (!reference.data || reference.size == values.size));
+    RUN(values.size, summarize_vector(&summary, numbers[0], values, reference));
+    Py_ssize_t byte_count = (Py_ssize_t)numbers[0] * sizeof(double);
+    return Py_BuildValue(
+        "ddy#", summary.magnitude, summary.squared_norm, (char *)summary.projection, byte_count
+    );
+}
+
+BIND(add_difference, "Ffffn") {
+    Py_ssize_t size = vectors[0].size;
+    REQUIRE(vectors[1].size == size && vectors[2].size == size && vectors[3].size == size);
+    RUN(size, add_difference(vectors[0], vectors[1], vectors[2], vectors[3], numbers[0]));
+    Py_RETURN_NONE;
+}
+
+BIND(encode_delta, "Fff") {
+    Vector output = vectors[0], target = vectors[1], base = vectors[2];
+    uint8_t *data;
+    REQUIRE(target.size == output.size && base.size == output.size);
+    PyObject *delta = allocate_bytes(count_delta_bytes(output.size), &data);
+    if (delta) RUN(output.size, encode_delta(data, output, target, base));
+    return delta;
+}
+
+BIND(apply_delta, "Fb") {
+    Vector values = vectors[0], delta = vectors[1];
+    REQUIRE(delta.size == count_delta_bytes(values.size));
+    RUN(values.size, apply_delta(values, (uint8_t *)delta.data));
+    Py_RETURN_NONE;
+}
+
+BIND(encode_residues, "fb") {
+    Vector model = vectors[0], exponents = vectors[1];
+    uint8_t *data;
+    REQUIRE(exponents.size == count_groups(model.size));
+    PyObject *residues = allocate_bytes(count_residue_bytes(model.size), &data);
+    if (residues) RUN(model.size, encode_residues(data, model, (uint8_t *)exponents.data));
+    return residues;
+}
+
+BIND(decode_residues, "Fbf") {
+    Vector output = vectors[0], residues = vectors[1], own = vectors[2];
+    uint8_t *data;
+    REQUIRE(output.size == own.size && residues.size == count_residue_bytes(own.size));
+    PyObject *distances = allocate_bytes(count_groups(own.size), &data);
+    if (distances) RUN(own.size, decode_residues(output, data, (uint8_t *)residues.data, own));
+    return distances;
+}
+
+#define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}
+
+static PyMethodDef methods[] = {
+    METHOD(add_difference),  METHOD(add_share),       METHOD(apply_delta),
+    METHOD(convert_balance), METHOD(decode_residues), METHOD(encode_delta),
+    METHOD(encode_residues), METHOD(encode_share),    METHOD(sketch_share),
+    METHOD(sketch_vector),   METHOD(summarize_vector), {NULL},
+};
+
+static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_native", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit__native(void) { return PyModuleDef_Init(&module); }

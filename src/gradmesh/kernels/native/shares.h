@@ -1,0 +1,139 @@
+/* The kernels of shares.py and sketches.py. Integer arithmetic wraps modulo 2**64. */
+#pragma once
+
+#include "blocks.h"
+
+#define FIXED_POINT_BITS 36
+#define FRACTION_BITS 8
+#define MAX_SHARE_BITS 56
+#define MAX_SHARE_VALUE 0x1p18
+
+/* Each value `v` of an encoded share stands for `whole * v + fraction * (v >> FRACTION_BITS)`. */
+typedef struct {
+    const uint8_t *data;
+    ptrdiff_t block_count;
+    int64_t whole;
+    int64_t fraction;
+} Share;
+
+INLINE ptrdiff_t count_share_bytes(ptrdiff_t block_count, int mantissa_bits) {
+    return 1 + block_count * (1 + BLOCK_SIZE * mantissa_bits / 8);
+}
+
+/* Return whether the block's values are within MAX_SHARE_BITS. */
+INLINE bool decode_block(uint64_t *restrict values, Share share, ptrdiff_t block) {
+    int mantissa_bits = share.data[0], exponent = share.data[1 + block];
+    const void *data = share.data + 1 + share.block_count + block * BLOCK_SIZE * mantissa_bits / 8;
+    int shift = exponent % 64, magnitude_bits = mantissa_bits - 1;
+    if (mantissa_bits == 8) {
+        FOR_EACH_LANE(i) values[i] = (uint64_t)((const int8_t *)data)[i] << shift;
+    } else if (mantissa_bits == 16) {
+        FOR_EACH_LANE(i) values[i] = (uint64_t)((const UnalignedInt16 *)data)[i] << shift;
+    } else {
+        uint64_t used_bits = 0;
+        FOR_EACH_LANE(i) {
+            int64_t mantissa = ((const UnalignedInt64 *)data)[i];
+            used_bits |= mantissa < 0 ? -(uint64_t)mantissa : (uint64_t)mantissa;
+            values[i] = (uint64_t)mantissa << shift;
+        }
+        magnitude_bits = used_bits ? 64 - __builtin_clzll(used_bits) : 0;
+    }
+    if (share.whole == -1 && !share.fraction) {
+        FOR_EACH_LANE(i) values[i] = -values[i];
+    } else if (share.whole != 1 || share.fraction) {
+        FOR_EACH_LANE(i) {
+            uint64_t part = (int64_t)values[i] >> FRACTION_BITS;
+            values[i] = share.whole * values[i] + share.fraction * part;
+        }
+    }
+    return magnitude_bits + exponent <= MAX_SHARE_BITS;
+}
+
+/* Encode `scale * (values + balance)`. `balance` is optional. */
+KERNEL void encode_share(uint8_t *share, Vector values, Vector balance, double scale, int bits) {
+    ptrdiff_t block_count = count_blocks(values.size);
+    double unit = get_power_of_two(-FIXED_POINT_BITS);
+    double exponent_scale = get_power_of_two(FIXED_POINT_BITS) / (get_power_of_two(bits - 1) - 1);
+    share[0] = bits;
+    for (ptrdiff_t block = 0; block < block_count; block++) {
+        double sums[BLOCK_SIZE];
+        load_block(sums, values, block);
+        if (balance.data) {
+            const UnalignedInt64 *fixed = get_fixed_block(balance, block);
+            FOR_EACH_LANE(i) sums[i] += (double)fixed[i] * unit;
+        }
+        FOR_EACH_LANE(i) sums[i] *= scale;
+        double magnitude = find_magnitude(sums);
+        if (!(magnitude <= MAX_SHARE_VALUE)) {
+            FOR_EACH_LANE(i) sums[i] = MAX(MIN(sums[i], MAX_SHARE_VALUE), -MAX_SHARE_VALUE);
+            magnitude = MAX_SHARE_VALUE;
+        }
+        int exponent = MAX(get_exponent(magnitude * exponent_scale), 0);
+        double factor = get_power_of_two(FIXED_POINT_BITS - exponent);
+        void *data = share + 1 + block_count + block * BLOCK_SIZE * bits / 8;
+        share[1 + block] = exponent;
+        if (bits == 8) {
+            FOR_EACH_LANE(i) ((int8_t *)data)[i] = round_to_integer(sums[i] * factor);
+        } else if (bits == 16) {
+            FOR_EACH_LANE(i) ((UnalignedInt16 *)data)[i] = round_to_integer(sums[i] * factor);
+        } else {
+            FOR_EACH_LANE(i) ((UnalignedInt64 *)data)[i] = llrint(sums[i] * factor);
+        }
+    }
+}
+
+/* Return a bound on the balance: its bit length is that of the largest `v` or `~v`. */
+KERNEL uint64_t add_share(Vector balance, Share share) {
+    uint64_t used_bits[BLOCK_SIZE] = {0}, bound = 0;
+    for (ptrdiff_t block = 0; block < share.block_count; block++) {
+        uint64_t values[BLOCK_SIZE];
+        UnalignedInt64 *fixed = get_fixed_block(balance, block);
+        decode_block(values, share, block);
+        FOR_EACH_LANE(i) {
+            int64_t sum = (int64_t)(values[i] + fixed[i]);
+            fixed[i] = sum;
+            used_bits[i] |= sum ^ (sum >> 63);
+        }
+    }
+    FOR_EACH_LANE(i) bound |= used_bits[i];
+    return bound;
+}
+
+/* Sketch `share`, or `fixed` if `share.data` is NULL. Return whether the share is within range. */
+KERNEL bool compute_sketch(
+    uint64_t *checksum, uint64_t *projection, int projection_size, Share share, Vector fixed
+) {
+    uint64_t weighted_sums[BLOCK_SIZE] = {0}, signed_sums[BLOCK_SIZE] = {0};
+    bool is_in_range = true;
+    for (ptrdiff_t block = 0; block < share.block_count; block++) {
+        uint64_t values[BLOCK_SIZE];
+        if (share.data) {
+            is_in_range &= decode_block(values, share, block);
+        } else {
+            memcpy(values, get_fixed_block(fixed, block), sizeof values);
+        }
+        uint64_t multiplier = get_block_multiplier(block), mask = get_block_sign(block) >> 1;
+        FOR_EACH_LANE(i) {
+            weighted_sums[i] += multiplier * values[i];
+            signed_sums[i] += (values[i] ^ mask) - mask;
+        }
+    }
+    FOR_EACH_LANE(i) *checksum += get_lane_multiplier(i) * weighted_sums[i];
+    FOR_EACH_LANE(i) projection[i % projection_size] += get_lane_sign(i) * signed_sums[i];
+    return is_in_range;
+}
+
+/* Store `balance - shrinkage * (gradient + balance)` in gradient units. */
+KERNEL void convert_balance(Vector output, Vector balance, Vector gradient, double shrinkage) {
+    double unit = get_power_of_two(-FIXED_POINT_BITS);
+    for (ptrdiff_t block = 0; block < count_blocks(output.size); block++) {
+        double values[BLOCK_SIZE], gradients[BLOCK_SIZE];
+        const UnalignedInt64 *fixed = get_fixed_block(balance, block);
+        FOR_EACH_LANE(i) values[i] = (double)fixed[i] * unit;
+        if (shrinkage != 0) {
+            load_block(gradients, gradient, block);
+            FOR_EACH_LANE(i) values[i] -= shrinkage * (gradients[i] + values[i]);
+        }
+        store_block(output, block, values);
+    }
+}

@@ -1,0 +1,48 @@
+/* The kernels of vectors.py. */
+#pragma once
+
+#include "blocks.h"
+
+typedef struct {
+    double magnitude;
+    double squared_norm;
+    double projection[BLOCK_SIZE];
+} Summary;
+
+/* Add the statistics of `values - reference` to `summary`. `reference` is optional. */
+KERNEL void summarize_vector(Summary *summary, int projection_size, Vector values, Vector reference) {
+    double squares[BLOCK_SIZE] = {0}, signed_sums[BLOCK_SIZE] = {0};
+    int64_t magnitudes[BLOCK_SIZE] = {0};
+    for (ptrdiff_t block = 0; block < count_blocks(values.size); block++) {
+        double differences[BLOCK_SIZE], references[BLOCK_SIZE], sign = get_block_sign(block);
+        load_block(differences, values, block);
+        if (reference.data) {
+            load_block(references, reference, block);
+            FOR_EACH_LANE(i) differences[i] -= references[i];
+        }
+        FOR_EACH_LANE(i) {
+            squares[i] += differences[i] * differences[i];
+            signed_sums[i] += sign * differences[i];
+            magnitudes[i] = MAX(magnitudes[i], get_bits(differences[i]) & INT64_MAX);
+        }
+    }
+    FOR_EACH_LANE(i) {
+        summary->squared_norm += squares[i];
+        summary->projection[i % projection_size] += get_lane_sign(i) * signed_sums[i];
+        squares[i] = from_bits(magnitudes[i]);
+    }
+    summary->magnitude = find_magnitude(squares);
+}
+
+/* Store `start + weight * (target - origin)`. `output` may be any of the inputs. */
+KERNEL void add_difference(Vector output, Vector start, Vector target, Vector origin, double weight) {
+    for (ptrdiff_t block = 0; block < count_blocks(output.size); block++) {
+        double values[BLOCK_SIZE], targets[BLOCK_SIZE], origins[BLOCK_SIZE];
+        load_block(values, start, block);
+        load_block(targets, target, block);
+        load_block(origins, origin, block);
+        /* Subtracting a zero difference preserves a negative zero, and adding it would not. */
+        FOR_EACH_LANE(i) values[i] -= weight * (origins[i] - targets[i]);
+        store_block(output, block, values);
+    }
+}

@@ -1,0 +1,61 @@
+"""Modulo coding of a model, for a receiver whose own model is close to it.
+
+The sender rounds each value to a grid and sends its cell index modulo 256. The receiver takes the
+nearest cell to its own value with that residue. It chooses the grid's step for each group of
+`GROUP_SIZE` values from the distances in earlier pulls, so the error shrinks with the disagreement.
+journal/pull-compression.md compares the alternatives.
+
+Encoding: an exponent byte for each group, then for each block of 64 values their residues and a
+16-bit hash of their cell indexes. The step is `2**(exponent - EXPONENT_BIAS)`.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.kernels import _native
+
+GROUP_SIZE = 4096
+EXPONENT_BIAS = 128
+_INITIAL_EXPONENT = EXPONENT_BIAS - 10
+_FAILED_DISTANCE = 255
+# The change of a group's exponent, by the largest distance in cells. The range is 127 cells, so a
+# distance can grow fourfold between two pulls.
+_EXPONENT_CHANGES = np.repeat([-2, -1, 0, 1, 2, 4], np.diff([0, 2, 12, 32, 64, 255, 256]))
+
+
+class DecodedModel(NamedTuple):
+    """The result of `decode_residues`.
+
+    Attributes:
+        parameters: The sender's values within one step. The receiver's own bits stand in for a
+            value in the same cell, and for a block that was out of range.
+        next_exponents: The exponents to request in the next pull.
+        squared_error: The expected squared norm of the error, or infinity if a block failed.
+    """
+
+    parameters: FloatVector
+    next_exponents: bytes
+    squared_error: float
+
+
+def create_initial_exponents(parameter_count: int) -> bytes:
+    return bytes([_INITIAL_EXPONENT]) * -(-parameter_count // GROUP_SIZE)
+
+
+def encode_residues(model: FloatVector, exponents: Buffer) -> bytes:
+    """Encode `model`. An exponent is raised if its step is below the precision of the values."""
+    return _native.encode_residues(model, exponents)
+
+
+def decode_residues(residues: Buffer, own_model: FloatVector) -> DecodedModel:
+    """Raise ValueError if `residues` has the wrong length for `own_model`."""
+    parameters = np.empty_like(own_model)
+    distances = np.frombuffer(_native.decode_residues(parameters, residues, own_model), np.uint8)
+    exponents = np.frombuffer(residues, np.uint8, len(distances)).astype(np.int64)
+    next_exponents = (exponents + _EXPONENT_CHANGES[distances]).clip(0, 255).astype(np.uint8)
+    mean_squared_step = np.ldexp(1.0, 2 * (exponents - EXPONENT_BIAS)).mean()
+    has_failed = distances.max() == _FAILED_DISTANCE
+    squared_error = np.inf if has_failed else float(mean_squared_step) * len(own_model) / 6
+    return DecodedModel(parameters, next_exponents.tobytes(), squared_error)

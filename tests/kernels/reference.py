@@ -1,0 +1,63 @@
+"""The definition of each native kernel, in NumPy."""
+
+import numpy as np
+
+from gradmesh.kernels.hashing import generate_integers
+from gradmesh.kernels.residues import EXPONENT_BIAS, GROUP_SIZE
+from gradmesh.kernels.shares import BLOCK_SIZE, FIXED_POINT_SCALE, MAX_SHARE_VALUE
+from gradmesh.kernels.vectors import PROJECTION_SIZE
+
+
+def split_blocks(values, block_size=BLOCK_SIZE):
+    return np.pad(values, (0, -len(values) % block_size)).reshape(-1, block_size)
+
+
+def get_multipliers(stream, count):
+    return generate_integers(stream, count) | np.uint64(1)
+
+
+def get_signs(stream, count):
+    return (generate_integers(stream, count) >> np.uint64(63)).astype(np.int64) * 2 - 1
+
+
+def encode_share(values, mantissa_bits, balance, scale):
+    sums = (values.astype(np.float64) + balance / FIXED_POINT_SCALE) * scale
+    blocks = split_blocks(sums.clip(-MAX_SHARE_VALUE, MAX_SHARE_VALUE))
+    largest_mantissa = 2.0 ** (mantissa_bits - 1) - 1
+    _, exponents = np.frexp(np.abs(blocks).max(axis=1) * (FIXED_POINT_SCALE / largest_mantissa))
+    exponents = np.maximum(exponents, 0)
+    mantissas = np.rint(blocks * np.ldexp(FIXED_POINT_SCALE, -exponents)[:, None])
+    mantissas = mantissas.astype(f"<i{mantissa_bits // 8}")
+    return bytes([mantissa_bits, *exponents]) + mantissas.tobytes()
+
+
+def compute_checksum(values):
+    blocks = split_blocks(values.view(np.uint64))
+    return int(get_multipliers(1, len(blocks)) @ (blocks @ get_multipliers(2, BLOCK_SIZE)))
+
+
+def compute_projection(values):
+    blocks = split_blocks(values)
+    column_sums = (get_signs(3, len(blocks)) @ blocks) * get_signs(4, BLOCK_SIZE)
+    return column_sums.reshape(-1, PROJECTION_SIZE).sum(axis=0)
+
+
+def encode_delta(target, base):
+    blocks = split_blocks(target.astype(np.float64) - base)
+    magnitudes = np.abs(blocks).max(axis=1) * (1 / 127)
+    exponents = np.frexp(np.maximum(magnitudes, 2.0 ** -(EXPONENT_BIAS + 1)))[1][:, None]
+    mantissas = np.rint(np.ldexp(blocks, -exponents))
+    encoded = np.hstack((exponents + EXPONENT_BIAS, mantissas.astype(np.int64))).astype(np.uint8)
+    rounded = base + np.ldexp(mantissas, exponents).ravel()[: len(base)]
+    return encoded.tobytes(), rounded.astype(base.dtype)
+
+
+def transfer_residues(model, own_model, exponents):
+    """Return what the receiver decodes, if no hash collides and no exponent is raised."""
+    steps = np.ldexp(1.0, np.frombuffer(exponents, np.uint8).astype(int) - EXPONENT_BIAS)
+    steps = steps.repeat(GROUP_SIZE)[: len(model)]
+    cells = np.rint(model / steps)
+    offsets = split_blocks(cells - np.rint(own_model / steps))
+    is_in_range = ((offsets >= -128) & (offsets <= 127)).all(axis=1, keepdims=True)
+    is_decoded = (is_in_range & (offsets != 0)).ravel()[: len(model)]
+    return np.where(is_decoded, cells * steps, own_model).astype(model.dtype)
