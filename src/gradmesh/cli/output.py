@@ -56,7 +56,7 @@ def print_audit(report: "AuditReport") -> None:
 
 def print_report(report: "JobReport") -> None:
     if report.missing_workers:
-        print(f"missing workers: {list(report.missing_workers)} did not finish")
+        print(f"missing workers: {list(report.missing_workers)} were absent when the job ended")
     resets = ", ".join(f"{reset.cause} (worker {reset.worker})" for reset in report.resets)
     print(f"resets: {resets or 'none'}")
     print(

@@ -9,6 +9,7 @@ from msgspec.structs import asdict
 from gradmesh.audit.offline import AuditReport, audit_states
 from gradmesh.protocol.status import AuditVerdict
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.runtime.queries import Answer
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.states import read_member_states
 from gradmesh.storage.lock import is_directory_locked
@@ -38,7 +39,11 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
         verdicts = [answer.status.audit for answer in result.answers]
         no_verdict = AuditVerdict(missing_workers=tuple(cluster.membership.members))
         verdict = max(verdicts, key=_rank_verdict, default=no_verdict)
-        if verdict.snapshot_index or verdict.verdict == "failed" or time.monotonic() >= deadline:
+        # A verdict is also incomplete for a moment while the terms of live workers are spreading.
+        is_waiting = verdict.verdict == "incomplete" and not (
+            verdict.snapshot_index and all(map(_has_unreachable_member, result.answers))
+        )
+        if not is_waiting or time.monotonic() >= deadline:
             return _convert_verdict(verdict, cluster)
         time.sleep(_POLL_SECONDS)
 
@@ -57,6 +62,10 @@ def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
     if not is_stopped() or (start_counts != run.process_table.rows["start_count"]).any():
         return None
     return audit_states(states, member_indexes)
+
+
+def _has_unreachable_member(answer: Answer) -> bool:
+    return any(member.state == "unreachable" for member in answer.status.members)
 
 
 def _rank_verdict(verdict: AuditVerdict) -> tuple[bool, bool, int, int]:

@@ -15,6 +15,7 @@ from gradmesh.errors import GradmeshError
 from gradmesh.protocol.actions import Log, Persist, Send
 from gradmesh.protocol.commits import Publication
 from gradmesh.protocol.core import WorkerCore
+from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.membership import Membership
 from gradmesh.protocol.messages import Reply, Request, decode_message, encode_message
 from gradmesh.protocol.steps import LocalSolver, StepResult
@@ -209,9 +210,10 @@ class WorkerDriver:
         self._advance()
 
     def _report_progress(self) -> None:
-        round_number = self.components.host.report_progress(self._core.published, time.monotonic())
-        if round_number is not None:
-            self.components.observer.observe_status(round_number)
+        published = self._core.published
+        if published and published.phase >= Phase.TRAINING:
+            self.components.observer.observe_status(published.progress.round)
+        self.components.host.report_progress(published, time.monotonic())
 
     def _disconnect_revoked_peers(self) -> None:
         self._membership_version = self.components.membership.version

@@ -13,10 +13,11 @@ MAX_LOG_FILE_BYTES = 4 * 2**20
 _REPEAT_INTERVAL_SECONDS = 30.0
 
 _logger = logging.getLogger(__name__)
+_logger.addHandler(logging.NullHandler())
 
 
 class EventLog:
-    """Also passes every event to the `logging` module."""
+    """Also passes events to the `logging` module, except errors, which the caller raises."""
 
     def __init__(self, directory: Path, index: int) -> None:
         self._index = index
@@ -34,7 +35,8 @@ class EventLog:
             "message": message,
         }
         self._file.handle(logging.makeLogRecord({"msg": msgspec.json.encode(fields).decode()}))
-        _logger.log(level, "%s: %s", event, message)
+        if level < logging.ERROR:
+            _logger.log(level, "%s: %s", event, message)
 
     def write_peer_warning(self, event: str, peer: int, message: str) -> None:
         """Write at most one such event for `peer` in an interval, and count the others."""

@@ -86,16 +86,14 @@ class ForkServer:
 def _detach_process(kept_descriptor: int) -> None:
     """Drop the launcher's terminal, descriptors and signal handlers."""
     os.setsid()
-    # An inherited file object must never be collected: it would close a reused descriptor.
-    gc.freeze()
     signal.set_wakeup_fd(-1)
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.SIG_DFL)
+    # If they were closed instead, an inherited object such as a log handler could write to
+    # whichever file got its descriptor next.
     null_descriptor = os.open(os.devnull, os.O_RDWR)
-    for descriptor in range(3):
+    for descriptor in {0, 1, 2, *map(int, os.listdir("/proc/self/fd"))} - {kept_descriptor}:
         os.dup2(null_descriptor, descriptor)
-    os.closerange(3, kept_descriptor)
-    os.closerange(kept_descriptor + 1, os.sysconf("SC_OPEN_MAX"))
     sys.stdout = sys.stderr = os.fdopen(2, "w", buffering=1, errors="replace", closefd=False)
 
 

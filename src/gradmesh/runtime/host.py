@@ -33,9 +33,8 @@ class WorkerHost:
     def report_port(self, port: int) -> None:
         """The worker now listens on `port`."""
 
-    def report_progress(self, published: Publication | None, now: float) -> int | None:
-        """Called after every commit and timer. Return the round if clients can newly see it."""
-        return None
+    def report_progress(self, published: Publication | None, now: float) -> None:
+        """Called after every commit and timer. Clients may see the round from then on."""
 
 
 def _is_loopback(host: str) -> bool:

@@ -110,6 +110,8 @@ class Launcher:
         """Return when every worker that can finish has. No worker outlives this call."""
         try:
             self._adopt_workers()
+            if self._rows["is_finished"][list(self._membership.members)].all():
+                return
             self._injector.attach(self._processes, self._listener)
             while not self._is_job_over():
                 if self._run.process_table.header["is_stop_requested"]:

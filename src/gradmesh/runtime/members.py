@@ -28,6 +28,7 @@ from gradmesh.runtime.kit import (
 from gradmesh.runtime.manifest import AmendmentRecord, sign_document
 from gradmesh.runtime.preflight import prefix_errors
 from gradmesh.runtime.queries import Query
+from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.statistics_file import read_statistics
 from gradmesh.runtime.topology import check_connectivity, parse_address
 from gradmesh.storage.files import create_directory, sync_directory
@@ -59,7 +60,7 @@ def add_member(
         credentials = issue_certificate(authority, member.index)
         write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
         if cluster.run is not None and data_path is not None:
-            _link_shard(cluster.run.get_added_shard_link(member.index), data_path)
+            _link_shard(cluster.run.added_shards_directory / str(member.index), data_path)
         write_amendments(cluster.kit_directory, kit.signed_amendments)
     return member.index, directory
 
@@ -162,6 +163,8 @@ def _create_member(cluster: Cluster, site: str | None, address: str | None) -> M
 def _count_rows(cluster: Cluster, data_path: Path | None, statistics_path: Path | None) -> int:
     manifest = cluster.kit.manifest
     if data_path is not None:
+        if cluster.run is not None:
+            _check_shard_is_new(cluster.run, cluster.membership.index_count, data_path)
         return sum(len(batch.labels) for batch in iterate_batches(data_path, manifest.encoding))
     if cluster.run is not None:
         raise InputError("--data is missing; a run needs the path of the new worker's shard")
@@ -170,6 +173,12 @@ def _count_rows(cluster: Cluster, data_path: Path | None, statistics_path: Path 
     if manifest.job.data.weighting == "rows":
         raise InputError('data.weighting = "rows" needs a row count; pass --statistics or --data')
     return 0
+
+
+def _check_shard_is_new(run: RunDirectory, index_count: int, data_path: Path) -> None:
+    for index in range(index_count):
+        if run.find_shard(index).resolve() == data_path.resolve():
+            raise InputError(f"--data: {data_path} is the shard of worker {index}; name a new one")
 
 
 def _link_shard(link: Path, data_path: Path) -> None:

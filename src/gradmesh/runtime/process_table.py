@@ -87,7 +87,6 @@ class LocalHost(WorkerHost):
     def __init__(self, table: ProcessTable, index: int) -> None:
         self._table = table
         self._row = table.rows[index]
-        self._reported_round: int | None = None
 
     def get_address(self, member: Member) -> Address | None:
         return self._table.get_address(member.index)
@@ -98,21 +97,18 @@ class LocalHost(WorkerHost):
     def report_port(self, port: int) -> None:
         self._row["port"] = port
 
-    def report_progress(self, published: Publication | None, now: float) -> int | None:
+    def report_progress(self, published: Publication | None, now: float) -> None:
         row = self._row
         row["updated_at"] = now
         if published is None:
             row["phase"] = Phase.RECOVERING
-            return None
+            return
         progress = published.progress
         row["is_finished"] = progress.is_finished
-        is_new_round = published.phase >= Phase.TRAINING and progress.round != self._reported_round
         if published.phase >= Phase.TRAINING:
             row["position"], row["step_index"] = progress.position, progress.step_index
             row["round"], row["loss"] = progress.round, progress.loss
-            self._reported_round = progress.round
         row["phase"] = published.phase
-        return progress.round if is_new_round else None
 
 
 def map_array(path: Path, dtype: np.dtype) -> np.ndarray:

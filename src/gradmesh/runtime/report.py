@@ -1,5 +1,6 @@
 """The outcome of a job, from the states of its stopped workers."""
 
+from collections import Counter
 from collections.abc import Collection, Mapping
 from pathlib import Path
 
@@ -9,7 +10,6 @@ from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport, audit_states
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
-from gradmesh.protocol.messages import Generation
 from gradmesh.protocol.mixing import measure_distance
 from gradmesh.protocol.state import WorkerState
 from gradmesh.runtime.manifest import Manifest
@@ -18,14 +18,22 @@ from gradmesh.training.metrics import Metrics
 from gradmesh.training.scoring import evaluate_parameters
 
 
+class Reset(Struct, frozen=True):
+    """The start of a generation, with its cause and the worker concerned."""
+
+    generation: int
+    cause: str
+    worker: int | None
+
+
 class JobReport(Struct, frozen=True, kw_only=True):
     """The outcome of `train` or `simulate`.
 
     Attributes:
         result_worker: The worker whose model is the result.
         model_distance: The largest relative distance of a finished worker's model from the result.
-        missing_workers: The members that did not finish.
-        resets: The generations after the first.
+        missing_workers: The members that were absent when the job ended, even if they got the
+            result later.
         metrics: The result's metrics on the holdout, if the job has one.
     """
 
@@ -34,7 +42,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
     model_distance: float
     consensus_tolerance: float
     missing_workers: tuple[int, ...]
-    resets: tuple[Generation, ...]
+    resets: tuple[Reset, ...]
     metrics: Metrics | None = None
 
     @property
@@ -51,17 +59,20 @@ def create_report(
         raise GradmeshError("no worker has a final model; run the same command again to resume")
     result = states[finished[0]]
     resets = {
-        generation.number: generation
+        generation.number: Reset(generation.number, generation.cause, generation.worker)
         for state in states.values()
         for generation, _ in state.ledger.accounts.history
         if generation.number
     }
+    # A worker that got the result late has seen only a part of the cluster, so the majority counts.
+    votes = Counter(index for i in finished for index in states[i].progress.missing_workers)
+    absent = {index for index, count in votes.items() if 2 * count >= len(finished)}
     return JobReport(
         audit=audit_states(states, member_indexes),
         result_worker=finished[0],
         model_distance=max(measure_distance(states[i].model, result.model) for i in finished),
         consensus_tolerance=manifest.job.tracking.consensus_tolerance,
-        missing_workers=tuple(sorted(set(member_indexes) - set(finished))),
+        missing_workers=tuple(sorted(set(member_indexes) - (set(finished) - absent))),
         resets=tuple(resets[number] for number in sorted(resets)),
     )
 

@@ -47,6 +47,11 @@ class RunDirectory:
         return self.path / "workers"
 
     @property
+    def added_shards_directory(self) -> Path:
+        """Has a symbolic link to the shard of each worker that an amendment added."""
+        return self.path / "added-shards"
+
+    @property
     def model_path(self) -> Path:
         return self.path / MODEL_FILE_NAME
 
@@ -65,10 +70,6 @@ class RunDirectory:
         """Return the file with the standard output and error of a worker's latest process."""
         return self.path / "output" / f"{index}.txt"
 
-    def get_added_shard_link(self, index: int) -> Path:
-        """Return the symbolic link to the shard of a worker that an amendment added."""
-        return self.path / "added-shards" / str(index)
-
     def read_record(self) -> RunRecord:
         try:
             return msgspec.json.decode(self.record_path.read_bytes(), type=RunRecord)
@@ -82,4 +83,4 @@ class RunDirectory:
         record = self.read_record()
         if index < len(record.shards):
             return Path(record.job_directory, record.shards[index])
-        return self.get_added_shard_link(index).resolve()
+        return (self.added_shards_directory / str(index)).resolve()

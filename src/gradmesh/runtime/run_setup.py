@@ -75,7 +75,10 @@ def _create_run(job_path: Path, plan: JobPlan, run: RunDirectory) -> None:
 def _check_run(job_path: Path, job: Job, run: RunDirectory) -> None:
     previous = run.read_record()
     with prefix_errors(job_path):
-        record = _create_record(job_path, find_shards(job.data, job_path.parent), previous.files)
+        shards = find_shards(job.data, job_path.parent)
+    added_shards = {link.resolve() for link in run.added_shards_directory.glob("*")}
+    shards = [shard for shard in shards if shard.resolve() not in added_shards]
+    record = _create_record(job_path, shards, previous.files)
     differences = [
         *_compare_jobs(read_manifest(run.kits_directory).job, job),
         *_compare_shards(previous, record),

@@ -35,7 +35,7 @@ def train_job(
 
     Args:
         create_observer: Called in the worker's process, with its index, at every start. It may be
-            a closure, but the descriptors that it inherits are closed.
+            a closure, but the descriptors that it inherits lead to /dev/null.
 
     Raises:
         RunStoppedError: After SIGINT, SIGTERM or `stop_job`.

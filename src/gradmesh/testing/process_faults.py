@@ -18,6 +18,7 @@ from gradmesh.protocol.clock import compute_limits
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.membership import Member
 from gradmesh.runtime.driver import WorkerComponents, WorkerDriver
+from gradmesh.runtime.kit import read_manifest
 from gradmesh.runtime.launcher import FaultInjector, LaunchListener
 from gradmesh.runtime.preflight import prefix_errors
 from gradmesh.runtime.processes import WorkerProcesses
@@ -55,8 +56,11 @@ def load_fault_plan(path: Path, members: Sequence[Member]) -> FaultPlan:
 
 def create_fault_injector(faults_path: Path, job_path: Path, run: RunDirectory) -> FaultInjector:
     job = load_job(job_path)
-    with prefix_errors(job_path):
-        _, members = create_topology(job, len(find_shards(job.data, job_path.parent)))
+    if run.is_set_up:
+        members = read_manifest(run.kits_directory).members
+    else:
+        with prefix_errors(job_path):
+            _, members = create_topology(job, len(find_shards(job.data, job_path.parent)))
     plan = load_fault_plan(faults_path, members)
     for index, fault in enumerate(plan.faults):
         if isinstance(fault, SIMULATOR_ONLY_FAULTS):

@@ -1,0 +1,19 @@
+import os
+
+# OpenBLAS reads this when NumPy is first imported. Its threads would slow parallel tests down.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+import pytest
+
+pytest.register_assert_rewrite("tests.runtime.workspace")
+
+from tests.runtime.workspace import Workspace  # noqa: E402
+
+
+@pytest.fixture
+def workspace(tmp_path, monkeypatch):
+    """A working directory for real processes. A process that outlives its test fails it."""
+    monkeypatch.chdir(tmp_path)
+    workspace = Workspace(tmp_path)
+    yield workspace
+    workspace.close()

@@ -1,0 +1,18 @@
+import json
+
+from gradmesh.runtime import event_log
+
+
+def test_the_log_is_bounded_and_repeated_warnings_are_omitted(tmp_path, monkeypatch):
+    monkeypatch.setattr(event_log, "MAX_LOG_FILE_BYTES", 2000)
+    log = event_log.EventLog(tmp_path, 3)
+    for _ in range(200):
+        log.write_event("reset", "100% of a\nmessage")
+    for peer in [1, 2] * 50:
+        log.write_peer_warning("link_failure", peer, f"worker {peer}")
+    log.close()
+
+    paths = sorted(tmp_path.iterdir(), reverse=True)
+    assert [path.stat().st_size <= 2000 for path in paths] == [True, True]
+    events = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+    assert [e["message"] for e in events[-3:]] == ["100% of a\nmessage", "worker 1", "worker 2"]

@@ -1,0 +1,37 @@
+"""Custom models for tests. `Workspace` copies this module next to each job file."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+import numpy as np
+
+from gradmesh.training.layout import ParameterLayout, TensorSpec
+
+
+class MeanTrainer:
+    """The loss is `|x - row|**2 / 2`, so with one-hot shards it converges to the workers' weights.
+
+    Files in the working directory control it: `delay` holds the seconds that each step takes, and
+    `crash-INDEX` and `diverge-INDEX` break one worker.
+    """
+
+    def __init__(self, config, encoding):
+        self.layout = ParameterLayout([TensorSpec("mean", (encoding.numeric_count,))])
+
+    def create_parameters(self, seed):
+        return np.zeros(self.layout.parameter_count, np.float32)
+
+    def compute_gradient(self, parameters, batch):
+        index = batch.numeric[0].argmax()
+        time.sleep(float(Path("delay").read_text()))
+        if Path(f"crash-{index}").exists():
+            os.kill(os.getpid(), signal.SIGKILL)
+        gradient = parameters - batch.numeric[0]
+        if Path(f"diverge-{index}").exists():
+            gradient *= np.nan
+        return float(gradient @ gradient) / 2, gradient
+
+    def predict(self, parameters, batch):
+        return np.full(len(batch.numeric), 0.5)
