@@ -10,9 +10,11 @@ def test_the_log_is_bounded_and_repeated_warnings_are_omitted(tmp_path, monkeypa
         log.write_event("reset", "100% of a\nmessage")
     for peer in [1, 2] * 50:
         log.write_peer_warning("link_failure", peer, f"worker {peer}")
+    log.write_peer_warning("link_failure", 1, "revoked")
     log.close()
 
     paths = sorted(tmp_path.iterdir(), reverse=True)
     assert [path.stat().st_size <= 2000 for path in paths] == [True, True]
     events = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
-    assert [e["message"] for e in events[-3:]] == ["100% of a\nmessage", "worker 1", "worker 2"]
+    expected = ["100% of a\nmessage", "worker 1", "worker 2", "revoked"]
+    assert [event["message"] for event in events[-4:]] == expected

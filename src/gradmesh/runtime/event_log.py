@@ -11,6 +11,7 @@ import msgspec
 LOG_FILE_NAME = "events.jsonl"
 MAX_LOG_FILE_BYTES = 4 * 2**20
 _REPEAT_INTERVAL_SECONDS = 30.0
+_MAX_MESSAGES_PER_PEER = 4
 
 _logger = logging.getLogger(__name__)
 _logger.addHandler(logging.NullHandler())
@@ -24,7 +25,8 @@ class EventLog:
         self._file = RotatingFileHandler(
             directory / LOG_FILE_NAME, maxBytes=MAX_LOG_FILE_BYTES, backupCount=1, encoding="utf-8"
         )
-        self._repeats: dict[tuple[str, int], tuple[float, int]] = {}
+        self._interval_end = 0.0
+        self._written_messages: dict[int, set[str]] = {}
 
     def write_event(self, event: str, message: str, level: int = logging.INFO) -> None:
         fields = {
@@ -39,15 +41,15 @@ class EventLog:
             _logger.log(level, "%s: %s", event, message)
 
     def write_peer_warning(self, event: str, peer: int, message: str) -> None:
-        """Write at most one such event for `peer` in an interval, and count the others."""
+        """Omit repetitions within an interval. A new cause is written at once."""
         now = time.monotonic()
-        next_time, omitted_count = self._repeats.get((event, peer), (now, 0))
-        if now < next_time:
-            self._repeats[event, peer] = (next_time, omitted_count + 1)
-            return
-        self._repeats[event, peer] = (now + _REPEAT_INTERVAL_SECONDS, 0)
-        suffix = f" ({omitted_count} similar events omitted)" if omitted_count else ""
-        self.write_event(event, message + suffix, logging.WARNING)
+        if now >= self._interval_end:
+            self._interval_end = now + _REPEAT_INTERVAL_SECONDS
+            self._written_messages.clear()
+        written = self._written_messages.setdefault(peer, set())
+        if message not in written and len(written) < _MAX_MESSAGES_PER_PEER:
+            written.add(message)
+            self.write_event(event, message, logging.WARNING)
 
     def close(self) -> None:
         self._file.close()
