@@ -4,6 +4,7 @@ import numpy as np
 
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
+from gradmesh.training.layout import ParameterLayout, TensorSpec
 
 KEY_COUNT = 6
 
@@ -36,3 +37,21 @@ class FullBatchSource:
 
     def read_batch(self, step_index):
         return self.batch
+
+
+class QuadraticProblem:
+    """A trainer and batch source with the loss |x - target|^2 / 2; the target varies by step."""
+
+    def __init__(self, get_target, row_count=1):
+        weight = TensorSpec("weight", (len(get_target(0)) - 1,))
+        self.layout = ParameterLayout([weight, TensorSpec("bias", (1,), is_penalized=False)])
+        self.get_target = get_target
+        self.row_count = row_count
+
+    def read_batch(self, step_index):
+        numeric = np.tile(self.get_target(step_index), (self.row_count, 1))
+        return Batch(numeric, np.zeros((self.row_count, 0), np.int32), np.ones(self.row_count))
+
+    def compute_gradient(self, parameters, batch):
+        gradient = (parameters - batch.numeric[0]).astype(parameters.dtype)
+        return 0.5 * float(gradient @ gradient), gradient

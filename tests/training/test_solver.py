@@ -2,37 +2,18 @@ import msgspec
 import numpy as np
 import pytest
 
-from gradmesh.data.batch import Batch
 from gradmesh.protocol.steps import StepTask
 from gradmesh.training.config import TrainingConfig
-from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.training.schedule import compute_learning_rate
 from gradmesh.training.solver import create_solver
+from tests.training.problems import QuadraticProblem
 
 parametrize_optimizers = pytest.mark.parametrize("optimizer", ["sgd", "momentum", "adam", "adamw"])
 TARGET = np.array([1.0, -0.5, 0.25])
 
 
-class QuadraticProblem:
-    """A trainer and batch source with the loss |x - target|^2 / 2; the target varies by step."""
-
-    layout = ParameterLayout([TensorSpec("weight", (2,)), TensorSpec("bias", (1,), False)])
-
-    def __init__(self, get_target=lambda step_index: TARGET, row_count=1):
-        self.get_target = get_target
-        self.row_count = row_count
-
-    def read_batch(self, step_index):
-        numeric = np.tile(self.get_target(step_index), (self.row_count, 1))
-        return Batch(numeric, np.zeros((self.row_count, 0), np.int32), np.ones(self.row_count))
-
-    def compute_gradient(self, parameters, batch):
-        gradient = (parameters - batch.numeric[0]).astype(parameters.dtype)
-        return 0.5 * float(gradient @ gradient), gradient
-
-
 def create_problem_solver(problem=None, objective_weight=1.0, **settings):
-    problem = problem or QuadraticProblem()
+    problem = problem or QuadraticProblem(lambda _: TARGET)
     return create_solver(problem, problem, TrainingConfig(**settings), objective_weight)
 
 
@@ -65,7 +46,7 @@ def test_result_is_the_mean_over_consecutive_minibatches():
 
 def test_empty_shard_has_zero_gradient_and_follows_the_correction():
     solver = create_problem_solver(
-        QuadraticProblem(row_count=0),
+        QuadraticProblem(lambda _: TARGET, row_count=0),
         optimizer="sgd",
         learning_rate=0.1,
         schedule="constant",
@@ -83,11 +64,12 @@ def test_adamw_matches_its_equations():
     )
     expected, first, second = np.full(3, 2.0), 0, 0
     for step in range(1, 6):
-        first = 0.8 * first + 0.2 * (expected - TARGET)
-        second = 0.9 * second + 0.1 * (expected - TARGET) ** 2
+        direction = expected - TARGET + 0.7
+        first = 0.8 * first + 0.2 * direction
+        second = 0.9 * second + 0.1 * (direction**2 + 0.7**2)
         update = first / (1 - 0.8**step) / (np.sqrt(second / (1 - 0.9**step)) + 0.01)
         expected = expected - 0.1 * (update + 0.3 * expected * [1, 1, 0])
-    np.testing.assert_allclose(run_round(solver, np.full(3, 2.0)).model, expected)
+    np.testing.assert_allclose(run_round(solver, np.full(3, 2.0), 0.7).model, expected)
 
 
 @parametrize_optimizers
@@ -114,6 +96,7 @@ def test_restored_solver_continues_bit_for_bit(optimizer):
 @pytest.mark.parametrize(
     ("schedule", "expected"),
     [
+        ("quadratic", [2 / 11, 1.125, 0.5, 0, 0]),
         ("linear", [2 / 11, 1.5, 1, 0, 0]),
         ("cosine", [2 / 11, 1 + 0.5**0.5, 1, 0, 0]),
         ("constant", [2] * 5),

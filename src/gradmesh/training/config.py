@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 OptimizerName = Literal["sgd", "momentum", "adam", "adamw"]
-ScheduleName = Literal["linear", "cosine", "constant"]
+ScheduleName = Literal["quadratic", "linear", "cosine", "constant"]
 
 _LOGISTIC_L2 = 1e-4
 _MLP_L2_PER_DEVIATION = 0.004
@@ -76,10 +76,10 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     local_steps: _PositiveInt = 2
     optimizer: OptimizerName = "adam"
     learning_rate: _PositiveFloat | None = None
-    schedule: ScheduleName = "linear"
+    schedule: ScheduleName = "quadratic"
     warmup_fraction: _Fraction = 0.02
     momentum: _Fraction = 0.9
     beta2: _Fraction = 0.999
-    epsilon: _PositiveFloat = 1e-3
+    epsilon: _PositiveFloat = 1e-4
     weight_decay: _NonNegativeFloat = 0.01
     seed: Annotated[int, Meta(ge=0)] = 0

@@ -21,8 +21,19 @@ class Optimizer:
             else None
         )
 
-    def apply_step(self, model: FloatVector, direction: FloatVector, learning_rate: float) -> None:
-        """Move `model` in place against `direction`, which must have a finite squared norm."""
+    def apply_step(
+        self,
+        model: FloatVector,
+        direction: FloatVector,
+        learning_rate: float,
+        squared_correction: FloatVector | float = 0.0,
+    ) -> None:
+        """Move `model` in place against `direction`, which must have a finite squared norm.
+
+        Adam adds `squared_correction` to each term of its second moment. A corrected direction
+        tends to zero, so normalizing by it alone would increase the step size until the delayed
+        tracker oscillates. The correction stays large wherever the workers' gradients differ.
+        """
         config = self._config
         self._step_count += 1
         if config.optimizer == "sgd":
@@ -32,12 +43,14 @@ class Optimizer:
         if config.optimizer == "momentum":
             model -= (learning_rate / mean_weight) * mean
             return
-        square, square_weight = self._update_moment("second", direction * direction, config.beta2)
+        squared_terms = direction * direction
+        squared_terms += squared_correction
+        square, square_weight = self._update_moment("second", squared_terms, config.beta2)
         if self._decay_rates is not None:
             model -= learning_rate * self._decay_rates * model
         # The bias corrections are applied to scalars, which saves two passes over the vector.
         root_weight = square_weight**0.5
-        update = np.sqrt(square)
+        update = np.sqrt(square, out=squared_terms)
         update += config.epsilon * root_weight
         np.divide(mean, update, out=update)
         update *= learning_rate * root_weight / mean_weight

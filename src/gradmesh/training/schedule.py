@@ -27,5 +27,9 @@ def compute_schedule_factor(config: TrainingConfig, schedule_round: int) -> floa
         return 1.0
     warmup = min(1.0, (schedule_round + 1) / (config.warmup_fraction * config.rounds + 1))
     remaining = max(0.0, 1 - schedule_round / config.rounds)
-    decay = remaining if config.schedule == "linear" else math.sin(remaining * math.pi / 2) ** 2
-    return warmup * decay
+    decays = {
+        "quadratic": remaining**2,
+        "linear": remaining,
+        "cosine": math.sin(remaining * math.pi / 2) ** 2,
+    }
+    return warmup * decays[config.schedule]

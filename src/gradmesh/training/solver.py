@@ -46,6 +46,8 @@ class _MinibatchSolver:
         learning_rate = compute_learning_rate(self._config, task.schedule_round)
         model = task.model
         correction = task.correction.astype(model.dtype, copy=False)
+        squared_correction = correction * correction
+        correction_square_sum = float(squared_correction.sum())
         gradient_sum = np.zeros_like(model)
         loss_sum = 0.0
         for step_index in range(task.step_index, task.step_index + step_count):
@@ -53,9 +55,9 @@ class _MinibatchSolver:
             loss_sum += loss
             gradient_sum += direction
             direction += correction
-            # The squared norm is finite only if every element and its square are.
-            if math.isfinite(direction @ direction):
-                self._optimizer.apply_step(model, direction, learning_rate)
+            # A squared norm is finite only if every element and its square are.
+            if math.isfinite(direction @ direction + correction_square_sum):
+                self._optimizer.apply_step(model, direction, learning_rate, squared_correction)
         gradient_sum /= step_count
         return StepResult(
             model=model,
