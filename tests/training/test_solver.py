@@ -84,6 +84,16 @@ def test_non_finite_round_leaves_the_solver_state_unchanged(optimizer, invalid_v
     np.testing.assert_array_equal(after.model, before.model)
 
 
+def test_decaying_parameters_become_zero_without_becoming_subnormal():
+    problem = QuadraticProblem(lambda _: np.zeros(3))
+    solver = create_problem_solver(problem, optimizer="sgd", learning_rate=0.1, schedule="constant")
+    model = np.ones(3, np.float32)
+    with np.errstate(under="raise"):
+        for _ in range(500):
+            model = run_round(solver, model).model
+    np.testing.assert_array_equal(model, 0)
+
+
 @parametrize_optimizers
 def test_restored_solver_continues_bit_for_bit(optimizer):
     original, restored = (create_problem_solver(optimizer=optimizer) for _ in range(2))

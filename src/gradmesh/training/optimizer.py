@@ -7,6 +7,8 @@ from gradmesh.arrays import FloatVector
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout
 
+_FLUSH_INTERVAL_STEPS = 16
+
 
 class Optimizer:
     """SGD, SGD with momentum, Adam or AdamW. Moments take the dtype of the first direction."""
@@ -34,8 +36,29 @@ class Optimizer:
         tends to zero, so normalizing by it alone would increase the step size until the delayed
         tracker oscillates. The correction stays large wherever the workers' gradients differ.
         """
-        config = self._config
         self._step_count += 1
+        self._update_model(model, direction, learning_rate, squared_correction)
+        if self._step_count % _FLUSH_INTERVAL_STEPS == 0:
+            self._flush_small_values(model)
+
+    def serialize_state(self) -> bytes:
+        """Return the moments and the step count."""
+        return safetensors.numpy.save({**self._moments, "step_count": np.array([self._step_count])})
+
+    def restore_state(self, state: bytes) -> None:
+        """Load the result of `serialize_state`."""
+        tensors = safetensors.numpy.load(state)
+        self._step_count = int(tensors.pop("step_count")[0])
+        self._moments = tensors
+
+    def _update_model(
+        self,
+        model: FloatVector,
+        direction: FloatVector,
+        learning_rate: float,
+        squared_correction: FloatVector | float,
+    ) -> None:
+        config = self._config
         if config.optimizer == "sgd":
             model -= learning_rate * direction
             return
@@ -56,15 +79,12 @@ class Optimizer:
         update *= learning_rate * root_weight / mean_weight
         model -= update
 
-    def serialize_state(self) -> bytes:
-        """Return the moments and the step count."""
-        return safetensors.numpy.save({**self._moments, "step_count": np.array([self._step_count])})
-
-    def restore_state(self, state: bytes) -> None:
-        """Load the result of `serialize_state`."""
-        tensors = safetensors.numpy.load(state)
-        self._step_count = int(tensors.pop("step_count")[0])
-        self._moments = tensors
+    def _flush_small_values(self, model: FloatVector) -> None:
+        """Zero what the penalty has decayed, before its products become slow subnormal numbers."""
+        threshold = float(np.finfo(model.dtype).smallest_normal) ** (1 / 3)
+        model[np.abs(model) < threshold] = 0
+        for moment in self._moments.values():
+            moment[np.abs(moment) < threshold**2] = 0
 
     def _update_moment(
         self, name: str, value: FloatVector, decay: float
