@@ -1,0 +1,58 @@
+"""Checksums and sketches. Their golden values are part of the state format."""
+
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from gradmesh.kernels.hashing import generate_integers
+from gradmesh.kernels.shares import FIXED_POINT_SCALE
+from gradmesh.kernels.sketches import Sketch, compute_checksum, compute_sketch
+
+SIZE = 192
+vectors = arrays(np.int64, SIZE)
+seeded = settings(derandomize=True, database=None, deadline=None)
+
+
+def test_generator_matches_the_splitmix64_reference_outputs():
+    expected = [0xE220A8397B1DCDAF, 0x6E789E6AA1B965F4, 0x06C45D188009454F]
+    assert generate_integers(0, 3).tolist() == expected
+
+
+def test_stored_sketch_is_stable():
+    expected = Sketch(
+        7330753905221166558,
+        (
+            3245584,
+            1714790,
+            1756416,
+            18446744073706295574,
+            1688320,
+            18446744073709507406,
+            8036352,
+            18446744073705552684,
+        ),
+    )
+    assert compute_sketch((np.arange(SIZE, dtype=np.int64) - 70) ** 3) == expected
+
+
+@seeded
+@given(vectors, vectors)
+def test_sketch_is_linear_even_if_the_sum_overflows(left, right):
+    assert compute_sketch(left) + compute_sketch(right) == compute_sketch(left + right)
+    assert compute_sketch(left) + compute_sketch(-left) == Sketch()
+
+
+@seeded
+@given(vectors, st.integers(0, SIZE - 1), st.integers(0, 63))
+def test_checksum_detects_every_single_bit_error(values, index, bit):
+    damaged = values.copy()
+    damaged.view(np.uint64)[index] ^= np.uint64(1 << bit)
+    assert compute_checksum(damaged) != compute_checksum(values)
+
+
+def test_projection_estimates_the_squared_norm_without_bias():
+    samples = np.random.default_rng(0).normal(size=(500, SIZE))
+    sketches = map(compute_sketch, (samples * FIXED_POINT_SCALE).astype(np.int64))
+    estimates = [np.square(sketch.convert_projection()).sum() for sketch in sketches]
+    assert abs(np.mean(estimates) / SIZE - 1) < 0.1
