@@ -49,7 +49,8 @@ class RoundRunner:
         if is_stale and now - self._stale_since < context.limits.tick_seconds:
             # A pull is cheaper than a round spent on a model that is about to be replaced.
             return None
-        self._is_model_recent = not is_stale
+        # Without a majority in view, a model looks recent however many rounds it has missed.
+        self._is_model_recent = view.has_majority and not is_stale
         context.isolated_round_count += 1
         self.task = StepTask(
             context.mixer.mix_models(),
