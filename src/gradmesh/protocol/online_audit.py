@@ -75,7 +75,7 @@ class AuditTable(GossipTable):
         snapshot_index = int(self.rows["version"][self._own_index])
         previous = self._verdict
         is_decided = previous.snapshot_index == snapshot_index and not previous.missing_workers
-        if snapshot_index == 0 or is_decided or previous.verdict == "failed":
+        if snapshot_index == 0 or is_decided:
             return None
         member_indexes = heartbeats.member_indexes
         rows = self.take(member_indexes)
@@ -86,15 +86,19 @@ class AuditTable(GossipTable):
             return None
         # A worker that was still in an earlier generation has a zero term in the latest one.
         generation = int(rows["generation"][has_reported].max())
+        has_failed = previous.verdict == "failed"
+        if has_failed and generation <= previous.generation:
+            return None
         terms = rows[has_reported & (rows["generation"] == generation)]
         missing = tuple(member_indexes[~has_reported].tolist())
         is_closed = int(terms["link_digest"].sum()) == 0
         if terms["has_incident"].any() or (len(terms) < len(rows) and not is_closed):
             return None
         if is_closed and int(terms["checksum"].sum()) == 0:
-            self._verdict = AuditVerdict(
-                "incomplete" if missing else "passed", snapshot_index, generation, 0.0, missing
-            )
+            if not has_failed:
+                self._verdict = AuditVerdict(
+                    "incomplete" if missing else "passed", snapshot_index, generation, 0.0, missing
+                )
             return None
         remainder, gradient = (
             float(np.linalg.norm(terms[name].sum(axis=0, dtype=np.float64)))
