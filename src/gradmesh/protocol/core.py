@@ -59,6 +59,7 @@ class WorkerCore:
         self._absence_detector = AbsenceDetector()
         self._has_uncommitted_round = False
         self._is_stopping = False
+        self._joined_position = 0
         self._tick_deadline = now
         self._commit_deadline = math.inf
         self._poll_deadline = math.inf
@@ -186,7 +187,7 @@ class WorkerCore:
             limit = context.settings.generations.absence_rounds
             self._completion.absent_workers = [i for i, count in absences.items() if count > limit]
             generation = propose_generation(
-                context.settings, state.ledger, state.progress.position, absences
+                context.settings, state, absences, self._joined_position
             )
             if generation and view.has_majority:
                 context.delivery.join_generation(generation)
@@ -203,6 +204,7 @@ class WorkerCore:
         if context.phase == Phase.JOINING and self.published and self._join_gate.is_open(now):
             self._adopt_model(now)
             self._join_gate.catch_up(now)
+            self._joined_position = progress.position
             context.phase = Phase.FINISHED if progress.is_finished else Phase.TRAINING
         if not Phase.TRAINING <= context.phase < Phase.FINISHED:
             return
