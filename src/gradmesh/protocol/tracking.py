@@ -25,8 +25,9 @@ def compute_correction(state: WorkerState) -> FloatVector:
 
 
 def is_result_usable(result: StepResult) -> bool:
-    """Return whether the model is finite and the gradient is within the ledger's range."""
-    return bool(np.abs(result.gradient).max() < MAX_SHARE_VALUE and np.isfinite(result.model).all())
+    """Return whether the result is finite and its gradient is within the ledger's range."""
+    is_finite = np.isfinite(result.loss) and np.isfinite(result.model).all()
+    return bool(is_finite and np.abs(result.gradient).max() < MAX_SHARE_VALUE)
 
 
 def update_gradient(state: WorkerState, gradient: FloatVector, config: TrackingConfig) -> None:
