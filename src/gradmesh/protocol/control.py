@@ -1,11 +1,13 @@
 """Writes and reads message headers: membership, incarnations, generations and gossip."""
 
-from gradmesh.kernels.hashing import MASK_64
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.delivery import StaleStateError
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Generation, Header, TableUpdate
 from gradmesh.protocol.stranded import StrandedPushResolver
+
+# No worker reaches this incarnation, and the successor of a lower one fits in 64 bits.
+_INCARNATION_LIMIT = 2**63
 
 
 class ControlPlane:
@@ -92,7 +94,7 @@ class ControlPlane:
             context.leave_recovery()
 
     def _check_incarnation(self, known_incarnation: int, header: Header) -> None:
-        if self._context.state.incarnation < known_incarnation < MASK_64:
+        if self._context.state.incarnation < known_incarnation < _INCARNATION_LIMIT:
             cause = "peers know a later incarnation than the state directory has"
             self._context.replace_incarnation(known_incarnation, header.generation.number, cause)
 
