@@ -10,9 +10,11 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec.structs import replace
 
+from gradmesh.audit.links import audit_links, is_balance_explained
 from gradmesh.audit.offline import audit_states
-from gradmesh.testing.faults import DiskFault
+from gradmesh.testing.faults import DiskFault, FaultPlan
 from gradmesh.testing.history import History, check_history
 from gradmesh.testing.random_scenarios import create_random_scenario, extend_scenario
 from gradmesh.testing.scenario import Scenario
@@ -23,6 +25,8 @@ _AUDIT_PROBABILITY = 0.03
 # Some random topologies mix too slowly for the standard length even without faults. A longer run
 # of the same faults tells them from a wrong fixed point, which no length repairs.
 _LENGTH_FACTORS = (1, 4, 16)
+# Faults and the resets that they cause must be over by this fraction of the standard length.
+_RECOVERED_FRACTION = 0.5
 
 
 @dataclass(slots=True)
@@ -54,20 +58,37 @@ def run_weight_test(scenario: Scenario) -> Outcome:
     simulator.queue.run_for(5 * scenario.settings.network.liveness_timeout_seconds)
     members = simulator.membership.members
     survivors = [index for index in members if not simulator.schedule.is_held_down(index)]
-    report = simulator.audit()
-    if not report.passed:
-        # The disk of a worker that never returns may be empty, or be the only record of a loss.
-        report = audit_states(simulator.read_states(), survivors)
-    if not report.passed:
-        outcome.violations.append(f"the final audit did not pass: {report}")
+    damaged_disks = {index for _, index in disk_faults}
+    outcome.violations += check_final_audit(simulator, survivors, damaged_disks)
     history_report = check_history(
         history,
-        damaged_disks={index for _, index in disk_faults},
+        damaged_disks=damaged_disks,
         expect_delivery=len(survivors) == len(members),
     )
     outcome.violations += map(str, history_report.violations)
     _check_models(simulator, survivors, outcome)
     return outcome
+
+
+def check_final_audit(
+    simulator: Simulator, survivors: list[int], damaged_disks: set[int]
+) -> list[str]:
+    """Audit all disks, or only the survivors' if disk damage explains why that is impossible."""
+    states, report = simulator.read_states(), simulator.audit()
+    # The disk of a worker that never returns may be empty, or be the only record of a loss.
+    is_explained = bool(damaged_disks) and all(r.workers for r in report.remainders)
+    if not report.passed and (is_explained or not report.violations):
+        intact_states = {i: s for i, s in states.items() if i not in damaged_disks}
+        violations = [text for link in audit_links(intact_states) for text in link.violations]
+        violations += [
+            f"worker {index}: its balance differs from the net inflow of its links"
+            for index, state in states.items()
+            if not is_balance_explained(state)
+        ]
+        if violations:
+            return violations
+        report = audit_states(states, survivors)
+    return [] if report.passed else [f"the final audit did not pass: {report}"]
 
 
 def check_seed(seed: int) -> Outcome:
@@ -79,10 +100,25 @@ def check_seed(seed: int) -> Outcome:
             outcome.length_factor = factor
             if outcome.violations or outcome.weight_error <= _WEIGHT_TOLERANCE:
                 return outcome
+            if not _mixes_slowly(scenario, outcome.length_factor):
+                break
     except Exception:
         return Outcome([traceback.format_exc(limit=-2)])
     outcome.violations.append(f"a weight is off by {outcome.weight_error:.1%}")
     return outcome
+
+
+def _mixes_slowly(scenario: Scenario, length_factor: int) -> bool:
+    """Return whether the rounds after recovery are too few even without the transient faults."""
+    rounds = round(scenario.settings.rounds * (length_factor - _RECOVERED_FRACTION))
+    permanent_faults = [replace(f, start=0.0) for f in scenario.faults.faults if f.end is None]
+    control = dataclasses.replace(
+        scenario,
+        settings=replace(scenario.settings, rounds=rounds),
+        faults=FaultPlan(faults=tuple(permanent_faults)),
+        amendments=[(0.0, amendment) for _, amendment in scenario.amendments],
+    )
+    return run_weight_test(control).weight_error > _WEIGHT_TOLERANCE
 
 
 def _check_models(simulator: Simulator, survivors: list[int], outcome: Outcome) -> None:

@@ -1,0 +1,48 @@
+"""A fixed subset of the fuzz seeds, and proof that the fuzzer's own checks can fail."""
+
+import pytest
+
+from gradmesh.testing import fuzz
+from gradmesh.testing.faults import DiskLoss, Kill
+from tests.protocol.cluster import Cluster, IndexedCore, create_scenario
+
+# In seed 160, a dead worker's disk is the only record of a loss. Seed 552 mixes slowly.
+SEEDS = [*range(12), 160, 552]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_faults_cause_no_violation(seed):
+    assert fuzz.check_seed(seed).violations == []
+
+
+def test_late_convergence_fails_on_a_topology_that_mixes_fast(monkeypatch):
+    class SlowRecoveryCore(IndexedCore):
+        """Has a planted bug: after a restart, it applies a wrong correction for 700 rounds."""
+
+        faulty_round_count = None
+
+        def start_round(self, now):
+            if self.faulty_round_count is None:
+                self.faulty_round_count = 700 if self.state.progress.round else 0
+            if (task := super().start_round(now)) and self.faulty_round_count:
+                self.faulty_round_count -= 1
+                task.correction[0] += 1
+            return task
+
+    scenario = create_scenario(Kill(workers=(0,), start=0.1, end=0.1), core_type=SlowRecoveryCore)
+    monkeypatch.setattr(fuzz, "create_random_scenario", lambda _: scenario)
+    (violation,) = fuzz.check_seed(0).violations
+    assert violation.startswith("a weight is off by")
+
+
+@pytest.mark.parametrize("damaged_disks", [(), (1,)])
+def test_final_audit_covers_a_worker_that_never_returns(damaged_disks):
+    faults = [DiskLoss(workers=(index,), start=0.4) for index in damaged_disks]
+    cluster = Cluster(create_scenario(Kill(workers=(0,), start=0.2), *faults))
+    cluster.run()
+    arguments = (cluster, [1, 2, 3, 4], set(damaged_disks))
+    assert fuzz.check_final_audit(*arguments) == []
+    states = cluster.read_states()
+    states[0].ledger.balance[0] += 1
+    cluster.read_states = lambda: states
+    assert "worker 0: its balance differs" in fuzz.check_final_audit(*arguments)[0]
