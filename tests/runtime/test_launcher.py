@@ -4,10 +4,13 @@ import json
 import os
 import pty
 import signal
+import time
 from contextlib import suppress
 
 import pytest
 
+from gradmesh.runtime.observer import Observer
+from gradmesh.runtime.train import train_job
 from tests.runtime.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
 
 
@@ -116,3 +119,23 @@ def test_a_terminal_gets_a_progress_bar(workspace, monkeypatch):
             screen += data
     assert "audit: passed" in workspace.finish(launcher)
     assert b"\x1b[" in screen and b"round 40/40" in screen
+
+
+def test_no_worker_trains_before_the_last_has_loaded(workspace):
+    tables = "[network]\nliveness_timeout_seconds = 1.0\nstart_timeout_seconds = 1.0"
+    job_path = workspace.create_weight_job([2] * 3, rounds=100, tables=tables)
+    loaded_path, early_path = workspace.path / "loaded", workspace.path / "early"
+
+    class SlowLoader(Observer):
+        def __init__(self, index):
+            if index == 2:
+                time.sleep(2.5)
+                loaded_path.touch()
+
+        def observe_send(self, peer, payload):
+            if not loaded_path.exists():
+                early_path.touch()
+
+    report = train_job(job_path, workspace.path / "run", create_observer=SlowLoader)
+    assert report.missing_workers == ()
+    assert not early_path.exists()

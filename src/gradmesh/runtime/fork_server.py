@@ -2,7 +2,8 @@
 
 Workers then share the memory of their imports and start in milliseconds. The server is itself
 forked before the launcher loads data or model code, so it inherits no thread pool or GPU context
-from those. Workers have their own sessions and outlive both.
+from those. Workers outlive both. They share the server's session, which has no terminal: Linux
+divides CPU time equally between sessions, so one session each would starve all other programs.
 """
 
 import gc
@@ -78,7 +79,6 @@ class ForkServer:
         return 0
 
     def _enter_child(self, index: int) -> int:
-        os.setsid()
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         return self._run_child(index)
 

@@ -30,6 +30,9 @@ class WorkerHost:
             return self._listen_address or address
         return _ALL_INTERFACES, address[1]
 
+    def wait_for_start(self) -> None:
+        """The worker has loaded its state and its shard, and will now contact its peers."""
+
     def report_port(self, port: int) -> None:
         """The worker now listens on `port`."""
 

@@ -113,12 +113,10 @@ class Launcher:
             if self._rows["is_finished"][list(self._membership.members)].all():
                 return
             self._injector.attach(self._processes, self._listener)
+            if not self._restarts and not self._is_job_over():
+                self._start_workers_together()
             while not self._is_job_over():
-                if self._run.process_table.header["is_stop_requested"]:
-                    raise RunStoppedError(
-                        f"stopped at round {self._measure_progress().round} of "
-                        f"{self._job.training.rounds}; the same command resumes the run"
-                    )
+                self._check_stop_request()
                 self._follow_amendments()
                 for index in self._membership.members:
                     self._supervise_worker(index)
@@ -147,6 +145,31 @@ class Launcher:
                 row["is_finished"], row["position"] = progress.is_finished, progress.position
         if self._restarts:
             self._listener.show_event(f"adopted {len(self._restarts)} running workers")
+
+    def _start_workers_together(self) -> None:
+        """Hold the workers back until all have loaded their shards.
+
+        Otherwise the first would use the CPU and train without the data of the last.
+        """
+        with self._run.process_table.hold_start_lock(is_exclusive=True):
+            loading = list(self._membership.members)
+            for index in loading:
+                self._check_stop_request()
+                self._supervise_worker(index)
+            while loading := [index for index in loading if self._is_loading(index)]:
+                self._check_stop_request()
+                self._listener.show_progress(self._measure_progress())
+                time.sleep(_POLL_SECONDS)
+
+    def _is_loading(self, index: int) -> bool:
+        return not self._rows["is_loaded"][index] and self._processes.find_pid(index) is not None
+
+    def _check_stop_request(self) -> None:
+        if self._run.process_table.header["is_stop_requested"]:
+            raise RunStoppedError(
+                f"stopped at round {self._measure_progress().round} of "
+                f"{self._job.training.rounds}; the same command resumes the run"
+            )
 
     def _follow_amendments(self) -> None:
         amendments = self._membership.apply_amendments(read_amendments(self._run.kits_directory))

@@ -1,9 +1,7 @@
 """Checks a job against its data, and derives the manifest. Nothing here writes a run or a kit."""
 
-import os
 import secrets
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,15 +11,13 @@ from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
 from gradmesh.data.statistics import ShardStatistics, compute_statistics, merge_statistics
 from gradmesh.errors import InputError
-from gradmesh.job import Job, load_job
+from gradmesh.job import load_job
 from gradmesh.protocol.membership import Membership
 from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.statistics_file import find_statistics_files, read_statistics
 from gradmesh.runtime.topology import assign_addresses, check_connectivity, create_topology
 from gradmesh.training.factory import create_trainer
-
-_MAX_PROFILING_THREADS = 4
 
 
 @dataclass(frozen=True)
@@ -59,7 +55,7 @@ def check_job(
         if needs_addresses:
             members = assign_addresses(job, members)
         if statistics_directory is None:
-            shards = _profile_shards(paths, job)
+            shards = [compute_statistics(path, job.data) for path in paths]
         else:
             shards = [read_statistics(path, job.data) for path in paths]
         encoding = merge_statistics(shards, job.data)
@@ -86,12 +82,6 @@ def prefix_errors(source: Path | str) -> Iterator[None]:
         yield
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
-
-
-def _profile_shards(paths: list[Path], job: Job) -> list[ShardStatistics]:
-    thread_count = min(_MAX_PROFILING_THREADS, len(os.sched_getaffinity(0)))
-    with ThreadPoolExecutor(thread_count) as executor:
-        return list(executor.map(lambda path: compute_statistics(path, job.data), paths))
 
 
 def _check_holdout(path: Path, manifest: Manifest) -> None:

@@ -9,6 +9,8 @@ on ports that the kernel chooses at each start, so no other program can take the
 import fcntl
 import os
 import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -35,6 +37,7 @@ _ROW_TYPE = np.dtype(
         ("exit_code", "<i2"),
         ("is_finished", "?"),
         ("is_fatal", "?"),
+        ("is_loaded", "?"),
     ]
 )
 _HEADER_TYPE = np.dtype([("fault_digest", "<u8"), ("is_stop_requested", "<u8")])
@@ -42,6 +45,8 @@ _TABLE_TYPE = np.dtype([("header", _HEADER_TYPE), ("rows", _ROW_TYPE, MAX_WORKER
 # The number in both names is the format version.
 _TABLE_FILE_NAME = "processes-1.table"
 _LOCK_FILE_NAME = "processes-1.lock"
+# The launcher locks this byte while the workers load. Its death releases them too.
+_START_LOCK_OFFSET = MAX_WORKER_COUNT
 # struct flock on 64-bit Linux: type, whence, start, length, process ID.
 _FLOCK = struct.Struct("hhqqi4x")
 
@@ -50,7 +55,7 @@ class ProcessTable:
     """A worker must open this only once: closing a second copy would release its lock."""
 
     def __init__(self, run_directory: Path) -> None:
-        self._lock_file = (run_directory / _LOCK_FILE_NAME).open("ab", buffering=0)
+        self._lock_file = (run_directory / _LOCK_FILE_NAME).open("a+b", buffering=0)
         table = map_array(run_directory / _TABLE_FILE_NAME, _TABLE_TYPE)
         self.header = table["header"][0]
         self.rows = table["rows"][0]
@@ -71,14 +76,20 @@ class ProcessTable:
     def clear_row(self, index: int) -> None:
         row = self.rows[index]
         row["port"], row["phase"], row["updated_at"] = 0, Phase.RECOVERING, 0
-        row["exit_code"], row["is_fatal"] = NO_EXIT_CODE, False
+        row["exit_code"], row["is_fatal"], row["is_loaded"] = NO_EXIT_CODE, False, False
 
     def get_address(self, index: int) -> Address | None:
         port = int(self.rows["port"][index])
         return (LOOPBACK_HOST, port) if port and self.find_pid(index) else None
 
-    def close(self) -> None:
-        self._lock_file.close()
+    @contextmanager
+    def hold_start_lock(self, *, is_exclusive: bool) -> Iterator[None]:
+        mode = fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH
+        fcntl.lockf(self._lock_file, mode, 1, _START_LOCK_OFFSET)
+        try:
+            yield
+        finally:
+            fcntl.lockf(self._lock_file, fcntl.LOCK_UN, 1, _START_LOCK_OFFSET)
 
 
 class LocalHost(WorkerHost):
@@ -93,6 +104,11 @@ class LocalHost(WorkerHost):
 
     def get_listen_address(self, member: Member) -> Address | None:
         return LOOPBACK_HOST, 0
+
+    def wait_for_start(self) -> None:
+        self._row["is_loaded"] = True
+        with self._table.hold_start_lock(is_exclusive=False):
+            pass
 
     def report_port(self, port: int) -> None:
         self._row["port"] = port

@@ -74,7 +74,7 @@ def run_worker(
     """
     if (index := kit.index) is None:
         raise InputError("this is the operator's kit; name one of its worker-INDEX directories")
-    manifest = kit.manifest
+    manifest, host = kit.manifest, host or WorkerHost()
     trainer = create_checked_trainer(manifest)
     limit_threads(thread_count)
     _check_state_directory(state_directory, manifest)
@@ -94,6 +94,7 @@ def run_worker(
             solver = create_worker_solver(manifest, trainer, sampler, kit.get_row_count(index))
             if state.solver_state is not None:
                 solver.restore_state(state.solver_state)
+            host.wait_for_start()
             settings, membership = manifest.job.create_protocol_settings(), kit.create_membership()
             core = WorkerCore(settings, membership, state, secrets.randbits(64), time.monotonic())
             components = WorkerComponents(
@@ -105,7 +106,7 @@ def run_worker(
                 commit_log=commit_log,
                 event_log=event_log,
                 observer=observer,
-                host=host or WorkerHost(),
+                host=host,
                 max_message_bytes=compute_max_message_bytes(len(initial_model)),
                 save_result=partial(_save_result, state_directory, manifest),
             )
