@@ -15,6 +15,7 @@ class OutboundLink(Struct):
         accepted_checksum: The checksum of the accepted parts of those shares.
         generation: The generation of the latest push.
         pending: The logged push that has no receipt yet.
+        receipt_tag: The `tag` of the last receipt.
     """
 
     sequence: int = 0
@@ -22,6 +23,7 @@ class OutboundLink(Struct):
     accepted_checksum: int = 0
     generation: int = 0
     pending: Push | None = None
+    receipt_tag: int = 0
 
 
 class InboundLink(Struct):
@@ -90,6 +92,7 @@ class PushReceived(Struct, frozen=True, array_like=True, tag=1):
     peer: int
     push: Push
     fraction: int
+    receipt_tag: int = 0
 
 
 class PushSettled(Struct, frozen=True, array_like=True, tag=2):

@@ -1,7 +1,8 @@
 """The cluster clock and liveness, read from the heartbeat table.
 
 The clock is the median position of the live workers, so neither the fastest nor the slowest worker
-sets it. Each side of a partition has its own clock, and only a majority may reset or finish.
+sets it. Each side of a partition has its own clock, and only a majority may reset or finish. Every
+value of a view is at most that of an honest worker, whatever `tolerated_count` rows say.
 """
 
 import math
@@ -16,6 +17,8 @@ from gradmesh.protocol.settings import ProtocolSettings
 
 _MIN_CLOCK_SAMPLE_SIZE = 5
 _MEMBERS_PER_LIAR = 20
+# One row is verified for this many rounds by which a view has moved.
+_ROUNDS_PER_VERIFICATION = 4
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,35 +62,80 @@ class ClusterView:
         clock: The position of the typical worker.
         recent_model_round: The `model_round` of the most recent live models.
         has_majority: Whether most members are live. An exact half needs the lowest index.
-        has_active_worker: Whether a live worker has joined the job.
-        live_indexes: The live members, including this worker.
+        has_active_worker: Whether an honest live worker has joined the job.
+        has_quorum: Whether honest workers must be most of the live workers that have joined.
+        live_indexes: The live members that are not excluded, and this worker.
     """
 
     clock: int
     recent_model_round: int
     has_majority: bool
     has_active_worker: bool
+    has_quorum: bool
     live_indexes: Indexes
 
 
 def compute_view(table: HeartbeatTable, index: int, limits: Limits, now: float) -> ClusterView:
     is_live: NDArray[np.bool_] = table.updated_at > now - limits.liveness_seconds
+    is_live &= ~table.is_excluded
     is_live[index] = True
-    members, rows = table.member_indexes, table.rows
+    members, rows, liar_count = table.member_indexes, table.rows, limits.tolerated_count
     live_indexes = members[is_live[members]]
     is_active = is_live & (rows["phase"] >= Phase.TRAINING.value)
-    sample = table.clock_sample[is_active[table.clock_sample]]
-    if len(sample) < _MIN_CLOCK_SAMPLE_SIZE:
-        sample = members[is_active[members]]
-    positions = sorted(rows["position"][sample].tolist()) or [0]
-    model_rounds = sorted(rows["model_round"][live_indexes].tolist()) or [0]
-    recent_model_round = model_rounds[-1 - len(model_rounds) // 10]
-    # A majority has been at `recent_model_round`, so workers that missed it cannot set it back.
-    clock = max(positions[(len(positions) - 1) // 2], recent_model_round - limits.lead_rounds)
+    active_indexes = members[is_active[members]]
+    positions = np.sort(rows["position"][active_indexes])
+    clock = int(positions[(len(positions) - 1) // 2]) if len(positions) else 0
+    has_quorum = len(positions) > 2 * liar_count
+    if not has_quorum:
+        clock = min(clock, int(rows["position"][index]))
+    elif len(table.clock_sample) < len(members):
+        sample = np.sort(rows["position"][table.clock_sample[is_active[table.clock_sample]]])
+        if len(sample) >= _MIN_CLOCK_SAMPLE_SIZE:
+            # The sample is more recent than the other rows, but liars may be most of it.
+            clock = max(clock, int(min(sample[(len(sample) - 1) // 2], positions[-1 - liar_count])))
+    model_rounds = np.sort(rows["model_round"][live_indexes])
+    rank = max(liar_count, len(model_rounds) // 10)
+    recent_model_round = int(model_rounds[-1 - rank]) if rank < len(model_rounds) else 0
     vote_count = 2 * len(live_indexes) + bool(is_live[members[0]])
     return ClusterView(
-        clock, recent_model_round, vote_count > len(members), len(sample) > 0, live_indexes
+        # A majority has been at `recent_model_round`, so workers that missed it cannot set it back.
+        max(0, clock, recent_model_round - limits.lead_rounds),
+        recent_model_round,
+        vote_count > len(members),
+        len(positions) > liar_count,
+        has_quorum,
+        live_indexes,
     )
+
+
+def compute_snapshot_index(position: int, rounds: int, limits: Limits) -> int:
+    """Return the audit snapshot that is due at `position` of a job with `rounds` rounds."""
+    return min(position, rounds) // limits.audit_rounds + (position >= rounds)
+
+
+class ViewVerifier:
+    """Verifies the rows behind a view that moves faster or slower than this worker's commits.
+
+    A worker that keeps up with the clock verifies nothing. A forger can move a view by at most
+    `lead_rounds` unchecked, and a move of `4 * (tolerated_count + 1)` rounds is always detected.
+    """
+
+    def __init__(self, table: HeartbeatTable) -> None:
+        self._table = table
+        self._offsets = {"position": 0, "model_round": 0}
+
+    def verify_view(self, view: ClusterView, commit_index: int, limits: Limits, now: float) -> None:
+        """If a row is forged, the table drops it, and its revision makes `view` obsolete."""
+        for column, value in (("model_round", view.recent_model_round), ("position", view.clock)):
+            drift = value - commit_index - self._offsets[column]
+            if abs(drift) <= limits.lead_rounds:
+                continue
+            values = self._table.rows[column][view.live_indexes]
+            supporters = view.live_indexes[values >= value if drift > 0 else values <= value]
+            count = min(limits.tolerated_count + 1, -(-abs(drift) // _ROUNDS_PER_VERIFICATION))
+            if not self._table.verify_rows(supporters, now, count):
+                return
+            self._offsets[column] += drift
 
 
 class AbsenceDetector:

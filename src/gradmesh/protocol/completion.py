@@ -5,6 +5,7 @@ are within the tolerance and further pulls confirm it. Only a majority finishes 
 worker finishes when it gets a final model, which it adopts unchanged.
 
 Pulls count in sweeps over all neighbors, so that fast local links cannot hide a slow remote one.
+After a timeout, the phase stops waiting for up to `tolerated_count` workers, which may be lying.
 """
 
 import math
@@ -22,6 +23,8 @@ _MAX_SWEEP_COUNT = 1000
 _REQUIRED_SWEEP_COUNT = 2
 # Finished workers stay this long after the last one, so that it learns that they have finished.
 _EXIT_DELAY_TICKS = 4
+# Workers that may be lying are awaited for this many liveness timeouts.
+_GRACE_TIMEOUTS = 3
 
 
 class Completion:
@@ -31,13 +34,16 @@ class Completion:
         self._context = context
         self._last_needed_at = now
         self._all_finished_at = math.inf
+        self._unfinished_since: dict[int, float] = {}
+        self._silent_peers: set[int] = set()
         self.absent_workers: list[int] = []
         self.restart(now)
 
     def restart(self, now: float) -> None:
         self._sweep_count = self._close_sweep_count = self._confirming_sweep_count = 0
         self._swept_peers: set[int] = set()
-        self._last_neighbor_at = now
+        self._last_neighbor_at = self._sweep_started_at = now
+        self._few_unconverged_since = math.inf
 
     def run_averaging_round(self, now: float) -> None:
         context, state = self._context, self._context.state
@@ -50,8 +56,9 @@ class Completion:
             self._close_sweep_count = self._confirming_sweep_count = -1
         elif not self._have_others_converged(now):
             self._confirming_sweep_count = -1
-        if self._swept_peers.issuperset(context.neighborhood.neighbors):
+        if self._is_sweep_complete(now):
             self._swept_peers.clear()
+            self._sweep_started_at = now
             self._sweep_count += context.get_view(now).has_majority
             self._close_sweep_count += 1
             self._confirming_sweep_count += 1
@@ -72,9 +79,10 @@ class Completion:
         if ledger.find_incident(ledger.generation.number):
             return False
         is_confirmed = self._confirming_sweep_count >= _REQUIRED_SWEEP_COUNT
-        return self._sweep_count >= _MAX_SWEEP_COUNT or (
-            (is_confirmed or self._cannot_pull(now)) and self._have_others_converged(now)
-        )
+        if self._sweep_count >= _MAX_SWEEP_COUNT:
+            return True
+        is_due = (is_confirmed or self._cannot_pull(now)) and self._have_others_converged(now)
+        return is_due and self._context.verify_live_rows(now)
 
     def find_missing_workers(self, now: float) -> tuple[int, ...]:
         table = self._context.heartbeats
@@ -89,10 +97,19 @@ class Completion:
         context, table = self._context, self._context.heartbeats
         is_unfinished = table.rows["phase"] < Phase.FINISHED
         is_unfinished[context.index] = False
-        if is_unfinished[context.get_view(now).live_indexes].any():
+        live_indexes = context.get_view(now).live_indexes
+        since = [
+            self._unfinished_since.setdefault(index, now)
+            for index in live_indexes[is_unfinished[live_indexes]].tolist()
+        ]
+        if len(since) > context.limits.tolerated_count or (
+            since and not self._is_grace_over(max(since), now)
+        ):
             self._last_needed_at = now
         if is_unfinished[table.member_indexes].any() or context.delivery.durable.pushes:
             return now - self._last_needed_at >= context.settings.network.linger_seconds
+        if self._all_finished_at == math.inf and not context.verify_live_rows(now):
+            return False
         self._all_finished_at = min(self._all_finished_at, now)
         return now - self._all_finished_at >= _EXIT_DELAY_TICKS * context.limits.tick_seconds
 
@@ -110,4 +127,19 @@ class Completion:
         context = self._context
         has_converged = context.heartbeats.rows["phase"] >= Phase.CONVERGED
         has_converged[[context.index, *self.absent_workers]] = True
-        return bool(np.all(has_converged[context.get_view(now).live_indexes]))
+        unconverged_count = np.count_nonzero(~has_converged[context.get_view(now).live_indexes])
+        if unconverged_count > context.limits.tolerated_count:
+            return False
+        self._few_unconverged_since = min(self._few_unconverged_since, now)
+        return unconverged_count == 0 or self._is_grace_over(self._few_unconverged_since, now)
+
+    def _is_sweep_complete(self, now: float) -> bool:
+        context = self._context
+        missing_peers = set(context.neighborhood.neighbors) - self._swept_peers
+        is_tolerated = len(missing_peers | self._silent_peers) <= context.limits.tolerated_count
+        if is_tolerated and self._is_grace_over(self._sweep_started_at, now):
+            self._silent_peers |= missing_peers
+        return missing_peers <= self._silent_peers
+
+    def _is_grace_over(self, since: float, now: float) -> bool:
+        return now - since > _GRACE_TIMEOUTS * self._context.limits.liveness_seconds

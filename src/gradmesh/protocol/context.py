@@ -1,9 +1,11 @@
 """The state that the parts of one worker's core share."""
 
+import numpy as np
+
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.protocol.accounts import Incident, IncidentRecorded
 from gradmesh.protocol.actions import Action, Log
-from gradmesh.protocol.clock import ClusterView, compute_limits, compute_view
+from gradmesh.protocol.clock import ClusterView, ViewVerifier, compute_limits, compute_view
 from gradmesh.protocol.commits import CommitWriter
 from gradmesh.protocol.delivery import Delivery
 from gradmesh.protocol.heartbeats import HeartbeatTable, Phase
@@ -17,9 +19,11 @@ from gradmesh.protocol.routing import Router
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import KeyedHashSigner, Signer
 from gradmesh.protocol.state import WorkerState
+from gradmesh.protocol.tags import Tagger, TagKind
+from gradmesh.protocol.verification import RowVerifier
 
-# An incarnation is a counter followed by this many random bits.
-INCARNATION_NONCE_BITS = 32
+# So many live rows are verified before a decision that rests on all of them.
+_VERIFIED_SAMPLE_SIZE = 32
 
 
 class WorkerContext:
@@ -29,6 +33,7 @@ class WorkerContext:
         nonce: Random, and different for every start of the worker.
         actions: What the driver has yet to collect.
         isolated_round_count: The number of rounds since a message last arrived from a peer.
+        has_quorum: `ClusterView.has_quorum` of the latest view.
     """
 
     def __init__(
@@ -40,14 +45,23 @@ class WorkerContext:
         self.index = state.ledger.index
         self.nonce = nonce
         self.signer: Signer = KeyedHashSigner(self.index)
+        self.tagger = Tagger(self.signer)
+        seed = self.tagger.create_tag(TagKind.SEED, nonce)
+        self.verifier = RowVerifier(self.signer, seed, self.report_liar)
+        self.verifier.strict_mode_listeners.append(self._log_strict_mode)
         self.phase = Phase.RECOVERING
         self.actions: list[Action] = []
         self.isolated_round_count = 0
-        self.delivery = Delivery(state)
+        self.has_quorum = False
+        self.delivery = Delivery(state, self.tagger)
         self.commits = CommitWriter(state)
         self.mixer = Mixer(state, settings.tracking.mixing_weight)
-        self.heartbeats = HeartbeatTable(self.index, nonce, state.progress.commit_index)
-        self.audit_table = AuditTable(self.index)
+        self.heartbeats = HeartbeatTable(
+            self.index, self.verifier, nonce, state.progress.commit_index
+        )
+        self.audit_table = AuditTable(self.index, self.verifier)
+        self._view_verifier = ViewVerifier(self.heartbeats)
+        self._view_revision = 0
         self._view: ClusterView | None = None
         membership.apply_amendments(state.signed_amendments)
         self._adopt_membership()
@@ -69,11 +83,48 @@ class WorkerContext:
 
     def get_view(self, now: float) -> ClusterView:
         """Return the view as of the latest change to the heartbeat table."""
-        if self._view is None:
+        while self._view is None or self._view_revision != self.heartbeats.revision:
+            self._view_revision = self.heartbeats.revision
             self._view = compute_view(self.heartbeats, self.index, self.limits, now)
+            commit_index = self.state.progress.commit_index
+            self._view_verifier.verify_view(self._view, commit_index, self.limits, now)
+        self.has_quorum = self._view.has_quorum
         return self._view
 
-    def invalidate_view(self) -> None:
+    def verify_live_rows(self, now: float) -> bool:
+        """Return whether a random sample of the live workers' heartbeats is authentic."""
+        live_indexes = self.get_view(now).live_indexes
+        return self.heartbeats.verify_rows(live_indexes, now, _VERIFIED_SAMPLE_SIZE)
+
+    def find_confirmed_value(self, column: str, claim: int, now: float) -> int:
+        """Return the largest value up to a peer's `claim` that an honest worker has reached.
+
+        That takes `tolerated_count + 1` authentic heartbeats. Without liars, the claim suffices.
+        """
+        table, liar_count = self.heartbeats, self.limits.tolerated_count
+        if liar_count == 0:
+            return claim
+        while True:
+            voters = table.member_indexes[~table.is_excluded[table.member_indexes]]
+            voters = voters[np.argsort(table.rows[column][voters])[-1 - liar_count :]]
+            if table.verify_rows(voters, now):
+                return min(claim, int(table.rows[column][voters[0]]))
+
+    def is_confirmed(self, column: str, claim: int, now: float) -> bool:
+        """Return whether `find_confirmed_value` gives `claim`. A refusal verifies no row."""
+        liar_count = self.limits.tolerated_count
+        if liar_count and np.count_nonzero(self.heartbeats.rows[column] >= claim) <= liar_count:
+            return False
+        return self.find_confirmed_value(column, claim, now) == claim
+
+    def check_tables(self, now: float) -> None:
+        """Update the exclusions, and verify random rows and those of workers that went silent."""
+        table, limits = self.heartbeats, self.limits
+        table.is_excluded[:] = [self.is_excluded(peer) for peer in range(len(table.rows))]
+        silent_indexes = np.flatnonzero(table.updated_at < now - limits.liveness_seconds)
+        table.verify_rows(silent_indexes, now)
+        table.check_random_row(now)
+        self.audit_table.check_random_row(now)
         self._view = None
 
     def publish_heartbeat(self, now: float) -> None:
@@ -83,9 +134,9 @@ class WorkerContext:
                 published.progress,
                 published.generation.number,
                 published.phase,
+                self.state.ledger.snapshot_index,
                 now,
             )
-        self._view = None
 
     def apply_amendments(self, signed_amendments: list[bytes]) -> None:
         """Raise ValueError if an amendment has no valid signature."""
@@ -98,7 +149,7 @@ class WorkerContext:
     def leave_recovery(self) -> None:
         """Begin to publish, now that a peer has had the chance to contradict the disk."""
         if self.state.incarnation == 0:
-            self.state.incarnation = self._create_incarnation(0)
+            self.state.incarnation = self.tagger.create_incarnation(0, self.nonce)
         self.phase = Phase.FINISHED if self.state.progress.is_finished else Phase.JOINING
 
     def replace_incarnation(self, known_incarnation: int, peer_generation: int, cause: str) -> None:
@@ -107,38 +158,34 @@ class WorkerContext:
         lost_generation = max(peer_generation, state.ledger.generation.number)
         incidents = [*state.ledger.accounts.incidents]
         incidents.append(Incident("lost_disk", lost_generation, self.index))
-        state.incarnation = self._create_incarnation(max(known_incarnation, state.incarnation))
+        previous = max(known_incarnation, state.incarnation)
+        state.incarnation = self.tagger.create_incarnation(previous, self.nonce)
         state.ledger = Ledger.create_empty(self.index, len(state.ledger.balance), Generation())
         for incident in incidents:
             state.ledger.record(IncidentRecorded(incident))
         state.progress.has_joined = state.progress.is_finished = False
-        self.delivery = Delivery(state)
+        self.delivery = Delivery(state, self.tagger)
         self.commits.withdraw()
         self.phase = Phase.JOINING
         self._close_links_to_former_members()
         self.log("lost_disk", f"{cause}; joining as a new incarnation", is_warning=True)
 
-    def reconcile_incarnations(self) -> None:
-        """Close links to replaced incarnations, and spread those that only the ledger knows."""
-        gossiped = self.heartbeats.rows["incarnation"].tolist()
-        for peer, incarnation in list(self.state.ledger.accounts.incarnations.items()):
-            if gossiped[peer] != incarnation and peer in self.membership.members:
-                self.delivery.identify_peer(peer, gossiped[peer])
-                self.heartbeats.raise_incarnation(peer, incarnation)
-
-    def check_audit(self) -> None:
-        generation = self.audit_table.check_snapshot(self.heartbeats, self.membership.version)
+    def check_audit(self, now: float) -> None:
+        generation = self.audit_table.check_snapshot(
+            self.heartbeats, self.membership.version, self.state.ledger.generation.number, now
+        )
         if generation is not None:
             self.state.ledger.record(IncidentRecorded(Incident("audit", generation)))
             message = f"trackers and gradients of generation {generation} do not have equal sums"
             self.log("audit_alarm", message, is_warning=True)
 
-    def _create_incarnation(self, previous: int) -> int:
-        counter = (previous >> INCARNATION_NONCE_BITS) + 1
-        return counter << INCARNATION_NONCE_BITS | self.nonce >> (64 - INCARNATION_NONCE_BITS)
+    def _log_strict_mode(self) -> None:
+        message = "a worker has found a forged gossip row; verifying every row for a while"
+        self.log("strict_gossip", message, is_warning=True)
 
     def _adopt_membership(self) -> None:
         self.limits = compute_limits(self.settings, len(self.membership.members))
+        self.verifier.timeout_seconds = self.limits.liveness_seconds
         self.mixer.stale_rounds = self.limits.stale_rounds
         self.heartbeats.set_membership(self.membership)
         self.audit_table.grow(len(self.heartbeats.rows))

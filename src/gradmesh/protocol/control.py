@@ -1,13 +1,14 @@
 """Writes and reads message headers: membership, incarnations, generations and gossip."""
 
+from gradmesh.kernels.hashing import MASK_64
+from gradmesh.protocol.admission import GenerationGate
 from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.contradictions import ContradictionTracker, find_forked_incarnation
 from gradmesh.protocol.delivery import StaleStateError
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Generation, Header, TableUpdate
+from gradmesh.protocol.replacements import ReplacementGate
 from gradmesh.protocol.stranded import StrandedPushResolver
-
-# No worker reaches this incarnation, and the successor of a lower one fits in 64 bits.
-_INCARNATION_LIMIT = 2**63
 
 
 class ControlPlane:
@@ -16,7 +17,11 @@ class ControlPlane:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
         self._peer_membership_versions: dict[int, int] = {}
-        self.resolver = StrandedPushResolver(context)
+        self._contradictions = ContradictionTracker(context.heartbeats, context.index)
+        self._false_claimants: set[int] = set()
+        self.generation_gate = GenerationGate(context)
+        self.replacements = ReplacementGate(context)
+        self.resolver = StrandedPushResolver(context, self.generation_gate)
 
     def create_header(self, peer: int) -> Header:
         """Return a header without gossip tables."""
@@ -44,6 +49,7 @@ class ControlPlane:
         heartbeats = self._context.heartbeats
         window = heartbeats.member_indexes if is_complete else heartbeats.select_window(peer)
         header.heartbeats = heartbeats.encode(window, now)
+        header.contradictions = self._contradictions.take_contradictions()
         if include_audit:
             header.audit_reports = self._context.audit_table.encode(window, now)
 
@@ -61,9 +67,11 @@ class ControlPlane:
         workers treat each other as unreachable.
         """
         context = self._context
-        self._check_incarnation(header.peer_incarnation, header)
-        if is_two_way and header.heartbeats:
-            self._receive_heartbeats(header.heartbeats, header, now)
+        is_gossip_used = is_two_way and not context.is_excluded(peer)
+        self._check_incarnation(peer, header.peer_incarnation, header, now)
+        if is_gossip_used and header.heartbeats:
+            self._receive_heartbeats(peer, header.heartbeats, header, now)
+        self.replacements.limit_claims(header, now)
         if context.phase == Phase.RECOVERING or header.incarnation == 0:
             return False
         context.delivery.identify_peer(peer, header.incarnation)
@@ -71,32 +79,65 @@ class ControlPlane:
             return False
         if is_two_way:
             context.isolated_round_count = 0
-            context.delivery.join_generation(header.generation)
-            table = context.audit_table
-            if header.audit_reports and table.merge(table.decode(header.audit_reports), now):
-                context.check_audit()
-        for notice in header.notices:
-            self.resolver.receive_notice(notice, now)
+            self.generation_gate.admit_generation(header.generation, now)
+        table = context.audit_table
+        reports = header.audit_reports if is_gossip_used else None
+        if reports and table.merge(table.decode(peer, reports, now), now):
+            context.check_audit(now)
+        for notice in self.resolver.receive_notices(header.notices, now):
+            self._check_incarnation(notice.origin, notice.target_incarnation, header, now)
         return (
             context.commits.published is not None
             and header.peer_incarnation == context.state.incarnation
         )
 
-    def _receive_heartbeats(self, update: TableUpdate, header: Header, now: float) -> None:
-        context = self._context
-        own_rows = context.heartbeats.receive(update, now)
-        context.invalidate_view()
-        for row in own_rows[:1]:
-            self._check_incarnation(int(row["incarnation"]), header)
-            if context.state.incarnation:
-                context.heartbeats.check_own_row(row, context.state.incarnation)
+    def handle_stale_state(self, error: StaleStateError, header: Header, now: float) -> None:
+        self._replace_incarnation(0, header, str(error), now)
+
+    def _receive_heartbeats(
+        self, peer: int, update: TableUpdate, header: Header, now: float
+    ) -> None:
+        context, table = self._context, self._context.heartbeats
+        decoded = table.decode(peer, update, now)
+        if context.verifier.is_distrusted(peer, now):
+            return
+        offset = table.find_earlier_own_row(decoded)
+        if offset is not None and not table.check_received_row(decoded, offset, now):
+            return
+        self._contradictions.inspect_update(decoded, now)
+        table.merge(decoded, now)
+        if offset is not None:
+            row = decoded.rows[offset]
+            table.known_round = max(table.known_round, int(row["round"]))
+            self._check_incarnation(context.index, int(row["incarnation"]), header, now)
+            table.check_own_row(row, context.state.incarnation)
+        for pair in self._contradictions.receive_contradictions(header.contradictions):
+            table.known_round = max(table.known_round, int(pair["round"].max()))
+            if find_forked_incarnation(pair) == context.state.incarnation:
+                raise StaleStateError("two starts have published different histories")
         if context.phase == Phase.RECOVERING:
             context.leave_recovery()
 
-    def _check_incarnation(self, known_incarnation: int, header: Header) -> None:
-        if self._context.state.incarnation < known_incarnation < _INCARNATION_LIMIT:
+    def _check_incarnation(
+        self, claimant: int, incarnation: int, header: Header, now: float
+    ) -> None:
+        """Act on the statement of `claimant` that this worker has had `incarnation`."""
+        context = self._context
+        if (
+            not context.state.incarnation < incarnation < MASK_64
+            or claimant in self._false_claimants
+        ):
+            return
+        if context.tagger.is_own_incarnation(incarnation):
             cause = "peers know a later incarnation than the state directory has"
-            self._context.replace_incarnation(known_incarnation, header.generation.number, cause)
+            self._replace_incarnation(incarnation, header, cause, now)
+        else:
+            # The tag is short, so each peer gets one attempt.
+            self._false_claimants.add(claimant)
+            context.report_liar(claimant, "it named an incarnation that never existed")
 
-    def handle_stale_state(self, error: StaleStateError, header: Header) -> None:
-        self._context.replace_incarnation(0, header.generation.number, str(error))
+    def _replace_incarnation(
+        self, known_incarnation: int, header: Header, cause: str, now: float
+    ) -> None:
+        generation = self._context.find_confirmed_value("generation", header.generation.number, now)
+        self._context.replace_incarnation(known_incarnation, generation, cause)

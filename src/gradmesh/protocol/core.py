@@ -16,6 +16,7 @@ from gradmesh.protocol.clock import AbsenceDetector
 from gradmesh.protocol.commits import Publication
 from gradmesh.protocol.completion import Completion
 from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.control import ControlPlane
 from gradmesh.protocol.exchange import Exchange
 from gradmesh.protocol.generations import propose_generation
 from gradmesh.protocol.heartbeats import Phase
@@ -52,9 +53,10 @@ class WorkerCore:
         now: float,
     ) -> None:
         self._context = WorkerContext(settings, membership, state, nonce)
-        self._exchange = Exchange(self._context)
+        self._control = ControlPlane(self._context)
+        self._exchange = Exchange(self._context, self._control)
         self._rounds = RoundRunner(self._context, self._exchange)
-        self._join_gate = JoinGate(self._context, now)
+        self._join_gate = JoinGate(self._context, self._control.replacements, now)
         self._completion = Completion(self._context, now)
         self._absence_detector = AbsenceDetector()
         self._has_uncommitted_round = False
@@ -176,9 +178,10 @@ class WorkerCore:
     def _handle_tick(self, now: float) -> None:
         context, state = self._context, self._context.state
         context.publish_heartbeat(now)
+        context.check_tables(now)
         if context.phase != Phase.RECOVERING:
-            context.reconcile_incarnations()
-            context.check_audit()
+            self._control.resolver.reconcile_incarnations(now)
+            context.check_audit(now)
         if context.phase >= Phase.TRAINING:
             view = context.get_view(now)
             absences = self._absence_detector.measure_absences(
@@ -190,9 +193,7 @@ class WorkerCore:
                 context.settings, state, absences, self._joined_position
             )
             if generation and view.has_majority:
-                context.delivery.join_generation(generation)
-                message = f"cause: {generation.cause}, worker: {generation.worker}"
-                context.log("reset", f"started generation {generation.number}; {message}")
+                self._control.generation_gate.start_generation(generation, now)
         self._exchange.handle_tick(now, is_pull=self._needs_pull(now))
         if state.progress.is_finished and self._completion.can_exit(now):
             self.request_stop()
@@ -212,7 +213,8 @@ class WorkerCore:
         if progress.is_finished:
             return
         view, lead_rounds = context.get_view(now), context.limits.lead_rounds
-        if progress.position > view.clock + 2 * lead_rounds and self._is_view_current:
+        is_ahead = progress.position > view.clock + 2 * lead_rounds
+        if is_ahead and view.has_quorum and self._is_view_current:
             # This side of a partition ran ahead. It trains on at the majority's position.
             set_position(context, view.clock + lead_rounds)
         elif view.clock >= context.settings.rounds > progress.position:
@@ -242,7 +244,7 @@ class WorkerCore:
             context.phase = Phase.CONVERGED if has_converged else Phase.AVERAGING
 
     def _adopt_model(self, now: float) -> None:
-        if adopted := self._context.mixer.adopt_replacements():
+        if adopted := self._control.replacements.adopt_models(now):
             self._completion.restart(now)
             if adopted.is_final:
                 self._finish(now)

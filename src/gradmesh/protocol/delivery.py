@@ -19,8 +19,9 @@ from gradmesh.protocol.accounts import (
     PushSettled,
     SnapshotTaken,
 )
-from gradmesh.protocol.messages import Generation, Push, Receipt, ResetCause
+from gradmesh.protocol.messages import Generation, ProtocolViolationError, Push, Receipt, ResetCause
 from gradmesh.protocol.state import WorkerState
+from gradmesh.protocol.tags import Tagger, TagKind
 
 # A receiver refuses shares while its balance exceeds this, so the int64 values cannot overflow.
 _MAX_BALANCE_BITS = 61
@@ -45,8 +46,9 @@ class Delivery:
         durable: What may be sent: the pending push and the latest receipt of each link.
     """
 
-    def __init__(self, state: WorkerState) -> None:
+    def __init__(self, state: WorkerState, tagger: Tagger) -> None:
         self._state = state
+        self._tagger = tagger
         self._ledger = state.ledger
         self._accounts = state.ledger.accounts
         self._syncing = Outbox()
@@ -91,7 +93,9 @@ class Delivery:
         sketch = sketch_share(share, len(self._ledger.balance))
         checksum = (link.checksum + sketch.checksum) & MASK_64
         ledger = self._ledger
-        push = Push(link.sequence + 1, checksum, ledger.generation, ledger.snapshot_index, share)
+        sequence = link.sequence + 1
+        tags = self._create_tag(TagKind.PUSH, peer, sequence, checksum), link.receipt_tag
+        push = Push(sequence, checksum, ledger.generation, ledger.snapshot_index, share, *tags)
         ledger.record(PushSent(peer, push))
 
     def receive_push(self, peer: int, push: Push) -> None:
@@ -100,9 +104,12 @@ class Delivery:
         Raises:
             ValueError: The share is malformed.
             StaleStateError: The sender holds a receipt that this worker has no record of.
+            ProtocolViolationError: The sender claims that without the receipt's tag.
         """
         previous = self.get_receipt(peer)
         if push.sequence > previous.sequence + 1:
+            if push.receipt_tag != self._create_tag(TagKind.RECEIPT, peer, push.sequence - 1):
+                raise ProtocolViolationError(f"it sent push {push.sequence} out of sequence")
             raise StaleStateError(
                 f"worker {peer} sent push {push.sequence}, but the log ends at {previous.sequence}"
             )
@@ -118,13 +125,15 @@ class Delivery:
                 fraction = WHOLE_FRACTION
         self.join_generation(push.generation)
         self.join_snapshot(push.snapshot_index)
-        self._ledger.record(PushReceived(peer, push, fraction))
+        tag = self._create_tag(TagKind.RECEIPT, peer, push.sequence)
+        self._ledger.record(PushReceived(peer, push, fraction, tag))
 
     def receive_receipt(self, peer: int, receipt: Receipt) -> None:
         """Settle the pending push if `receipt` is for it.
 
         Raises:
             StaleStateError: The receiver has applied a push that this worker has no record of.
+            ProtocolViolationError: The receiver claims that without the push's tag.
         """
         link = self._accounts.outbound.get(peer) or OutboundLink()
         pending = link.pending
@@ -136,6 +145,9 @@ class Delivery:
         elif receipt.sequence > link.sequence or (
             receipt.sequence == link.sequence and receipt.checksum != link.checksum
         ):
+            tag = self._create_tag(TagKind.PUSH, peer, receipt.sequence, receipt.checksum)
+            if receipt.push_tag != tag:
+                raise ProtocolViolationError(f"it acknowledged push {receipt.sequence}, never sent")
             raise StaleStateError(
                 f"worker {peer} has applied push {receipt.sequence}, which is not in the log"
             )
@@ -151,6 +163,10 @@ class Delivery:
         self.durable.pushes.update(released.pushes)
         self.durable.receipts.update(released.receipts)
         return released
+
+    def _create_tag(self, kind: TagKind, peer: int, *values: int) -> int:
+        link_key = self._state.incarnation, peer, self.get_incarnation(peer)
+        return self._tagger.create_tag(kind, *link_key, *values)
 
     def _collect(self, entries: Iterable[object]) -> Outbox:
         outbox = Outbox()

@@ -9,7 +9,7 @@ from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.control import ControlPlane
 from gradmesh.protocol.delivery import Outbox, StaleStateError
 from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.messages import Message, Reply, Request
+from gradmesh.protocol.messages import Message, ProtocolViolationError, Reply, Request
 
 # Audit reports change rarely, so only one request in this many carries them.
 _AUDIT_GOSSIP_INTERVAL = 5
@@ -18,9 +18,9 @@ _AUDIT_GOSSIP_INTERVAL = 5
 class Exchange:
     """The dialer's and the listener's side of all links."""
 
-    def __init__(self, context: WorkerContext) -> None:
+    def __init__(self, context: WorkerContext, control: ControlPlane) -> None:
         self._context = context
-        self._control = ControlPlane(context)
+        self._control = control
         self._request_count = 0
         self._slot_cursor = context.index
 
@@ -34,7 +34,9 @@ class Exchange:
             elif peer in self._context.neighborhood.links:
                 self._handle_reply(peer, message, now)
         except StaleStateError as error:
-            self._control.handle_stale_state(error, message.header)
+            self._control.handle_stale_state(error, message.header, now)
+        except ProtocolViolationError as error:
+            self._context.report_liar(peer, str(error))
         except ValueError as error:
             self._context.log("invalid_message", f"worker {peer}: {error}", is_warning=True)
 
@@ -95,15 +97,19 @@ class Exchange:
             link = neighborhood.links[peer]
             if now - link.requested_at >= context.limits.tick_seconds / 2:
                 self._send_request(peer, now, is_pull=is_pull and not link.pull_request_id)
+        for peer in self._control.replacements.select_sources():
+            if not neighborhood.links[peer].pull_request_id:
+                self._send_request(peer, now, is_pull=True)
 
     def _handle_request(self, peer: int, request: Request, now: float) -> None:
         context, header = self._context, request.header
         is_valid = self._control.receive_header(
             peer, header, now, is_two_way=request.is_established
         )
-        if request.push and is_valid:
+        replacements, gate = self._control.replacements, self._control.generation_gate
+        if request.push and is_valid and gate.admit_transfer(request.push, now):
             context.delivery.receive_push(peer, request.push)
-        if request.model and context.mixer.is_superseded_by(header):
+        if request.model and replacements.is_model_requested(peer, header):
             context.mixer.add_model(peer, header, request.model)
         reply = Reply(self._control.create_header(peer), request.request_id)
         self._control.add_tables(
@@ -116,8 +122,7 @@ class Exchange:
         if published := context.commits.published:
             reply.received_sequence = context.delivery.get_receipt(peer).sequence
             reply.receipt = context.delivery.durable.receipts.get(peer)
-            unpulled_seconds = context.mixer.measure_unpulled_seconds(header, now)
-            reply.needs_model = unpulled_seconds > 2 * context.limits.tick_seconds
+            reply.needs_model = replacements.request_model(peer, header, now)
             reply.model = published.model_bytes if request.is_pull else None
         self._send(peer, reply)
 
@@ -130,7 +135,8 @@ class Exchange:
             link.pull_request_id = 0
         is_valid = self._control.receive_header(peer, header, now, is_two_way=True)
         link.peer_generation = header.generation.number if is_valid else -1
-        if reply.receipt and is_valid:
+        gate = self._control.generation_gate
+        if reply.receipt and is_valid and gate.admit_transfer(reply.receipt, now):
             context.delivery.receive_receipt(peer, reply.receipt)
         if reply.model and context.phase != Phase.FINISHED:
             context.mixer.add_model(peer, header, reply.model)

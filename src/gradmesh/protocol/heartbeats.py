@@ -7,18 +7,21 @@ cluster the rows of a fixed clock sample are in every message, and the other row
 from enum import IntEnum
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gradmesh.protocol.delivery import StaleStateError
-from gradmesh.protocol.gossip import DecodedUpdate, GossipTable, Indexes, Rows
+from gradmesh.protocol.gossip import DecodedUpdate, GossipTable, Indexes
 from gradmesh.protocol.membership import Membership
-from gradmesh.protocol.messages import TableUpdate
 from gradmesh.protocol.state import Progress
+from gradmesh.protocol.verification import RowVerifier
 
 WINDOW_SIZE = 128
 _CLOCK_SAMPLE_SIZE = 32
 # A version is the commit index, followed by the number of heartbeats since that commit.
 _BEAT_BITS = 24
-_FORKED_VERSION = 2**64 - 1
+# A signature takes a twentieth of a fast round, so a row that only advances waits for either limit.
+_SIGNING_INTERVAL_SECONDS = 0.004
+_SIGNING_INTERVAL_ROUNDS = 4
 
 _ROW_TYPE = np.dtype(
     [
@@ -32,6 +35,7 @@ _ROW_TYPE = np.dtype(
         ("generation", "<i4"),
         ("loss", "<f2"),
         ("phase", "<u2"),
+        ("snapshot_index", "<i4"),
     ]
 )
 
@@ -48,42 +52,69 @@ class Phase(IntEnum):
 
 
 class HeartbeatTable(GossipTable):
-    """Heartbeats, with the detection of a worker that restarted from an old copy of its disk."""
+    """Heartbeats, with the detection of a worker that restarted from an old copy of its disk.
 
-    def __init__(self, index: int, start_nonce: int, start_commit_index: int) -> None:
-        super().__init__(_ROW_TYPE, index)
+    Attributes:
+        is_excluded: `WorkerContext.is_excluded` of each worker, as of the last tick.
+        known_round: The highest round in any authentic row of this worker that peers have shown it.
+    """
+
+    def __init__(
+        self, index: int, verifier: RowVerifier, start_nonce: int, start_commit_index: int
+    ) -> None:
+        super().__init__(_ROW_TYPE, index, verifier, "heartbeat")
         self._start_nonce = start_nonce % 2**32
         self._start_version = (start_commit_index + 1) << _BEAT_BITS
         self._window_cursor = index
+        self._signed_state: tuple[int, ...] = ()
+        self._signed_position = 0
         self.member_indexes: Indexes = np.zeros(0, np.intp)
         self.clock_sample = self.member_indexes
+        self.is_excluded: NDArray[np.bool_] = np.zeros(0, np.bool_)
+        self.known_round = 0
 
     def set_membership(self, membership: Membership) -> None:
         self.grow(max(membership.index_count, self._own_index + 1))
+        self.is_excluded = np.pad(self.is_excluded, (0, len(self.rows) - len(self.is_excluded)))
         self.member_indexes = self.clock_sample = np.array(sorted(membership.members), np.intp)
         if len(self.member_indexes) > WINDOW_SIZE:
             by_site = sorted(membership.members, key=lambda i: (membership.members[i].site, i))
             ranks = np.linspace(0, len(by_site) - 1, _CLOCK_SAMPLE_SIZE).astype(np.intp)
             self.clock_sample = np.array(by_site, np.intp)[ranks]
+            self.priorities[self.clock_sample] = len(by_site) / _CLOCK_SAMPLE_SIZE
 
     def publish(
-        self, incarnation: int, progress: Progress, generation: int, phase: Phase, now: float
+        self,
+        incarnation: int,
+        progress: Progress,
+        generation: int,
+        phase: Phase,
+        snapshot_index: int,
+        now: float,
     ) -> None:
         """Write this worker's row from committed state."""
-        index = self._own_index
-        known_round = int(self.rows["round"][index])
-        self.rows[index] = (
+        index, state = self._own_index, (incarnation, generation, phase, snapshot_index)
+        if (
+            state == self._signed_state
+            and now - self.updated_at[index] < _SIGNING_INTERVAL_SECONDS
+            and 0 <= progress.position - self._signed_position < _SIGNING_INTERVAL_ROUNDS
+        ):
+            return
+        self._signed_state, self._signed_position = state, progress.position
+        row = (
             incarnation,
             max(progress.commit_index << _BEAT_BITS, int(self.rows["version"][index]) + 1),
             self._start_version,
             self._start_nonce,
             progress.position,
-            known_round if phase == Phase.JOINING else progress.round,
+            max(progress.round, self.known_round) if phase == Phase.JOINING else progress.round,
             progress.model_round,
             generation,
             max(-6e4, min(progress.loss, 6e4)),
             phase,
+            snapshot_index,
         )
+        self.write_own_row(row)
         self.updated_at[index] = now
 
     def select_window(self, peer: int) -> Indexes:
@@ -96,45 +127,14 @@ class HeartbeatTable(GossipTable):
         rotating = self.member_indexes.take(ranks, mode="wrap")
         return np.concatenate((self.clock_sample, (self._own_index, peer), rotating))
 
-    def raise_incarnation(self, peer: int, incarnation: int) -> None:
-        """Spread an incarnation that only this worker's ledger remembers."""
-        if incarnation > int(self.rows["incarnation"][peer]):
-            row = self.rows[peer]
-            row["incarnation"], row["version"], row["phase"] = incarnation, 0, Phase.RECOVERING
-            self.updated_at[peer] = -np.inf
-
-    def receive(self, update: TableUpdate, now: float) -> Rows:
-        """Merge `update`, and return the rows in it that describe this worker."""
-        decoded = self.decode(update)
-        indexes, rows, _ = decoded
-        known = self.take(indexes)
-        forked = self._find_forks(decoded, known)
-        self.merge(decoded, now)
-        # Rounds never fall, whichever incarnation published them.
-        self.rows["round"][indexes] = np.maximum(rows["round"], known["round"])
-        if forked is not None:
-            self.rows["version"][forked] = _FORKED_VERSION
-        own_rows: Rows = rows[indexes == self._own_index]
-        return own_rows
+    def find_earlier_own_row(self, update: DecodedUpdate) -> int | None:
+        """Return the offset of this worker's row in `update`, if it claims an earlier start."""
+        offsets, rows = (update.indexes == self._own_index).nonzero()[0], update.rows
+        if len(offsets) and rows["start_nonce"][offsets[0]] != self._start_nonce:
+            return int(offsets[0]) if rows["incarnation"][offsets[0]] else None
+        return None
 
     def check_own_row(self, row: np.void, incarnation: int) -> None:
-        """Raise StaleStateError if `row`, a peer's copy of this worker's row, is not in its log."""
-        if int(row["incarnation"]) != incarnation:
-            return
-        version = int(row["version"])
-        is_earlier_start = int(row["start_nonce"]) != self._start_nonce
-        if version == _FORKED_VERSION or (is_earlier_start and version >= self._start_version):
+        """Raise StaleStateError if `row`, from an earlier start, is not in the log."""
+        if int(row["incarnation"]) == incarnation and int(row["version"]) >= self._start_version:
             raise StaleStateError("a peer has seen a commit that is not in the log")
-
-    def _find_forks(self, update: DecodedUpdate, known: Rows) -> Indexes | None:
-        # In one history, the earlier of two starts committed nothing after the later one began.
-        indexes, rows, _ = update
-        is_forked = rows["start_nonce"] != known["start_nonce"]
-        if not is_forked.any():
-            return None
-        is_forked &= (rows["incarnation"] == known["incarnation"]) & (indexes != self._own_index)
-        is_forked &= rows["version"] >= known["start_version"]
-        is_forked &= known["version"] >= rows["start_version"]
-        is_forked &= (rows["version"] > 0) & (known["version"] > 0)
-        forked: Indexes = indexes[is_forked]
-        return forked

@@ -2,8 +2,10 @@
 
 import math
 
-from gradmesh.protocol.context import INCARNATION_NONCE_BITS, WorkerContext
+from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.replacements import ReplacementGate
 from gradmesh.protocol.rounds import is_model_stale, set_position
+from gradmesh.protocol.tags import INCARNATION_NONCE_BITS
 
 _CONFIRMING_PEER_COUNT = 3
 
@@ -11,8 +13,9 @@ _CONFIRMING_PEER_COUNT = 3
 class JoinGate:
     """Holds a worker back until it has company and a recent model."""
 
-    def __init__(self, context: WorkerContext, now: float) -> None:
+    def __init__(self, context: WorkerContext, replacements: ReplacementGate, now: float) -> None:
         self._context = context
+        self._replacements = replacements
         self._start_deadline = now + context.settings.network.start_timeout_seconds
         self._confirmation_deadline = math.inf
 
@@ -34,18 +37,19 @@ class JoinGate:
         required_count = min(_CONFIRMING_PEER_COUNT, len(set(context.neighborhood.neighbors)))
         if now >= self._confirmation_deadline:
             required_count = 1
-        return len(context.mixer.find_replacements()) >= max(1, required_count)
+        return len(self._replacements.find_confirmed_models(now)) >= max(1, required_count)
 
     def catch_up(self, now: float) -> None:
         """Move to the cluster clock, and to a round no lower than any published before."""
         context, progress = self._context, self._context.state.progress
         self._confirmation_deadline = math.inf
-        view, rows = context.get_view(now), context.heartbeats.rows
-        lowest_round = int(rows["round"][context.index])
+        view, table = context.get_view(now), context.heartbeats
+        lowest_round = table.known_round
         if not progress.has_joined and context.state.incarnation >> INCARNATION_NONCE_BITS > 1:
             # Gossip may have missed the last rounds of the lost incarnation, but its lead was
             # bounded.
-            leading_position = int(rows["position"][view.live_indexes].max())
+            leading_position = int(table.rows["position"][view.live_indexes].max())
+            leading_position = context.find_confirmed_value("position", leading_position, now)
             lowest_round = max(lowest_round, leading_position) + context.limits.lead_rounds
         progress.round = min(max(progress.round, lowest_round), context.settings.rounds)
         progress.has_joined = True

@@ -118,7 +118,14 @@ class Ledger:
             else:
                 accepted_checksum = sketch_share(push.share, len(self.balance), accepted).checksum
             link.accepted_checksum = (link.accepted_checksum + accepted_checksum) & MASK_64
-        link.receipt = Receipt(push.sequence, push.checksum, entry.fraction, self.snapshot_index)
+        link.receipt = Receipt(
+            push.sequence,
+            push.checksum,
+            entry.fraction,
+            self.snapshot_index,
+            entry.receipt_tag,
+            push.tag,
+        )
         link.generation = generation
         if generation == self.generation.number:
             digest = _compute_push_digest(entry.peer, self.index, push.sequence)
@@ -148,6 +155,7 @@ class Ledger:
         accepted_checksum = push.checksum - link.checksum - refund_sketch.checksum
         link.accepted_checksum = (link.accepted_checksum + accepted_checksum) & MASK_64
         link.sequence, link.checksum, link.pending = push.sequence, push.checksum, None
+        link.receipt_tag = receipt.tag
 
     def _close_links(self, entry: PeerIdentified) -> None:
         # A pending push is not refunded, because the previous incarnation may have applied it.

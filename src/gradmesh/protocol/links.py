@@ -110,6 +110,8 @@ class Neighborhood:
 
     def _is_usable(self, peer: int, now: float) -> bool:
         timeout = self._limits.liveness_seconds
+        if self._table.is_excluded[peer]:
+            return False
         if self.is_established(peer, now):
             return True
         link = self.links[peer]

@@ -19,12 +19,21 @@ Unsigned = Annotated[int, Meta(ge=0)]
 ResetCause = Literal["start", "absent", "lost_disk", "removed", "audit"]
 
 
+class ProtocolViolationError(ValueError):
+    """A message proves that its sender does not follow the protocol."""
+
+
 class Generation(Struct, frozen=True, array_like=True):
-    """A generation, with the cause of the reset that started it and the worker concerned."""
+    """A generation, with the cause of the reset that started it and the worker concerned.
+
+    `proposer` is the worker that started the reset and signed the other fields.
+    """
 
     number: Counter = 0
     cause: ResetCause = "start"
     worker: Counter | None = None
+    proposer: Counter | None = None
+    signature: bytes = b""
 
 
 class Push(Struct, frozen=True, array_like=True, tag=0):
@@ -36,6 +45,8 @@ class Push(Struct, frozen=True, array_like=True, tag=0):
         generation: The generation whose balance the share was taken from.
         snapshot_index: The sender's latest audit snapshot when it logged the push.
         share: The encoded share. It is empty in a query about a stranded push.
+        tag: The sender's tag of this push.
+        receipt_tag: The `tag` of the receipt for the previous push.
     """
 
     sequence: Unsigned
@@ -43,6 +54,8 @@ class Push(Struct, frozen=True, array_like=True, tag=0):
     generation: Generation
     snapshot_index: Counter
     share: bytes
+    tag: Unsigned = 0
+    receipt_tag: Unsigned = 0
 
 
 class Receipt(Struct, frozen=True, array_like=True, tag=1):
@@ -53,19 +66,23 @@ class Receipt(Struct, frozen=True, array_like=True, tag=1):
         checksum: The checksum of the push.
         fraction: The accepted part, out of `WHOLE_FRACTION`. The sender takes back the rest.
         snapshot_index: The receiver's latest audit snapshot when it logged the push.
+        tag: The receiver's tag of this receipt.
+        push_tag: The `tag` of the push.
     """
 
     sequence: Unsigned = 0
     checksum: Unsigned = 0
     fraction: Annotated[int, Meta(ge=0, le=WHOLE_FRACTION)] = 0
     snapshot_index: Counter = 0
+    tag: Unsigned = 0
+    push_tag: Unsigned = 0
 
 
 class Notice(Struct, frozen=True, array_like=True):
-    """A query about a stranded push, or its answer, relayed by other workers."""
+    """A query about a stranded push, or a receipt, signed by `origin` and relayed by others."""
 
     notice_id: Unsigned
-    remaining_hops: Annotated[int, Meta(ge=0, le=64)]
+    signature: bytes
     origin: Counter
     origin_incarnation: Unsigned
     target: Counter
@@ -74,11 +91,23 @@ class Notice(Struct, frozen=True, array_like=True):
 
 
 class TableUpdate(Struct, frozen=True, array_like=True):
-    """Rows of a gossip table, with their worker indexes and their ages in seconds."""
+    """Rows of a gossip table, with their worker indexes and their ages in seconds.
+
+    Attributes:
+        strict_seconds: How long the sender stays in strict mode. If positive, it verified each row.
+    """
 
     indexes: bytes
     rows: bytes
     ages: bytes
+    strict_seconds: float = 0.0
+
+
+class Contradiction(Struct, frozen=True, array_like=True):
+    """Two heartbeat rows of worker `index`, the older first, that show a loss of its records."""
+
+    index: Counter
+    rows: bytes
 
 
 class Header(Struct, array_like=True):
@@ -102,6 +131,7 @@ class Header(Struct, array_like=True):
     heartbeats: TableUpdate | None = None
     audit_reports: TableUpdate | None = None
     notices: list[Notice] = []
+    contradictions: list[Contradiction] = []
 
 
 class Request(Struct, array_like=True, tag=2):

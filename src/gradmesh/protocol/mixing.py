@@ -28,14 +28,15 @@ class Mixer:
 
     Attributes:
         stale_rounds: The difference in `model_round` beyond which two models are not averaged.
+        superseding_models: The latest model from each peer that should replace the own model.
     """
 
     def __init__(self, state: WorkerState, mixing_weight: float) -> None:
         self._state = state
         self._mixing_weight = mixing_weight
-        self._superseded_since = math.inf
         self.stale_rounds = 0
         self.pulled_models: dict[int, PulledModel] = {}
+        self.superseding_models: dict[int, PulledModel] = {}
 
     def add_model(self, peer: int, header: Header, model: bytes) -> None:
         """Store a peer's model. Raise ValueError if it has the wrong size or is not finite."""
@@ -45,42 +46,17 @@ class Mixer:
         parameters = np.frombuffer(model, own_model.dtype)
         if not math.isfinite(summarize_vector(parameters).magnitude):
             raise ValueError("a model has non-finite values")
-        if header.is_final or header.model_round + self.stale_rounds >= self._model_round:
-            self.pulled_models[peer] = PulledModel(parameters, header.model_round, header.is_final)
+        pulled = PulledModel(parameters, header.model_round, header.is_final)
+        if self.is_superseded_by(header):
+            self.superseding_models[peer] = pulled
+        elif header.model_round + self.stale_rounds >= self._model_round:
+            self.pulled_models[peer] = pulled
 
-    def is_superseded_by(self, model: Header | PulledModel) -> bool:
+    def is_superseded_by(self, model: Header) -> bool:
         """Return whether `model` should replace the own model instead of being averaged with it."""
         if self._state.progress.is_finished:
             return False
         return model.is_final or model.model_round > self._model_round + self.stale_rounds
-
-    def measure_unpulled_seconds(self, header: Header, now: float) -> float:
-        """Return how long this worker has known of a superseding model without pulling one.
-
-        It stays positive when every worker that this one may dial has missed the same rounds.
-        """
-        if not self.is_superseded_by(header) or self.find_replacements():
-            return 0.0
-        self._superseded_since = min(self._superseded_since, now)
-        return now - self._superseded_since
-
-    def find_replacements(self) -> list[PulledModel]:
-        models = [model for model in self.pulled_models.values() if self.is_superseded_by(model)]
-        if final_models := [model for model in models if model.is_final]:
-            return final_models
-        latest_round = max((model.model_round for model in models), default=0)
-        return [model for model in models if model.model_round + self.stale_rounds >= latest_round]
-
-    def adopt_replacements(self) -> PulledModel | None:
-        """Replace the own model by the median of the models that supersede it, if there are any."""
-        models = self.find_replacements()
-        if not models:
-            return None
-        self._state.model = np.median([model.parameters for model in models], axis=0)
-        self._state.progress.model_round = max(model.model_round for model in models)
-        self._superseded_since = math.inf
-        self.pulled_models.clear()
-        return models[0]
 
     def mix_models(self) -> FloatVector:
         """Return a new array with the mixed model. Each pulled model gets the mixing weight."""

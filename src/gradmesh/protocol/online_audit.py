@@ -14,6 +14,7 @@ from gradmesh.protocol.gossip import GossipTable, Indexes
 from gradmesh.protocol.heartbeats import HeartbeatTable
 from gradmesh.protocol.ledger import Ledger
 from gradmesh.protocol.status import AuditVerdict
+from gradmesh.protocol.verification import RowVerifier
 
 _ROW_TYPE = np.dtype(
     [
@@ -56,12 +57,12 @@ def create_report(incarnation: int, ledger: Ledger, membership_version: int) -> 
 class AuditTable(GossipTable):
     """The latest term of each worker. A row's version is its snapshot index."""
 
-    def __init__(self, index: int) -> None:
-        super().__init__(_ROW_TYPE, index)
+    def __init__(self, index: int, verifier: RowVerifier) -> None:
+        super().__init__(_ROW_TYPE, index, verifier, "audit term")
         self._verdict = AuditVerdict()
 
     def publish(self, report: Report) -> None:
-        self.rows[self._own_index] = report
+        self.write_own_row(report)
 
     def get_verdict(self, member_indexes: Indexes, live_indexes: Indexes) -> AuditVerdict:
         """Return the latest verdict, which is incomplete while members are unreachable."""
@@ -70,7 +71,9 @@ class AuditTable(GossipTable):
             return replace(self._verdict, verdict="incomplete", missing_workers=tuple(missing))
         return self._verdict
 
-    def check_snapshot(self, heartbeats: HeartbeatTable, membership_version: int) -> int | None:
+    def check_snapshot(
+        self, heartbeats: HeartbeatTable, membership_version: int, max_generation: int, now: float
+    ) -> int | None:
         """Check this worker's latest snapshot. Return its generation if that has a new failure."""
         snapshot_index = int(self.rows["version"][self._own_index])
         previous = self._verdict
@@ -82,6 +85,7 @@ class AuditTable(GossipTable):
         has_reported = rows["version"] == snapshot_index
         has_reported &= rows["membership_version"] == membership_version
         has_reported &= rows["incarnation"] == heartbeats.take(member_indexes)["incarnation"]
+        has_reported &= rows["generation"] <= max_generation
         if not has_reported.any():
             return None
         # A worker that was still in an earlier generation has a zero term in the latest one.
@@ -99,6 +103,8 @@ class AuditTable(GossipTable):
                 self._verdict = AuditVerdict(
                     "incomplete" if missing else "passed", snapshot_index, generation, 0.0, missing
                 )
+            return None
+        if not self.verify_rows(member_indexes, now):
             return None
         remainder, gradient = (
             float(np.linalg.norm(terms[name].sum(axis=0, dtype=np.float64)))

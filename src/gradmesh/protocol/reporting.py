@@ -15,10 +15,12 @@ def create_status(context: WorkerContext, now: float) -> WorkerStatus:
     verdict = context.audit_table.get_verdict(context.heartbeats.member_indexes, live_indexes)
     if any(incident.cause == "audit" for incident in accounts.incidents):
         verdict = replace(verdict, verdict="failed")
+    # The heartbeat may be a few rounds behind the log, and no later message may show less.
+    heartbeat_round = int(context.heartbeats.rows["round"][context.index])
     return WorkerStatus(
         index=context.index,
         state=_get_state_name(phase, is_live=True),
-        round=progress.round if phase >= Phase.TRAINING else None,
+        round=heartbeat_round if phase >= Phase.TRAINING else None,
         step_index=progress.step_index,
         loss=progress.loss,
         neighbors=tuple(sorted(set(context.neighborhood.neighbors))),

@@ -5,7 +5,7 @@ import math
 from gradmesh.errors import GradmeshError
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
 from gradmesh.protocol import tracking
-from gradmesh.protocol.clock import ClusterView
+from gradmesh.protocol.clock import ClusterView, compute_snapshot_index
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.exchange import Exchange
 from gradmesh.protocol.steps import StepResult, StepTask
@@ -108,5 +108,7 @@ def set_position(context: WorkerContext, position: int) -> None:
     progress, rounds = context.state.progress, context.settings.rounds
     progress.position = min(position, rounds)
     progress.round = max(progress.round, progress.position)
-    is_last = progress.position == rounds
-    context.delivery.join_snapshot(progress.position // context.limits.audit_rounds + is_last)
+    # The others would not accept a snapshot that so few workers reached on their own.
+    if context.has_quorum or not context.limits.tolerated_count:
+        index = compute_snapshot_index(progress.position, rounds, context.limits)
+        context.delivery.join_snapshot(index)

@@ -5,21 +5,48 @@ not applied the push, it first logs a refusal, so a copy that arrives later is a
 sender then takes the refused mass back, and it leaves by another link.
 """
 
+import math
+
+import numpy as np
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
-from gradmesh.kernels.hashing import MASK_64
+from gradmesh.protocol.admission import GenerationGate
 from gradmesh.protocol.context import WorkerContext
-from gradmesh.protocol.messages import Notice, Push, Receipt
-from gradmesh.protocol.relay import MAX_HOPS, Relay
+from gradmesh.protocol.messages import Notice, ProtocolViolationError, Push, Receipt
+from gradmesh.protocol.relay import Relay
+from gradmesh.protocol.signatures import SIGNATURE_SIZE
+
+_SIGNATURE_DOMAIN = "notice"
+# A notice identifier is the commit index, followed by a count, so it grows across restarts.
+_NOTICE_COUNT_BITS = 24
 
 
 class StrandedPushResolver:
-    def __init__(self, context: WorkerContext) -> None:
+    """Sends, relays and answers notices."""
+
+    def __init__(self, context: WorkerContext, generation_gate: GenerationGate) -> None:
         self._context = context
-        self._notice_count = 0
+        self._generation_gate = generation_gate
+        self._notice_id = 0
         self._waiting_since: dict[tuple[int, int], float] = {}
         self._unanswered_peers: set[int] = set()
+        self._receipt_sent_at: dict[int, float] = {}
         self.relay = Relay()
+
+    def reconcile_incarnations(self, now: float) -> None:
+        """Close links to replaced incarnations, and tell workers that use a replaced one."""
+        context, table = self._context, self._context.heartbeats
+        timeout = context.limits.liveness_seconds
+        gossiped = table.rows["incarnation"].tolist()
+        for peer, incarnation in list(context.state.ledger.accounts.incarnations.items()):
+            if gossiped[peer] == incarnation or peer not in context.membership.members:
+                continue
+            if not table.verify_rows(np.array([peer]), now):
+                return
+            context.delivery.identify_peer(peer, gossiped[peer])
+            if gossiped[peer] < incarnation and now - table.updated_at[peer] < timeout:
+                self._send_receipt(peer, Receipt(), now)
 
     def send_queries(self, now: float) -> None:
         """Ask about each push that has waited for a liveness timeout on a link without replies."""
@@ -36,27 +63,27 @@ class StrandedPushResolver:
                 self._waiting_since[peer, sequence] = now
                 self._send_notice(peer, replace(pushes[peer], share=b""), now)
 
-    def receive_notice(self, notice: Notice, now: float) -> None:
-        context, delivery = self._context, self._context.delivery
-        if notice.target != context.index:
-            self.relay.add(notice, now)
-            return
-        if (
-            context.commits.published is None
-            or notice.origin not in context.membership.members
-            or notice.target_incarnation != context.state.incarnation
-            or not self.relay.add(replace(notice, remaining_hops=0), now)
-        ):
-            return
-        delivery.identify_peer(notice.origin, notice.origin_incarnation)
-        if notice.origin_incarnation != delivery.get_incarnation(notice.origin):
-            return
-        if isinstance(notice.body, Receipt):
-            delivery.receive_receipt(notice.origin, notice.body)
-        else:
-            delivery.receive_push(notice.origin, notice.body)
-            self._unanswered_peers.add(notice.origin)
-            self.send_answers(now)
+    def receive_notices(self, notices: list[Notice], now: float) -> list[Notice]:
+        """Relay or apply `notices`, and return those for another incarnation of this worker."""
+        context, misaddressed = self._context, []
+        for notice in notices:
+            is_own = notice.target == context.index
+            if (
+                notice.origin not in context.membership.members
+                or (is_own and context.commits.published is None)
+                or not self.relay.is_acceptable(notice)
+            ):
+                continue
+            self._verify_notice(notice)
+            self.relay.add(notice, now, is_forwarded=not is_own)
+            if is_own and notice.target_incarnation != context.state.incarnation:
+                misaddressed.append(notice)
+            elif is_own:
+                try:
+                    self._apply_notice(notice, now)
+                except ProtocolViolationError as error:
+                    context.report_liar(notice.origin, str(error))
+        return misaddressed
 
     def send_answers(self, now: float) -> None:
         """Answer the queries whose receipts have become durable."""
@@ -65,18 +92,55 @@ class StrandedPushResolver:
             receipt = delivery.get_receipt(peer)
             if receipt == delivery.durable.receipts.get(peer, Receipt()):
                 self._unanswered_peers.remove(peer)
-                self._send_notice(peer, receipt, now)
+                self._send_receipt(peer, receipt, now)
+
+    def _verify_notice(self, notice: Notice) -> None:
+        if isinstance(notice.body, Push) and not _is_query(notice.body):
+            raise ProtocolViolationError("it relayed a query that is too large")
+        data, signer = encode(replace(notice, signature=b"")), self._context.signer
+        if not signer.verify(notice.origin, _SIGNATURE_DOMAIN, data, notice.signature):
+            raise ProtocolViolationError("it relayed a notice with an invalid signature")
+
+    def _apply_notice(self, notice: Notice, now: float) -> None:
+        delivery, origin, body = self._context.delivery, notice.origin, notice.body
+        delivery.identify_peer(origin, notice.origin_incarnation)
+        if notice.origin_incarnation != delivery.get_incarnation(origin):
+            return
+        if not self._generation_gate.admit_transfer(body, now):
+            return
+        if isinstance(body, Receipt):
+            delivery.receive_receipt(origin, body)
+        else:
+            delivery.receive_push(origin, body)
+            self._unanswered_peers.add(origin)
+            self.send_answers(now)
+
+    def _send_receipt(self, peer: int, receipt: Receipt, now: float) -> None:
+        # One peer must not use up this worker's quota at the relays.
+        interval = self._context.limits.liveness_seconds / 2
+        if now - self._receipt_sent_at.get(peer, -math.inf) >= interval:
+            self._receipt_sent_at[peer] = now
+            self._send_notice(peer, receipt, now)
 
     def _send_notice(self, target: int, body: Push | Receipt, now: float) -> None:
-        context = self._context
-        self._notice_count += 1
+        context, published = self._context, self._context.commits.published
+        if published is None:
+            return
+        first_id = published.progress.commit_index << _NOTICE_COUNT_BITS
+        self._notice_id = max(self._notice_id + 1, first_id)
         notice = Notice(
-            (context.nonce + self._notice_count) & MASK_64,
-            MAX_HOPS,
+            self._notice_id,
+            b"",
             context.index,
             context.state.incarnation,
             target,
             context.delivery.get_incarnation(target),
             body,
         )
-        self.relay.add(notice, now)
+        if self.relay.is_acceptable(notice):
+            signature = context.signer.sign(_SIGNATURE_DOMAIN, encode(notice))
+            self.relay.add(replace(notice, signature=signature), now)
+
+
+def _is_query(push: Push) -> bool:
+    return not push.share and len(push.generation.signature) <= SIGNATURE_SIZE

@@ -1,0 +1,99 @@
+"""Which generations and audit snapshots a worker follows its peers into.
+
+Both only grow, so one false value would be permanent. A worker follows any value that more than
+`tolerated_count` heartbeats confirm. Otherwise it follows only the next generation, at the rate
+that the reset's proposer is allowed, and only a snapshot that is about to be due.
+"""
+
+import math
+
+import numpy as np
+from msgspec.msgpack import encode
+from msgspec.structs import replace
+
+from gradmesh.protocol.clock import compute_snapshot_index
+from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.generations import is_reset_allowed
+from gradmesh.protocol.messages import Generation, ProtocolViolationError, Push, Receipt
+
+_SIGNATURE_DOMAIN = "generation"
+_COUNTED_RESET_COUNT = 6
+
+
+class GenerationGate:
+    """Starts generations, and admits those that other workers started."""
+
+    def __init__(self, context: WorkerContext) -> None:
+        self._context = context
+        self._joined_at = -math.inf
+
+    def start_generation(self, generation: Generation, now: float) -> None:
+        """Start this worker's proposal, unless peers would not follow or its cause is forged."""
+        context = self._context
+        if context.limits.tolerated_count and not self._may_propose(context.index, now):
+            return
+        causes = np.array([] if generation.worker is None else [generation.worker], np.intp)
+        if context.heartbeats.verify_rows(causes, now) and context.verify_live_rows(now):
+            generation = replace(generation, proposer=context.index)
+            signature = context.signer.sign(_SIGNATURE_DOMAIN, encode(generation))
+            self._join(replace(generation, signature=signature), now)
+            message = f"cause: {generation.cause}, worker: {generation.worker}"
+            context.log("reset", f"started generation {generation.number}; {message}")
+
+    def admit_generation(self, generation: Generation, now: float) -> bool:
+        """Join a peer's generation if allowed. Return whether this worker has reached it."""
+        context, proposer = self._context, generation.proposer
+        current_number = context.state.ledger.generation.number
+        if generation.number <= current_number:
+            return True
+        if proposer is None or proposer >= len(context.heartbeats.rows):
+            return False
+        if not context.is_confirmed("generation", generation.number, now) and not (
+            generation.number == current_number + 1
+            and self._is_history_complete()
+            and self._may_propose(proposer, now)
+        ):
+            return False
+        data = encode(replace(generation, signature=b""))
+        if not context.signer.verify(proposer, _SIGNATURE_DOMAIN, data, generation.signature):
+            raise ProtocolViolationError("its generation has an invalid signature")
+        self._join(generation, now)
+        return True
+
+    def admit_transfer(self, body: Push | Receipt, now: float) -> bool:
+        """Return whether `body` may be applied now. Otherwise its sender repeats it later."""
+        if isinstance(body, Push) and not self.admit_generation(body.generation, now):
+            return False
+        context, index = self._context, body.snapshot_index
+        if index <= context.state.ledger.snapshot_index:
+            return True
+        rounds = context.settings.rounds
+        return (
+            self._is_snapshot_due(index, context.state.progress.round)
+            or context.is_confirmed("snapshot_index", index, now)
+            or self._is_snapshot_due(index, context.find_confirmed_value("round", rounds, now))
+        )
+
+    def _is_snapshot_due(self, index: int, round_number: int) -> bool:
+        context = self._context
+        position = round_number + context.limits.stale_rounds
+        return index <= compute_snapshot_index(position, context.settings.rounds, context.limits)
+
+    def _may_propose(self, proposer: int, now: float) -> bool:
+        context = self._context
+        if context.is_excluded(proposer):
+            return False
+        if context.state.progress.position < context.settings.rounds:
+            return is_reset_allowed(context.settings, context.state, proposer, is_proposer=True)
+        # A reset after the last round does not affect the model.
+        return now - self._joined_at >= context.limits.tick_seconds / 2
+
+    def _is_history_complete(self) -> bool:
+        """Return whether this worker knows the proposers of the latest resets."""
+        history = self._context.state.ledger.accounts.history
+        recent = [generation.number for generation, _ in history[-_COUNTED_RESET_COUNT:]]
+        return recent[-1] - recent[0] == len(recent) - 1
+
+    def _join(self, generation: Generation, now: float) -> None:
+        self._context.delivery.join_generation(generation)
+        self._joined_at = now

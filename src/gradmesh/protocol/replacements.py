@@ -1,0 +1,125 @@
+"""When a worker replaces its model by a much more recent one, or by the result of the job.
+
+A replacement discards the own model, so no single peer may supply it where members may lie. The
+heartbeat table must confirm that such models exist, and the worker adopts the median of several.
+"""
+
+import math
+
+import numpy as np
+
+from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.messages import Header
+from gradmesh.protocol.mixing import PulledModel, measure_distance
+
+_MAX_SOURCE_COUNT = 3
+# Training repairs a bad replacement, but nothing repairs a bad result.
+_MAX_FINAL_SOURCE_COUNT = 7
+# After this many liveness timeouts, fewer sources suffice, because the topology may have no more.
+_FALLBACK_TIMEOUTS = 2
+# A final model within this part of the consensus tolerance needs no other source.
+_FINAL_DISTANCE_FACTOR = 0.25
+_PUSH_REQUEST_TICKS = 2
+
+
+class ReplacementGate:
+    """Collects the models in `Mixer.superseding_models` until there are enough."""
+
+    def __init__(self, context: WorkerContext) -> None:
+        self._context = context
+        self._superseded_since = self._collecting_since = math.inf
+        self._asked_peers: set[int] = set()
+        self._seed = context.verifier.rng.getrandbits(60)
+
+    def limit_claims(self, header: Header, now: float) -> None:
+        """Lower `header.model_round` and clear `header.is_final` unless they are confirmed."""
+        context = self._context
+        if not context.mixer.is_superseded_by(header):
+            return
+        if header.is_final:
+            header.is_final = context.is_confirmed("phase", Phase.FINISHED, now)
+        confirmed_round = context.find_confirmed_value("model_round", header.model_round, now)
+        header.model_round = min(
+            header.model_round, max(confirmed_round, context.state.progress.model_round)
+        )
+
+    def request_model(self, peer: int, header: Header, now: float) -> bool:
+        """Return whether to ask the dialer `peer` for its model, because pulls do not suffice.
+
+        That happens when the workers that this one may dial have missed the same rounds.
+        """
+        context = self._context
+        if not context.mixer.is_superseded_by(header) or peer in context.mixer.superseding_models:
+            return False
+        if len(self.find_models()) >= self._count_required_sources(header.is_final):
+            return False
+        self._superseded_since = min(self._superseded_since, now)
+        if now - self._superseded_since <= _PUSH_REQUEST_TICKS * context.limits.tick_seconds:
+            return False
+        self._asked_peers.add(peer)
+        return True
+
+    def is_model_requested(self, peer: int, header: Header) -> bool:
+        return peer in self._asked_peers and self._context.mixer.is_superseded_by(header)
+
+    def select_sources(self) -> list[int]:
+        """Return further peers to pull from. A liar cannot predict or influence their order."""
+        context, models = self._context, self.find_models()
+        if not models or not context.limits.tolerated_count:
+            return []
+        rows, mixer = context.heartbeats.rows, context.mixer
+        if models[0].is_final:
+            is_source = rows["phase"] >= Phase.FINISHED
+        else:
+            is_source = (
+                rows["model_round"] > context.state.progress.model_round + mixer.stale_rounds
+            )
+        is_source &= ~context.heartbeats.is_excluded
+        peers = [peer for peer in context.neighborhood.links if is_source[peer]]
+        peers.sort(key=lambda peer: hash((self._seed, peer)))
+        selected = peers[: self._count_required_sources(models[0].is_final) + 1]
+        return [peer for peer in selected if peer not in mixer.superseding_models]
+
+    def find_models(self) -> list[PulledModel]:
+        models = list(self._context.mixer.superseding_models.values())
+        if final_models := [model for model in models if model.is_final]:
+            return final_models
+        latest_round = max((model.model_round for model in models), default=0)
+        stale_rounds = self._context.limits.stale_rounds
+        return [model for model in models if model.model_round + stale_rounds >= latest_round]
+
+    def find_confirmed_models(self, now: float) -> list[PulledModel]:
+        """Return the models whose median may replace the own model, or an empty list."""
+        context = self._context
+        if not context.mixer.superseding_models:
+            return []
+        models = self.find_models()
+        self._collecting_since = min(self._collecting_since, now)
+        is_overdue = (
+            now - self._collecting_since > _FALLBACK_TIMEOUTS * context.limits.liveness_seconds
+        )
+        if is_overdue or len(models) >= self._count_required_sources(models[0].is_final):
+            return models
+        has_converged = context.phase == Phase.CONVERGED and context.get_view(now).has_majority
+        if not (has_converged and models[0].is_final):
+            return []
+        limit = _FINAL_DISTANCE_FACTOR * context.settings.tracking.consensus_tolerance
+        return [m for m in models if measure_distance(m.parameters, context.state.model) <= limit]
+
+    def adopt_models(self, now: float) -> PulledModel | None:
+        """Replace the own model by the median of the confirmed models, and return one of them."""
+        models, context = self.find_confirmed_models(now), self._context
+        if not models:
+            return None
+        context.state.model = np.median([model.parameters for model in models], axis=0)
+        context.state.progress.model_round = max(model.model_round for model in models)
+        self._superseded_since = self._collecting_since = math.inf
+        self._asked_peers.clear()
+        context.mixer.superseding_models.clear()
+        context.mixer.pulled_models.clear()
+        return models[0]
+
+    def _count_required_sources(self, is_final: bool) -> int:
+        limit = _MAX_FINAL_SOURCE_COUNT if is_final else _MAX_SOURCE_COUNT
+        return min(limit, 2 * self._context.limits.tolerated_count + 1)
