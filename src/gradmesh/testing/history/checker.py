@@ -1,6 +1,6 @@
 """Checks a whole history."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 from gradmesh.testing.history.conservation import check_conservation
@@ -16,6 +16,7 @@ def check_history(
     history: History | Iterable[Path | str],
     *,
     damaged_disks: Iterable[int] = (),
+    liars: Collection[int] = (),
     expect_delivery: bool = False,
     can_dial: Callable[[int, int], bool] | None = None,
 ) -> HistoryReport:
@@ -25,18 +26,22 @@ def check_history(
         history: A simulation's history, or the directories of `FileRecorder`s. If a worker moved
             to another machine, its earlier directory must come first.
         damaged_disks: The workers whose disk the test erased, corrupted or rolled back.
+        liars: The workers that ran changed code. Their logs count, but their own order of events
+            is not checked, and they may claim to have lost their disks.
         expect_delivery: Whether the job ran to its end with all members in contact. Then every
             push must be settled, and a reset must have repaired every loss.
         can_dial: Called with a dialer and a target. It must allow every link that was used.
     """
     events = history.events if isinstance(history, History) else read_histories(history)
-    evidence = Evidence(frozenset(damaged_disks))
+    evidence = Evidence(frozenset((*damaged_disks, *liars)))
     report, ledgers, used_links = evidence.report, {}, set()
     unconfirmed_indexes = []
     unchecked_indexes = set(events)
     for index in sorted(events):
+        evidence.report = HistoryReport() if index in liars else report
         checker = WorkerChecker(index, evidence)
         checker.check_events(events[index])
+        evidence.report = report
         ledgers[index] = checker.ledger
         used_links |= checker.used_links
         if checker.has_published_alone:

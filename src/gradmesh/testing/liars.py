@@ -1,0 +1,289 @@
+"""Cores that lie in the control data of their messages. Each has only its own key.
+
+They train honestly, and begin to lie after a tenth of the job.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.msgpack import encode
+from msgspec.structs import replace
+
+from gradmesh.protocol.actions import Action, Send
+from gradmesh.protocol.core import WorkerCore
+from gradmesh.protocol.gossip import Rows
+from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.messages import (
+    Generation,
+    Header,
+    Message,
+    Notice,
+    Push,
+    Receipt,
+    Reply,
+    Request,
+    TableUpdate,
+)
+from gradmesh.protocol.signatures import SIGNATURE_SIZE
+from gradmesh.protocol.tags import INCARNATION_NONCE_BITS
+
+_HUGE = 2**30
+
+
+class Liar(WorkerCore):
+    """Passes every outgoing message to `alter_message`."""
+
+    def poll(self, now: float) -> list[Action]:
+        actions = super().poll(now)
+        if 10 * self._context.state.progress.round >= self._context.settings.rounds:
+            for action in actions:
+                if isinstance(action, Send) and action.message.header.incarnation:
+                    self.alter_message(action.peer, action.message)
+        return actions
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        """Replace fields of `message` or of its header. Deeper objects belong to the core."""
+
+    def _sign(self, domain: str, data: bytes) -> bytes:
+        return self._context.signer.sign(domain, data)
+
+    def _alter_own_row(
+        self, update: TableUpdate | None, table_rows: Rows, domain: str, values: dict[str, int]
+    ) -> TableUpdate | None:
+        if update is None:
+            return None
+        rows = np.frombuffer(update.rows, table_rows.dtype).copy()
+        for offset in np.flatnonzero(np.frombuffer(update.indexes, "<u2") == self._context.index):
+            for column, value in values.items():
+                rows[column][offset] = value
+            rows["signature"][offset] = self._sign(domain, rows[offset].tobytes()[:-SIGNATURE_SIZE])
+        return replace(update, rows=rows.tobytes())
+
+    def _alter_heartbeat(self, header: Header, **values: int) -> None:
+        rows = self._context.heartbeats.rows
+        header.heartbeats = self._alter_own_row(header.heartbeats, rows, "heartbeat", values)
+
+    def _forge_heartbeats(self, peer: int, header: Header, forge: Callable[[Rows], None]) -> None:
+        """Forge all rows but the two whose forgery the recipient would notice at once."""
+        if update := header.heartbeats:
+            rows = np.frombuffer(update.rows, self._context.heartbeats.rows.dtype).copy()
+            is_forged = ~np.isin(np.frombuffer(update.indexes, "<u2"), (peer, self._context.index))
+            forged = rows[is_forged]
+            forged["version"] += 1
+            forge(forged)
+            rows[is_forged] = forged
+            # A claim to have verified the rows would prove the lie.
+            header.heartbeats = replace(update, rows=rows.tobytes(), strict_seconds=0.0)
+
+
+class ClockForger(Liar):
+    """Relays rows in which the other workers have reached the last round."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        rounds = self._context.settings.rounds
+        self._forge_heartbeats(peer, message.header, lambda rows: rows["position"].fill(rounds))
+
+
+class GradualClockForger(Liar):
+    """Relays rows that are ahead of the clock by less than any threshold."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        position = self._context.state.progress.position + self._context.limits.lead_rounds // 2
+        self._forge_heartbeats(peer, message.header, lambda rows: rows["position"].fill(position))
+
+
+class VersionForger(Liar):
+    """Relays rows whose versions no later heartbeat can exceed."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        self._forge_heartbeats(peer, message.header, lambda rows: rows["version"].fill(2**62))
+
+
+class IncarnationForger(Liar):
+    """Relays rows in which the other workers have lost their disks."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        def raise_incarnations(rows: Rows) -> None:
+            rows["incarnation"] += 1 << INCARNATION_NONCE_BITS
+
+        self._forge_heartbeats(peer, message.header, raise_incarnations)
+
+
+class AgeForger(Liar):
+    """Relays authentic rows as if they were very old."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        if update := message.header.heartbeats:
+            ages = np.full(len(update.ages) // 4, _HUGE, "<f4").tobytes()
+            message.header.heartbeats = replace(update, ages=ages)
+
+
+class RunawayLiar(Liar):
+    """Claims that its position and its model are far ahead."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        message.header.model_round = _HUGE
+        self._alter_heartbeat(message.header, position=_HUGE, round=_HUGE, model_round=_HUGE)
+
+
+class EarlyFinisher(Liar):
+    """Claims that its current model is the result."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        message.header.is_final = True
+        self._alter_heartbeat(message.header, phase=Phase.FINISHED)
+
+
+class NeverConverger(Liar):
+    """Never reports convergence."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        self._alter_heartbeat(message.header, phase=min(self._context.phase, Phase.AVERAGING))
+
+
+class ModelWithholder(Liar):
+    """Answers the pulls of the consensus phase without a model."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        if self._context.phase > Phase.TRAINING:
+            message.model = None
+
+
+class ReplacementPoisoner(Liar):
+    """Gives a false model to workers that would adopt it, and its true model to the others."""
+
+    _is_peer_stale = False
+
+    def handle_message(self, peer: int, message: Message, now: float) -> None:
+        missed_rounds = self._context.state.progress.model_round - message.header.model_round
+        self._is_peer_stale = missed_rounds > 2 * self._context.limits.stale_rounds
+        super().handle_message(peer, message, now)
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        if message.model and self._is_peer_stale:
+            message.model = (self._context.state.model + 100).tobytes()
+
+
+class GenerationLiar(Liar):
+    """Proposes a reset in every message, and blames a different worker each time."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        number = self._select_number(message.header.generation.number)
+        blamed = number % len(self._context.membership.members)
+        generation = Generation(number, "absent", blamed, self._context.index)
+        signature = self._sign("generation", encode(generation))
+        message.header.generation = replace(generation, signature=signature)
+
+    def _select_number(self, current_number: int) -> int:
+        return current_number + 1
+
+
+class GenerationJumper(GenerationLiar):
+    """Proposes the last generation that a message can name."""
+
+    def _select_number(self, current_number: int) -> int:
+        return 2**31 - 1
+
+
+class SnapshotJumper(Liar):
+    """Claims an audit snapshot that the job would never reach."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        if isinstance(message, Reply) and message.request_id == 0 and message.receipt:
+            message.receipt = replace(message.receipt, snapshot_index=_HUGE)
+
+
+class AbsenceFeigner(Liar):
+    """Takes part in the job, and claims to have missed more rounds than any back-off allows."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        self._alter_heartbeat(message.header, position=-_HUGE)
+
+
+class DiskLossFeigner(Liar):
+    """Takes a new incarnation whenever it has exchanged mass."""
+
+    def poll(self, now: float) -> list[Action]:
+        context = self._context
+        if len(context.state.ledger.accounts.outbound) > 1 and not self._rounds.task:
+            context.replace_incarnation(0, 0, "feigned disk loss")
+        return super().poll(now)
+
+
+class StaleStateAccuser(Liar):
+    """Claims to have seen pushes, receipts and incarnations that the recipient's log lacks."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        if isinstance(message, Request) and message.push is None:
+            message.push = Push(_HUGE, 0, Generation(), 0, b"")
+        elif isinstance(message, Reply) and message.request_id % 3 == 1:
+            message.receipt = Receipt(_HUGE)
+        elif isinstance(message, Reply) and message.request_id % 3 == 2:
+            message.header.peer_incarnation += 1 << INCARNATION_NONCE_BITS
+
+
+class RefusalForger(Liar):
+    """Turns the receipts that it relays into refusals, and answers the queries that it relays."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        message.header.notices = [self._forge_refusal(n) for n in message.header.notices]
+
+    def _forge_refusal(self, notice: Notice) -> Notice:
+        refusal = Receipt(notice.body.sequence, notice.body.checksum, 0)
+        if isinstance(notice.body, Receipt):
+            return replace(notice, body=refusal)
+        return replace(
+            notice,
+            notice_id=notice.notice_id + _HUGE,
+            origin=notice.target,
+            origin_incarnation=notice.target_incarnation,
+            target=notice.origin,
+            target_incarnation=notice.origin_incarnation,
+            body=refusal,
+        )
+
+
+class RelayFlooder(Liar):
+    """Adds many signed notices to every message."""
+
+    _notice_count = 0
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        index, incarnation = self._context.index, message.header.incarnation
+        for _ in range(16):
+            self._notice_count += 1
+            notice = Notice(self._notice_count, b"", index, incarnation, index, 0, Receipt())
+            signature = self._sign("notice", encode(notice))
+            message.header.notices.append(replace(notice, signature=signature))
+
+
+class AuditLiar(Liar):
+    """Reports a false audit term, in a generation that no reset can leave."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        header, rows = message.header, self._context.audit_table.rows
+        values = {"checksum": 1, "link_digest": 0, "generation": _HUGE}
+        header.audit_reports = self._alter_own_row(header.audit_reports, rows, "audit term", values)
+
+
+LIAR_TYPES: tuple[type[Liar], ...] = (
+    ClockForger,
+    GradualClockForger,
+    VersionForger,
+    IncarnationForger,
+    AgeForger,
+    RunawayLiar,
+    EarlyFinisher,
+    NeverConverger,
+    ModelWithholder,
+    ReplacementPoisoner,
+    GenerationLiar,
+    GenerationJumper,
+    SnapshotJumper,
+    AbsenceFeigner,
+    DiskLossFeigner,
+    StaleStateAccuser,
+    RefusalForger,
+    RelayFlooder,
+    AuditLiar,
+)
