@@ -8,7 +8,14 @@ import numpy as np
 import pytest
 
 from gradmesh.protocol.actions import Log
-from gradmesh.protocol.messages import Notice, Receipt, Request, decode_message, encode_message
+from gradmesh.protocol.messages import (
+    Generation,
+    Notice,
+    Receipt,
+    Request,
+    decode_message,
+    encode_message,
+)
 from gradmesh.protocol.settings import GenerationConfig
 from gradmesh.protocol.state import recover_state
 from gradmesh.testing.quadratic import create_topology
@@ -106,6 +113,19 @@ def test_incarnation_without_a_successor_is_ignored(running_cluster):
     cluster.cores[receiver].handle_message(sender, message, cluster.now)
     cluster.run_round()
     assert recover_state(cluster.logs[receiver]).incarnation == incarnation
+
+
+def test_reset_after_the_largest_generation_number_raises_nothing(running_cluster):
+    cluster, messages = copy.deepcopy(running_cluster)
+    sender, receiver, message = messages[0]
+    message.header.generation = Generation(2**31 - 1)
+    message.header.peer_incarnation += 1
+    cluster.cores[receiver].handle_message(sender, message, cluster.now)
+    message.header.peer_incarnation = 0
+    cluster.cores[receiver].handle_message(sender, message, cluster.now)
+    for _ in range(50):
+        cluster.run_round()
+    assert {recover_state(log).ledger.generation.number for log in cluster.logs} == {2**31 - 1}
 
 
 @pytest.mark.parametrize("model", [b"\x00", np.full(3, np.nan).tobytes()], ids=["size", "nan"])
