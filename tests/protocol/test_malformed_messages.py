@@ -115,17 +115,15 @@ def test_incarnation_without_a_successor_is_ignored(running_cluster):
     assert recover_state(cluster.logs[receiver]).incarnation == incarnation
 
 
-def test_reset_after_the_largest_generation_number_raises_nothing(running_cluster):
+def test_generation_number_without_a_successor_is_ignored(running_cluster):
     cluster, messages = copy.deepcopy(running_cluster)
-    sender, receiver, message = messages[0]
+    sender, receiver, message = next(m for m in messages if m[2].model)
     message.header.generation = Generation(2**31 - 1)
     message.header.peer_incarnation += 1
     cluster.cores[receiver].handle_message(sender, message, cluster.now)
-    message.header.peer_incarnation = 0
-    cluster.cores[receiver].handle_message(sender, message, cluster.now)
     for _ in range(50):
         cluster.run_round()
-    assert {recover_state(log).ledger.generation.number for log in cluster.logs} == {2**31 - 1}
+    assert max(recover_state(log).ledger.generation.number for log in cluster.logs) <= 1
 
 
 @pytest.mark.parametrize("model", [b"\x00", np.full(3, np.nan).tobytes()], ids=["size", "nan"])

@@ -10,8 +10,6 @@ from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.state import WorkerState
 from gradmesh.protocol.tags import INCARNATION_NONCE_BITS
 
-# The largest number that a message or a log record can hold.
-_MAX_GENERATION_NUMBER = 2**31 - 1
 _MAX_BACKOFF_EXPONENT = 5
 # Resets older than this many absence periods no longer count toward a worker's back-off.
 _BACKOFF_MEMORY_PERIODS = 100
@@ -60,8 +58,6 @@ def is_reset_allowed(
 ) -> bool:
     """Return whether the generation is old enough for a reset that `worker` causes or proposes."""
     current, start_position = state.ledger.accounts.history[-1]
-    if current.number == _MAX_GENERATION_NUMBER:
-        return None
     # The position can fall when a partition heals.
     age_rounds = abs(state.progress.position - start_position)
     backoff = _compute_backoff(settings, state, worker, is_proposer=is_proposer)
