@@ -10,6 +10,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.errors import GradmeshError
 from gradmesh.training.config import TrainingConfig
+from gradmesh.training.model_defaults import apply_model_defaults
 from gradmesh.training.optimizer import Optimizer
 from gradmesh.training.schedule import compute_learning_rate
 from gradmesh.training.trainer import Trainer
@@ -33,7 +34,9 @@ def train_centrally(
     """
     weights = [1.0] * len(batch_sources) if objective_weights is None else objective_weights
     step_count = max(training_config.rounds * training_config.local_steps, _MINIMUM_STEP_COUNT)
-    config = msgspec.structs.replace(training_config, rounds=step_count)
+    config = msgspec.structs.replace(
+        apply_model_defaults(training_config, trainer), rounds=step_count
+    )
     parameters = trainer.create_parameters(config.seed)
     optimizer = Optimizer(config, trainer.layout)
     for step_index in range(step_count):

@@ -61,7 +61,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         batch_size: The rows in one minibatch.
         local_steps: The minibatches in one round.
         optimizer: The update rule.
-        learning_rate: The peak learning rate. None selects the default of `optimizer`.
+        learning_rate: The peak rate. None selects a default for the model and `optimizer`.
         schedule: The decay of the learning rate. "constant" also disables the warm-up.
         warmup_fraction: The fraction of `rounds` over which the learning rate rises to its peak.
         momentum: The decay of the first moment, for every optimizer but "sgd".

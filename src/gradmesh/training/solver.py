@@ -8,6 +8,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import BatchSource
 from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
 from gradmesh.training.config import TrainingConfig
+from gradmesh.training.model_defaults import apply_model_defaults
 from gradmesh.training.optimizer import Optimizer
 from gradmesh.training.schedule import compute_learning_rate
 from gradmesh.training.trainer import SolverProvider, Trainer
@@ -22,7 +23,8 @@ def create_solver(
     """Create the solver of a worker whose term of the objective has `objective_weight`."""
     if isinstance(trainer, SolverProvider):
         return trainer.create_solver(batch_source, training_config, objective_weight)
-    return _MinibatchSolver(trainer, batch_source, training_config, objective_weight)
+    config = apply_model_defaults(training_config, trainer)
+    return _MinibatchSolver(trainer, batch_source, config, objective_weight)
 
 
 class _MinibatchSolver:
