@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from gradmesh.protocol.messages import Reply, Request
+from gradmesh.protocol.route_plan import RoutePlan
 from gradmesh.protocol.settings import NetworkConfig, ProtocolSettings, TrackingConfig
 from gradmesh.testing.faults import MessageFaults
 from gradmesh.testing.quadratic import QuadraticSolver, create_topology
@@ -44,27 +45,29 @@ def test_full_batch_training_reaches_the_optimum_under_message_faults(topology):
     assert np.linalg.norm(models - optimum, axis=1).max() < 1e-6
 
 
-def read_matrices(messages):
+def read_matrices(messages, mixing_weights):
     """Return the pull and push matrices that the messages of one round define."""
     pulls, pushes = np.zeros((2, WORKER_COUNT, WORKER_COUNT))
     for sender, receiver, message in messages:
         if isinstance(message, Reply) and message.model:
-            pulls[receiver, sender] += 0.5
+            pulls[receiver, sender] += mixing_weights[receiver]
         if isinstance(message, Request) and message.push:
             pushes[receiver, sender] += 0.5
-    pulls += np.diag(np.where(pulls.any(axis=1), 0.5, 1))
+    pulls += np.diag(np.where(pulls.any(axis=1), 1 - mixing_weights, 1))
     pushes += np.diag(np.where(pushes.any(axis=0), 0.5, 1))
     return pulls, pushes
 
 
-def iterate_push_pull(matrices):
+def iterate_push_pull(matrices, relayed_counts):
     """Yield the models after each round of push-pull, with one row for each worker."""
     models, gradients, trackers = np.zeros((3, *CENTERS.shape))
-    weights = np.ones((WORKER_COUNT, 1))
+    weights, averages = np.ones((2, WORKER_COUNT, 1))
     for pulls, pushes in matrices:
         new_gradients = CURVATURES * (models - CENTERS)
         innovations, gradients = new_gradients - gradients, new_gradients
-        models = models - LEARNING_RATE * (trackers / np.maximum(weights, 1) + innovations)
+        averages = np.maximum(0.95 * averages + 0.05 * weights, np.maximum(weights / 2, 1))
+        step_sizes = LEARNING_RATE / np.maximum(averages, relayed_counts[:, None])
+        models = models - step_sizes * (trackers + innovations)
         yield models
         models = pulls @ models
         trackers = pushes @ (trackers + innovations)
@@ -75,13 +78,15 @@ def iterate_push_pull(matrices):
 def test_cores_in_lockstep_reproduce_the_matrix_form(topology):
     tracking = TrackingConfig(smoothing=0, share_bits=64)
     settings = ProtocolSettings(rounds=1000, network=FREQUENT_REROUTING, tracking=tracking)
-    cluster = LockstepCluster(create_quadratic_scenario(settings, topology))
+    scenario = create_quadratic_scenario(settings, topology)
+    cluster, plan = LockstepCluster(scenario), RoutePlan(settings, scenario.create_membership())
     matrices, models = [], []
     for _ in range(100):
-        matrices.append(read_matrices(cluster.run_round()))
+        matrices.append(read_matrices(cluster.run_round(), plan.mixing_weights))
         models.append([core.published.model for core in cluster.cores])
     for pulls, pushes in matrices:
         assert (pulls.sum(axis=1) == 1).all()
         assert (pushes.sum(axis=0) == 1).all()
     assert len({pushes.tobytes() for _, pushes in matrices}) > 10
-    np.testing.assert_allclose(models, list(iterate_push_pull(matrices)), rtol=0, atol=1e-9)
+    expected = list(iterate_push_pull(matrices, plan.relayed_counts))
+    np.testing.assert_allclose(models, expected, rtol=0, atol=1e-9)

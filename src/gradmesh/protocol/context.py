@@ -55,7 +55,7 @@ class WorkerContext:
         self.has_quorum = False
         self.delivery = Delivery(state, self.tagger)
         self.commits = CommitWriter(state)
-        self.mixer = Mixer(state, settings.tracking.mixing_weight)
+        self.mixer = Mixer(state)
         self.heartbeats = HeartbeatTable(
             self.index, self.verifier, nonce, state.progress.commit_index
         )
@@ -190,6 +190,7 @@ class WorkerContext:
         self.heartbeats.set_membership(self.membership)
         self.audit_table.grow(len(self.heartbeats.rows))
         router = Router(self.settings, self.membership, self.index)
+        self.mixer.mixing_weight = router.mixing_weight
         self.neighborhood = Neighborhood(router, self.heartbeats, self.limits, self.nonce)
         self.state.signed_amendments = list(self.membership.signed_amendments)
         self.commits.is_checkpoint_required = True

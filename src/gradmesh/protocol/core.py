@@ -89,6 +89,10 @@ class WorkerCore:
     def get_status(self, now: float) -> WorkerStatus:
         return create_status(self._context, now)
 
+    def get_trace(self) -> bytes:
+        """Return this worker's input to `measure_applied_weights`."""
+        return self._context.state.trace.encode_events()
+
     def request_stop(self) -> None:
         """Finish the round in progress and write a checkpoint."""
         if not self._is_stopping:

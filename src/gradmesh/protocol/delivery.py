@@ -22,6 +22,7 @@ from gradmesh.protocol.accounts import (
 from gradmesh.protocol.messages import Generation, ProtocolViolationError, Push, Receipt, ResetCause
 from gradmesh.protocol.state import WorkerState
 from gradmesh.protocol.tags import Tagger, TagKind
+from gradmesh.protocol.trace import Operation
 
 # A receiver refuses shares while its balance exceeds this, so the int64 values cannot overflow.
 _MAX_BALANCE_BITS = 61
@@ -80,6 +81,7 @@ class Delivery:
     def join_generation(self, generation: Generation) -> None:
         if generation.number > self._ledger.generation.number:
             self._ledger.record(GenerationStarted(generation, self._state.progress.position))
+            self._state.trace.add_event(Operation.RESET)
 
     def join_snapshot(self, snapshot_index: int) -> None:
         if snapshot_index > self._ledger.snapshot_index:
@@ -97,6 +99,7 @@ class Delivery:
         tags = self._create_tag(TagKind.PUSH, peer, sequence, checksum), link.receipt_tag
         push = Push(sequence, checksum, ledger.generation, ledger.snapshot_index, share, *tags)
         ledger.record(PushSent(peer, push))
+        self._state.trace.add_event(Operation.SEND, peer, push.sequence)
 
     def receive_push(self, peer: int, push: Push) -> None:
         """Apply `push` if it is the next on its link. A push without a share is refused.
@@ -127,6 +130,8 @@ class Delivery:
         self.join_snapshot(push.snapshot_index)
         tag = self._create_tag(TagKind.RECEIPT, peer, push.sequence)
         self._ledger.record(PushReceived(peer, push, fraction, tag))
+        accepted = fraction / WHOLE_FRACTION
+        self._state.trace.add_event(Operation.RECEIVE, peer, push.sequence, accepted)
 
     def receive_receipt(self, peer: int, receipt: Receipt) -> None:
         """Settle the pending push if `receipt` is for it.

@@ -55,7 +55,7 @@ class Neighborhood:
     """
 
     def __init__(self, router: Router, table: HeartbeatTable, limits: Limits, seed: int) -> None:
-        self._router = router
+        self.router = router
         self._table = table
         self._limits = limits
         self._epochs: tuple[int, ...] = ()
@@ -82,10 +82,10 @@ class Neighborhood:
 
     def update_neighbors(self, position: int, now: float, *, is_forced: bool = False) -> None:
         """Select the neighbors again if an epoch has ended, or because links have changed."""
-        epochs = self._router.get_epochs(position)
+        epochs = self.router.get_epochs(position)
         if is_forced or epochs != self._epochs:
             self._epochs = epochs
-            self.neighbors = self._router.select_neighbors(
+            self.neighbors = self.router.select_neighbors(
                 position, lambda peer: self._is_usable(peer, now)
             )
 
@@ -101,7 +101,7 @@ class Neighborhood:
         The cursor visits every dialable peer, so a dead worker receives about one probe a tick
         from the whole cluster. A worker without neighbors probes in every tick.
         """
-        peers = self._router.dialable_peers
+        peers = self.router.dialable_peers
         if not peers:
             return None
         self._probe_cursor += 1

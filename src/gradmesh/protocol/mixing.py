@@ -31,9 +31,9 @@ class Mixer:
         superseding_models: The latest model from each peer that should replace the own model.
     """
 
-    def __init__(self, state: WorkerState, mixing_weight: float) -> None:
+    def __init__(self, state: WorkerState) -> None:
         self._state = state
-        self._mixing_weight = mixing_weight
+        self.mixing_weight = 0.0
         self.stale_rounds = 0
         self.pulled_models: dict[int, PulledModel] = {}
         self.superseding_models: dict[int, PulledModel] = {}
@@ -58,6 +58,13 @@ class Mixer:
             return False
         return model.is_final or model.model_round > self._model_round + self.stale_rounds
 
+    def list_weights(self) -> list[tuple[int, int, float]]:
+        """Return the peer, the `model_round` and the weight of each model in the next mix."""
+        return [
+            (peer, model.model_round, self._compute_weight(len(self.pulled_models)))
+            for peer, model in self.pulled_models.items()
+        ]
+
     def mix_models(self) -> FloatVector:
         """Return a new array with the mixed model. Each pulled model gets the mixing weight."""
         models = [model.parameters for model in self.pulled_models.values()]
@@ -66,11 +73,14 @@ class Mixer:
         if not models:
             return own_model.copy()
         # Mixing differences leaves equal models bit-identical, which frozen parameters rely on.
-        weight = (1 - (1 - self._mixing_weight) ** len(models)) / len(models)
+        weight = self._compute_weight(len(models))
         mixed = add_difference(own_model, models[0], own_model, weight)
         for model in models[1:]:
             add_difference(mixed, model, own_model, weight, output=mixed)
         return mixed
+
+    def _compute_weight(self, model_count: int) -> float:
+        return (1 - (1 - self.mixing_weight) ** model_count) / model_count
 
     @property
     def _model_round(self) -> int:

@@ -9,6 +9,7 @@ from gradmesh.protocol.clock import ClusterView, compute_snapshot_index
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.exchange import Exchange
 from gradmesh.protocol.steps import StepResult, StepTask
+from gradmesh.protocol.trace import Operation
 
 # A worker waits after this many rounds without a message from any peer.
 _MAX_ISOLATED_ROUNDS = 4
@@ -30,6 +31,7 @@ class RoundRunner:
     def __init__(self, context: WorkerContext, exchange: Exchange) -> None:
         self._context = context
         self._exchange = exchange
+        self._scaler = tracking.DirectionScaler()
         self._is_model_recent = False
         self._stale_since = math.inf
         self._discard_count = 0
@@ -52,14 +54,20 @@ class RoundRunner:
         # Without a majority in view, a model looks recent however many rounds it has missed.
         self._is_model_recent = view.has_majority and not is_stale
         context.isolated_round_count += 1
+        for peer, model_round, weight in context.mixer.list_weights():
+            state.trace.add_event(Operation.PULL, peer, model_round, weight)
+        relayed_count = context.neighborhood.router.relayed_count
         self.task = StepTask(
             context.mixer.mix_models(),
             tracking.compute_correction(state),
             min(max(state.progress.position, view.clock), context.settings.rounds - 1),
             state.progress.step_index,
             context.commits.is_compaction_due,
+            float(self._scaler.update_scale(tracking.get_push_sum_weight(state), relayed_count)),
         )
-        return self.task
+        task = self.task
+        state.trace.add_event(Operation.STEP, 0, task.schedule_round, task.direction_scale)
+        return task
 
     def finish(self, task: StepTask, result: StepResult, now: float) -> None:
         """Advance the clock, take the new model and gradient, and log this round's push."""
@@ -79,6 +87,7 @@ class RoundRunner:
         progress.loss = smoothing * progress.loss + (1 - smoothing) * float(result.loss)
         if view.has_majority and self._is_model_recent:
             progress.model_round = max(progress.model_round, task.schedule_round + 1)
+        state.trace.add_event(Operation.PUBLISH, 0, progress.model_round)
         tracking.update_gradient(state, result.gradient, context.settings.tracking)
         peer = self._exchange.select_push_target(now)
         if peer is not None:

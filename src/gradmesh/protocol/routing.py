@@ -1,60 +1,35 @@
-"""The seeded routing schedule.
-
-Every worker derives the same permutation of each site's dialable workers for a slot and an epoch.
-Inside a site, a dialable worker dials its successor in the permutation, so each slot is one cycle
-through the site and the pulls are doubly stochastic. Other dialers spread evenly over the
-permutation. Every second slot crosses sites. Slots change epoch at different rounds, so a worker never
-replaces all its connections at once.
-"""
+"""One worker's neighbors: the peers of the route plan, and their replacements."""
 
 from collections.abc import Callable, Iterator
 
-import numpy as np
-import xxhash
-
-from gradmesh.kernels.hashing import generate_integers
+from gradmesh.protocol.gossip import Indexes
 from gradmesh.protocol.membership import Membership
+from gradmesh.protocol.route_plan import NO_TARGET, RoutePlan
 from gradmesh.protocol.settings import ProtocolSettings
+
+_MAX_SKIPPED_PEERS = 8
 
 
 class Router:
     """The schedule of one worker, for one version of the membership."""
 
     def __init__(self, settings: ProtocolSettings, membership: Membership, index: int) -> None:
-        self._seed = settings.seed
-        self._slot_count = settings.network.neighbor_count
-        self._reroute_rounds = settings.network.reroute_rounds
+        self._plan = RoutePlan(settings, membership)
+        self._membership = membership
         self._index = index
-        member = membership.members.get(index)
-        dials = membership.sites[member.site].dials if member else ()
-        self._groups = {
-            site: workers
-            for site, workers in membership.group_dialable_workers().items()
-            if site in dials and workers and workers != [index]
-        }
-        self._local_sites = [site for site in self._groups if member and site == member.site]
-        # Listing sites cyclically from the own one makes each rotation a matching between sites.
-        names = list(membership.sites)
-        start = names.index(member.site) if member else 0
-        self._remote_sites = [s for s in names[start + 1 :] + names[:start] if s in self._groups]
-        self._rank = sum(
-            other.index < index and other.site == member.site
-            for other in membership.members.values()
-            if member
-        )
+        self._targets: dict[int, tuple[int, Indexes]] = {}
+        self.get_epochs = self._plan.get_epochs
+        # A worker that an amendment is yet to add has no row in the plan, and runs no round.
+        self.mixing_weight = float(self._plan.mixing_weights.take(index, mode="clip"))
+        self.relayed_count = float(self._plan.relayed_counts.take(index, mode="clip"))
         self.dialable_peers = [
-            peer for workers in self._groups.values() for peer in workers if peer != index
+            p for p in sorted(membership.members) if membership.can_dial(index, p)
         ]
-
-    def get_epochs(self, position: int) -> tuple[int, ...]:
-        """Return each slot's epoch at a position on the cluster clock."""
-        return tuple(
-            (position + slot * self._reroute_rounds // self._slot_count) // self._reroute_rounds
-            for slot in range(self._slot_count)
-        )
 
     def select_neighbors(self, position: int, is_usable: Callable[[int], bool]) -> list[int]:
         """Return the first usable candidate of each slot. A peer may fill several slots."""
+        if not self.dialable_peers:
+            return []
         selected = (
             next(filter(is_usable, self._iterate_candidates(slot, epoch)), None)
             for slot, epoch in enumerate(self.get_epochs(position))
@@ -62,15 +37,28 @@ class Router:
         return [peer for peer in selected if peer is not None]
 
     def _iterate_candidates(self, slot: int, epoch: int) -> Iterator[int]:
-        rotation = (self._rank + epoch + slot // 2) % max(1, len(self._remote_sites))
-        remote_sites = self._remote_sites[rotation:] + self._remote_sites[:rotation]
-        if slot % 2:
-            sites = remote_sites + self._local_sites
-        else:
-            sites = self._local_sites + remote_sites
-        for site in sites:
-            workers = self._groups[site]
-            seed = xxhash.xxh3_64_intdigest(f"{self._seed}/{slot}/{epoch}/{site}".encode())
-            order = [workers[i] for i in np.argsort(generate_integers(seed, len(workers))).tolist()]
-            start = order.index(self._index) if self._index in order else self._rank % len(order)
-            yield from (peer for peer in order[start:] + order[:start] if peer != self._index)
+        if slot not in self._targets or self._targets[slot][0] != epoch:
+            self._targets[slot] = (epoch, self._plan.compute_targets(slot, epoch))
+        targets = self._targets[slot][1]
+        # Taking over the link of an unusable peer keeps a permutation of the remaining workers.
+        peer = planned_peer = int(targets[self._index])
+        for _ in range(_MAX_SKIPPED_PEERS):
+            if not self._membership.can_dial(self._index, peer):
+                break
+            yield peer
+            peer = int(targets[peer])
+        rotation = self._index + slot + epoch
+        for site in self._list_fallback_sites(planned_peer, rotation):
+            workers = self._plan.graph.groups[site]
+            start = rotation % len(workers)
+            yield from (peer for peer in workers[start:] + workers[:start] if peer != self._index)
+
+    def _list_fallback_sites(self, planned_peer: int, rotation: int) -> list[str]:
+        """Return the planned peer's site, then the remote sites, then the own site."""
+        graph, members = self._plan.graph, self._membership.members
+        own_site = members[self._index].site
+        remote_sites = graph.targets[own_site]
+        start = rotation % max(1, len(remote_sites))
+        planned_sites = [] if planned_peer == NO_TARGET else [members[planned_peer].site]
+        sites = dict.fromkeys([*planned_sites, *remote_sites[start:], *remote_sites, own_site])
+        return [site for site in sites if graph.can_dial(own_site, site)]

@@ -17,6 +17,7 @@ from gradmesh.errors import GradmeshError
 from gradmesh.protocol.accounts import Accounts, Entry
 from gradmesh.protocol.ledger import WEIGHT_INDEX, Ledger, compute_ledger_size
 from gradmesh.protocol.messages import Generation
+from gradmesh.protocol.trace import Trace
 
 STATE_FORMAT_VERSION = 1
 
@@ -89,6 +90,7 @@ class WorkerState:
         model: Replaced, never modified in place.
         gradient: The latest local gradient, in the ledger's layout with a weight of 1.
         smoothed_gradient: Its moving average, in the same layout.
+        trace: The operations that this process has applied. No record holds it.
     """
 
     job_id: str
@@ -100,6 +102,7 @@ class WorkerState:
     smoothed_gradient: FloatVector
     solver_state: bytes | None = None
     signed_amendments: list[bytes] = field(default_factory=list)
+    trace: Trace = field(default_factory=Trace)
 
     def encode_commit(self, model: bytes | None) -> bytes:
         return _encode_record(Commit(self.progress, self.ledger.uncommitted_entries, model))

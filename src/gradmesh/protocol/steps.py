@@ -16,6 +16,7 @@ class StepTask:
         schedule_round: The position on the cluster clock that selects the learning rate.
         step_index: The number of minibatches consumed so far, which is the data position.
         include_solver_state: Whether the result must carry the solver state for a checkpoint.
+        direction_scale: The factor, at most 1, of the corrected gradient.
     """
 
     model: FloatVector
@@ -23,6 +24,7 @@ class StepTask:
     schedule_round: int
     step_index: int
     include_solver_state: bool = False
+    direction_scale: float = 1.0
 
 
 @dataclass(frozen=True, slots=True)

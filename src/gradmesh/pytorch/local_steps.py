@@ -71,6 +71,7 @@ class LocalSteps:
         self._table_directions = {table: torch.empty_like(table) for table in tables}
         self._slots: list[_Slot] = []
         self._remaining_step_count = 0
+        self._direction_scale = 1.0
 
     @property
     def is_round_complete(self) -> bool:
@@ -95,6 +96,7 @@ class LocalSteps:
             if tensor.requires_grad and tensor in self._optimized
         ]
         self._remaining_step_count = self._step_count
+        self._direction_scale = task.direction_scale
 
     @torch.no_grad()
     def apply_step(self) -> None:
@@ -105,7 +107,7 @@ class LocalSteps:
             is_table = slot.parameter in self._table_directions
             direction = self._accumulate_table(slot) if is_table else self._correct_gradient(slot)
             if direction is not None:
-                values = direction.reshape(-1)
+                values = direction.mul_(self._direction_scale).reshape(-1)
                 squared_norm += values.dot(values)
                 if slot.parameter in self._sparse_only:
                     direction = direction.to_sparse(1)

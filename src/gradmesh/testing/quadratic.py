@@ -23,7 +23,8 @@ class QuadraticSolver:
 
     def run_steps(self, task: StepTask) -> StepResult:
         gradient = self.curvature * (task.model - self.center)
-        model = task.model - self.learning_rate * (gradient + task.correction)
+        step_size = self.learning_rate * task.direction_scale
+        model = task.model - step_size * (gradient + task.correction)
         loss = float(gradient @ (task.model - self.center)) / 2
         return StepResult(model, gradient, loss, 1, b"" if task.include_solver_state else None)
 

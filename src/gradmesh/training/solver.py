@@ -48,18 +48,20 @@ class _MinibatchSolver:
         learning_rate = compute_learning_rate(self._config, task.schedule_round)
         model = task.model
         correction = task.correction.astype(model.dtype, copy=False)
-        squared_correction = correction * correction
-        correction_square_sum = float(squared_correction.sum())
         gradient_sum = np.zeros_like(model)
         loss_sum = 0.0
         for step_index in range(task.step_index, task.step_index + step_count):
-            loss, direction = self._compute_gradient(model, step_index)
+            loss, gradient = self._compute_gradient(model, step_index)
             loss_sum += loss
-            gradient_sum += direction
-            direction += correction
+            gradient_sum += gradient
+            direction = gradient + correction
+            direction *= task.direction_scale
+            # The scale is part of the correction, so Adam does not normalize it away.
+            change = np.subtract(direction, gradient, out=gradient)
             # A squared norm is finite only if every element and its square are.
-            if math.isfinite(direction @ direction + correction_square_sum):
-                self._optimizer.apply_step(model, direction, learning_rate, squared_correction)
+            if math.isfinite(direction @ direction + change @ change):
+                squared_change = np.square(change, out=change)
+                self._optimizer.apply_step(model, direction, learning_rate, squared_change)
         gradient_sum /= step_count
         return StepResult(
             model=model,
