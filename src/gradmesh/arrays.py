@@ -13,3 +13,8 @@ if TYPE_CHECKING:
 else:
     # msgspec encodes both types alike, and decodes a memoryview field without a copy.
     Buffer = memoryview
+
+
+def view_bytes(array: NDArray[Any]) -> memoryview:
+    """Return the bytes of a contiguous array without a copy."""
+    return array.view(np.uint8).data

@@ -55,9 +55,14 @@ def encode_delta(target, base):
 def transfer_residues(model, own_model, exponents):
     """Return what the receiver decodes, if no hash collides and no exponent is raised."""
     steps = np.ldexp(1.0, np.frombuffer(exponents, np.uint8).astype(int) - EXPONENT_BIAS)
-    steps = steps.repeat(GROUP_SIZE)[: len(model)]
-    cells = np.rint(model / steps)
-    offsets = split_blocks(cells - np.rint(own_model / steps))
+    steps = steps.repeat(GROUP_SIZE // BLOCK_SIZE)[: -(-len(model) // BLOCK_SIZE), None]
+    blocks, own_blocks = split_blocks(model.astype(np.float64)), split_blocks(own_model)
+    whole_steps = np.ldexp(1.0, np.frexp(np.abs(blocks).max(axis=1, keepdims=True) * (1 / 127))[1])
+    is_whole, steps = whole_steps < steps, np.minimum(whole_steps, steps)
+    cells = np.rint(blocks / steps)
+    offsets = cells - np.rint(own_blocks / steps)
     is_in_range = ((offsets >= -128) & (offsets <= 127)).all(axis=1, keepdims=True)
-    is_decoded = (is_in_range & (offsets != 0)).ravel()[: len(model)]
-    return np.where(is_decoded, cells * steps, own_model).astype(model.dtype)
+    is_far = np.abs(cells * steps - own_blocks) > steps / 2
+    is_decoded = np.where(is_whole, is_far, is_in_range & (offsets != 0))
+    decoded = np.where(is_decoded, cells * steps, own_blocks)
+    return decoded.ravel()[: len(model)].astype(model.dtype)

@@ -107,6 +107,7 @@ def test_deltas_are_bit_identical_and_replay_exactly(dtype, size):
 def test_residues_decode_or_keep_the_own_block(dtype, size):
     rng = np.random.default_rng(0)
     own_model = rng.standard_normal(size).astype(dtype)
+    own_model[1000:2000] /= 1000
     model = own_model + rng.standard_t(3, size).astype(dtype) / 100
     exponents = residues.create_initial_exponents(size)
     decoded = residues.decode_residues(residues.encode_residues(model, exponents), own_model)
@@ -126,6 +127,12 @@ def test_residue_error_adapts_to_the_distance(dtype, distance):
         exponents = decoded.next_exponents
     assert np.abs(decoded.parameters - model).max() < distance / 10
     assert decoded.squared_error < 10_000 * (distance / 10) ** 2
+
+
+@pytest.mark.parametrize("count", [1, 2, 3, 4, 7])
+def test_median_matches(dtype, count):
+    rows = np.random.default_rng(0).standard_normal((count, 70_000)).astype(dtype)
+    assert vectors.compute_median(list(rows)) == pytest.approx(np.median(rows, axis=0), abs=1e-6)
 
 
 def test_equal_values_keep_their_bits(dtype):
@@ -156,7 +163,7 @@ def test_wrong_sizes_and_types_are_refused(dtype):
         lambda: shares.convert_balance(np.zeros(64, np.int64), values),
         lambda: deltas.apply_delta(values, bytes(65)),
         lambda: residues.encode_residues(values, b""),
-        lambda: residues.decode_residues(bytes(67), values),
+        lambda: residues.decode_residues(bytes(68), values),
     ]:
         with pytest.raises((ValueError, TypeError), match=r"expected|argument|contiguous"):
             call()

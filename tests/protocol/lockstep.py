@@ -1,5 +1,7 @@
 """Drives real cores by hand, with instant commits and a perfect network."""
 
+import copyreg
+
 from gradmesh.protocol.actions import Persist, Send
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.heartbeats import Phase
@@ -9,6 +11,9 @@ from gradmesh.protocol.state import create_state
 ROUND_SECONDS = 0.01
 # The consensus phase pulls again after every reply, so without a limit time would stand still.
 MAX_HOP_COUNT = 10
+
+# Decoded shares and models are views, and tests deep-copy clusters.
+copyreg.pickle(memoryview, lambda view: (bytes, (bytes(view),)))
 
 
 class LockstepCluster:

@@ -7,6 +7,7 @@ import socket
 
 import pytest
 
+from gradmesh.chunks import Chunks
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.transport.certificates import issue_certificate
 from gradmesh.transport.connection import Connection
@@ -45,6 +46,23 @@ async def test_frames_of_all_sizes_arrive_in_order(mesh):
     for payload in payloads:
         assert await listener.requests.get() == (0, payload)
         assert await dialer.replies.get() == (1, payload)
+
+
+@run_with_mesh
+async def test_ordinary_frames_overtake_bulk_frames(mesh):
+    dialer = await mesh.start_worker(0, max_frame_bytes=40_000_000)
+    listener = await mesh.start_worker(1, max_frame_bytes=40_000_000)
+    await dialer.check_echo(1)
+    await listener.requests.get()
+    listener.is_echoing = False
+    payloads = [random.Random(size).randbytes(size) for size in (40_000_000, 300_000)]
+    for payload in payloads:
+        dialer.endpoint.send_request(1, Chunks([payload]))
+    assert dialer.endpoint.has_bulk_frame(1, is_request=True)
+    dialer.endpoint.send_request(1, b"heartbeat")
+    for expected in (b"heartbeat", *payloads):
+        assert bytes((await listener.requests.get())[1]) == expected
+    assert not dialer.endpoint.has_bulk_frame(1, is_request=True)
 
 
 @run_with_mesh

@@ -148,8 +148,9 @@ def _find_lost_workers(incidents: set[Incident], generation: int) -> tuple[int, 
 
 
 def _measure_gradient_sum(states: Mapping[int, WorkerState], generation: int) -> float:
+    """Estimate the norm from projections. Only the scale of a nonzero error depends on it."""
     gradient_sum = sum(
-        state.gradient[: len(state.model)].astype(np.float64)
+        np.array(state.gradient_projection)
         for state in states.values()
         if state.ledger.generation.number == generation
     )

@@ -3,10 +3,11 @@
 The sender rounds each value to a grid and sends its cell index modulo 256. The receiver takes the
 nearest cell to its own value with that residue. It chooses the grid's step for each group of
 `GROUP_SIZE` values from the distances in earlier pulls, so the error shrinks with the disagreement.
-journal/pull-compression.md compares the alternatives.
+A block whose values fit in 8 bits on a finer grid is sent whole on that grid, so small values keep
+their precision beside large ones. journal/pull-compression.md compares the alternatives.
 
-Encoding: an exponent byte for each group, then for each block of 64 values their residues and a
-16-bit hash of their cell indexes. The step is `2**(exponent - EXPONENT_BIAS)`.
+Encoding: an exponent byte for each group, then for each block of 64 values their residues, a
+16-bit hash of their cell indexes and their exponent. A step is `2**(exponent - EXPONENT_BIAS)`.
 """
 
 from typing import NamedTuple

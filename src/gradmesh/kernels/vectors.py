@@ -1,5 +1,6 @@
 """Operations on float32 and float64 vectors. Each is one pass, with float64 arithmetic."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -8,6 +9,7 @@ from numpy.typing import NDArray
 from gradmesh.arrays import FloatVector
 from gradmesh.kernels import _native
 
+_MEDIAN_SLICE_SIZE = 2**16
 PROJECTION_SIZE = 8
 
 
@@ -45,3 +47,18 @@ def add_difference(
     output = np.empty_like(start) if output is None else output
     _native.add_difference(output, start, target, origin, weight)
     return output
+
+
+def compute_median(vectors: Sequence[FloatVector]) -> FloatVector:
+    """Return the median of each coordinate, in bounded memory."""
+    median = np.empty_like(vectors[0])
+    for start in range(0, len(median), _MEDIAN_SLICE_SIZE):
+        rows = [vector[start : start + _MEDIAN_SLICE_SIZE] for vector in vectors]
+        # An odd-even transposition sort of whole rows is several times faster than np.median.
+        for phase in range(len(rows)):
+            for index in range(phase % 2, len(rows) - 1, 2):
+                left, right = rows[index : index + 2]
+                rows[index : index + 2] = np.minimum(left, right), np.maximum(left, right)
+        lower, upper = rows[(len(rows) - 1) // 2], rows[len(rows) // 2]
+        add_difference(lower, upper, lower, 0.5, median[start : start + _MEDIAN_SLICE_SIZE])
+    return median

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from gradmesh.chunks import Chunks
 from gradmesh.protocol.messages import Message
 
 
@@ -21,7 +22,7 @@ class Persist:
     discard the core and recover a new one from the disk.
     """
 
-    record: bytes
+    record: bytes | Chunks
     is_checkpoint: bool
 
 

@@ -6,7 +6,10 @@ Messages and status reports are built from `CommitWriter.published`, never from 
 import copy
 from dataclasses import dataclass
 
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import FloatVector, view_bytes
+from gradmesh.chunks import Chunks
+from gradmesh.kernels.deltas import encode_delta
+from gradmesh.kernels.vectors import add_difference
 from gradmesh.protocol.actions import Persist
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Generation
@@ -15,6 +18,8 @@ from gradmesh.protocol.state import Progress, WorkerState
 
 # The log is compacted when its commits are this many times the size of its checkpoint.
 _COMPACTION_RATIO = 8
+# The ratio for a large model, whose recovery time is proportional to the size of its log.
+_COMPRESSED_COMPACTION_RATIO = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,7 +31,6 @@ class Publication:
     generation: Generation
     phase: Phase
     model: FloatVector
-    model_bytes: bytes
     audit_report: Report | None
     has_round: bool
 
@@ -37,10 +41,17 @@ class CommitWriter:
     Attributes:
         published: The latest durable commit, or None if this incarnation has none in this process.
         is_checkpoint_required: Makes the next commit a checkpoint.
+        is_compressed: Whether the model is large, so that commits and pulls have 8 bits a value.
     """
 
-    def __init__(self, state: WorkerState) -> None:
+    def __init__(self, state: WorkerState, large_model_parameters: int) -> None:
         self._state = state
+        self.is_compressed = len(state.model) >= large_model_parameters
+        self._ratio = _COMPRESSED_COMPACTION_RATIO if self.is_compressed else _COMPACTION_RATIO
+        self._delta: bytes | None = None
+        self._rounded_model: FloatVector | None = None
+        self._exact_model: FloatVector | None = None
+        self._is_final_commit_required = False
         self._latest: Publication | None = None
         self._checkpoint_bytes = 0
         self._commit_bytes = 0
@@ -50,7 +61,11 @@ class CommitWriter:
 
     @property
     def is_compaction_due(self) -> bool:
-        return self._commit_bytes > _COMPACTION_RATIO * self._checkpoint_bytes
+        return self._commit_bytes > self._ratio * self._checkpoint_bytes
+
+    @property
+    def is_commit_required(self) -> bool:
+        return self.is_checkpoint_required or self._is_final_commit_required
 
     @property
     def has_changes(self) -> bool:
@@ -63,7 +78,28 @@ class CommitWriter:
         )
 
     def is_urgent(self, phase: Phase) -> bool:
-        return self.is_checkpoint_required or self._latest is None or self._latest.phase != phase
+        return self.is_commit_required or self._latest is None or self._latest.phase != phase
+
+    def require_final_commit(self) -> None:
+        """A large model keeps its last checkpoint, which has the only copy of the solver state."""
+        self._is_final_commit_required = True
+        self.is_checkpoint_required |= not self.is_compressed
+
+    def update_model(self, model: FloatVector) -> None:
+        """Set the model. A large one is rounded to what a delta restores exactly."""
+        state = self._state
+        self._delta = self._rounded_model = self._exact_model = None
+        if self.is_compressed and self._latest and self._latest.model is state.model:
+            self._delta, self._rounded_model = encode_delta(model, state.model)
+            model, self._exact_model = self._rounded_model, model
+        state.model = model
+
+    def add_rounding_error(self, model: FloatVector) -> FloatVector:
+        """Add what `update_model` rounded away to `model`, so that small steps accumulate."""
+        exact_model, self._exact_model = self._exact_model, None
+        if exact_model is not None and self._rounded_model is self._state.model:
+            add_difference(model, exact_model, self._state.model, 1.0, output=model)
+        return model
 
     def withdraw(self) -> None:
         """Stop publishing the previous incarnation, including a commit in flight."""
@@ -71,26 +107,19 @@ class CommitWriter:
         self.is_checkpoint_required = True
 
     def begin(self, phase: Phase, *, has_round: bool) -> Persist:
-        state, latest = self._state, self._latest
+        state = self._state
         state.progress.commit_index += 1
-        is_model_new = latest is None or state.model is not latest.model
-        model_bytes = latest.model_bytes if latest and not is_model_new else state.model.tobytes()
         # A training worker normally compacts earlier, in the round that returns its solver state.
-        is_overdue = self._commit_bytes > 2 * _COMPACTION_RATIO * self._checkpoint_bytes
+        is_overdue = self._commit_bytes > 2 * self._ratio * self._checkpoint_bytes
         is_checkpoint = self.is_checkpoint_required or is_overdue
-        if is_checkpoint:
-            record = state.encode_checkpoint(model_bytes)
-            self._checkpoint_bytes, self._commit_bytes = len(record), 0
-        else:
-            record = state.encode_commit(model_bytes if is_model_new else None)
-            self._commit_bytes += len(record)
+        record = self._encode_checkpoint() if is_checkpoint else self._encode_commit()
+        self._delta, self._is_final_commit_required = None, False
         self._latest = Publication(
             state.incarnation,
             copy.copy(state.progress),
             state.ledger.generation,
             phase,
             state.model,
-            model_bytes,
             create_report(state.incarnation, state.ledger, len(state.signed_amendments)),
             has_round,
         )
@@ -101,3 +130,18 @@ class CommitWriter:
         self.is_in_flight = False
         self.published = self._latest
         return self.published
+
+    def _encode_checkpoint(self) -> bytes | Chunks:
+        record = self._state.encode_checkpoint(gradient_bits=8 if self.is_compressed else 64)
+        self._checkpoint_bytes, self._commit_bytes = len(record), 0
+        if self.is_compressed:
+            self._state.solver_state = None
+        return record
+
+    def _encode_commit(self) -> bytes | Chunks:
+        model = self._state.model
+        delta = self._delta if self._rounded_model is model else None
+        is_logged = delta is not None or (self._latest is not None and self._latest.model is model)
+        record = self._state.encode_commit(None if is_logged else view_bytes(model), delta)
+        self._commit_bytes += len(record)
+        return record

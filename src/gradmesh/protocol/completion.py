@@ -48,9 +48,12 @@ class Completion:
     def run_averaging_round(self, now: float) -> None:
         context, state = self._context, self._context.state
         models = context.mixer.pulled_models
-        distance = max(measure_distance(model.parameters, state.model) for model in models.values())
+        distance = max(
+            measure_distance(model.parameters, state.model, model.squared_error)
+            for model in models.values()
+        )
         self._swept_peers.update(models)
-        state.model = context.mixer.mix_models()
+        context.commits.update_model(context.mixer.mix_models())
         # A count of -1 excludes the sweep in progress.
         if distance > context.settings.tracking.consensus_tolerance / _PATH_LENGTH_ALLOWANCE:
             self._close_sweep_count = self._confirming_sweep_count = -1

@@ -54,7 +54,7 @@ class WorkerContext:
         self.isolated_round_count = 0
         self.has_quorum = False
         self.delivery = Delivery(state, self.tagger)
-        self.commits = CommitWriter(state)
+        self.commits = CommitWriter(state, settings.tracking.large_model_parameters)
         self.mixer = Mixer(state)
         self.heartbeats = HeartbeatTable(
             self.index, self.verifier, nonce, state.progress.commit_index

@@ -84,7 +84,7 @@ class WorkerCore:
         context = self._context
         if not self._is_stopping or self._rounds.task or context.commits.is_in_flight:
             return False
-        return context.phase == Phase.RECOVERING or not context.commits.is_checkpoint_required
+        return context.phase == Phase.RECOVERING or not context.commits.is_commit_required
 
     def get_status(self, now: float) -> WorkerStatus:
         return create_status(self._context, now)
@@ -94,9 +94,10 @@ class WorkerCore:
         return self._context.state.trace.encode_events()
 
     def request_stop(self) -> None:
-        """Finish the round in progress and write a checkpoint."""
+        """Finish the round in progress and commit it."""
         if not self._is_stopping:
-            self._is_stopping = self._context.commits.is_checkpoint_required = True
+            self._is_stopping = True
+            self._context.commits.require_final_commit()
 
     def handle_amendments(self, signed_amendments: list[bytes]) -> None:
         """Apply an operator's amendments. Raise ValueError if a signature is invalid."""
@@ -153,7 +154,8 @@ class WorkerCore:
         if self._context.phase == Phase.TRAINING:
             self._rounds.finish(task, result, now)
             self._has_uncommitted_round = True
-            self._context.commits.is_checkpoint_required |= self._is_stopping
+            if self._is_stopping:
+                self._context.commits.require_final_commit()
 
     def poll(self, now: float) -> list[Action]:
         """Run timers and phase changes, and return the actions that have accumulated."""

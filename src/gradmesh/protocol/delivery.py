@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import WHOLE_FRACTION
-from gradmesh.kernels.sketches import compute_projection, sketch_share
+from gradmesh.kernels.sketches import sketch_share
 from gradmesh.protocol.accounts import (
     GenerationStarted,
     OutboundLink,
@@ -85,8 +85,7 @@ class Delivery:
 
     def join_snapshot(self, snapshot_index: int) -> None:
         if snapshot_index > self._ledger.snapshot_index:
-            gradient = self._state.gradient[: len(self._state.model)]
-            projection = tuple(compute_projection(gradient).tolist())
+            projection = self._state.gradient_projection
             self._ledger.record(SnapshotTaken(snapshot_index, projection))
 
     def log_push(self, peer: int, share: bytes) -> None:

@@ -4,12 +4,14 @@ There is no retransmission timer for large payloads. A small request asks first,
 whether an earlier push or pull on the same link was lost.
 """
 
+from gradmesh.arrays import view_bytes
 from gradmesh.protocol.actions import Send
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.control import ControlPlane
 from gradmesh.protocol.delivery import Outbox, StaleStateError
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Message, ProtocolViolationError, Reply, Request
+from gradmesh.protocol.pulls import PullCodec
 
 # Audit reports change rarely, so only one request in this many carries them.
 _AUDIT_GOSSIP_INTERVAL = 5
@@ -22,6 +24,7 @@ class Exchange:
         self._context = context
         self._control = control
         self._request_count = 0
+        self._pulls = PullCodec(context)
         self._slot_cursor = context.index
 
     def handle_message(self, peer: int, message: Message, now: float) -> None:
@@ -81,6 +84,10 @@ class Exchange:
                 for peer in context.delivery.durable.pushes
                 if peer not in neighbors and links[peer].unanswered_count < 2
             }
+        if pull_peer is not None and context.commits.is_compressed:
+            # A separate request lets the model come back while the push is still going out.
+            self._send_request(pull_peer, now, is_pull=True)
+            peers, pull_peer = peers - {pull_peer} | push_peers, None
         for peer in sorted(peers):
             self._send_request(peer, now, is_pull=peer == pull_peer, has_push=peer in push_peers)
 
@@ -123,7 +130,8 @@ class Exchange:
             reply.received_sequence = context.delivery.get_receipt(peer).sequence
             reply.receipt = context.delivery.durable.receipts.get(peer)
             reply.needs_model = replacements.request_model(peer, header, now)
-            reply.model = published.model_bytes if request.is_pull else None
+            if request.is_pull:
+                self._pulls.encode_model(request, reply, published)
         self._send(peer, reply)
 
     def _handle_reply(self, peer: int, reply: Reply, now: float) -> None:
@@ -131,7 +139,7 @@ class Exchange:
         link = context.neighborhood.links[peer]
         was_established = context.neighborhood.is_established(peer, now)
         link.note_reply(now)
-        if reply.request_id >= link.pull_request_id:
+        if reply.model or reply.request_id >= link.pull_request_id:
             link.pull_request_id = 0
         is_valid = self._control.receive_header(peer, header, now, is_two_way=True)
         link.peer_generation = header.generation.number if is_valid else -1
@@ -139,7 +147,7 @@ class Exchange:
         if reply.receipt and is_valid and gate.admit_transfer(reply.receipt, now):
             context.delivery.receive_receipt(peer, reply.receipt)
         if reply.model and context.phase != Phase.FINISHED:
-            context.mixer.add_model(peer, header, reply.model)
+            self._pulls.receive_model(peer, reply)
         if not context.neighborhood.neighbors:
             context.neighborhood.update_neighbors(
                 context.state.progress.position, now, is_forced=True
@@ -179,11 +187,12 @@ class Exchange:
         request = Request(header, self._request_count, neighborhood.is_established(peer, now))
         if is_pull:
             request.is_pull, link.pull_request_id = True, request.request_id
+            request.exponents = self._pulls.get_exponents(peer)
         if has_push:
             request.push = context.delivery.durable.pushes[peer]
             link.push_request_id = request.request_id
         if has_model and published:
-            request.model, link.model_request_id = published.model_bytes, request.request_id
+            request.model, link.model_request_id = view_bytes(published.model), request.request_id
         neighborhood.note_request(peer, now)
         self._send(peer, request)
 

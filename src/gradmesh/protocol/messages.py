@@ -10,6 +10,8 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
+from gradmesh.arrays import Buffer
+from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks, encode_payload
 from gradmesh.kernels.shares import WHOLE_FRACTION
 
 PROTOCOL_VERSION = 1
@@ -53,7 +55,7 @@ class Push(Struct, frozen=True, array_like=True, tag=0):
     checksum: Unsigned
     generation: Generation
     snapshot_index: Counter
-    share: bytes
+    share: Buffer
     tag: Unsigned = 0
     receipt_tag: Unsigned = 0
 
@@ -135,12 +137,13 @@ class Header(Struct, array_like=True):
 
 
 class Request(Struct, array_like=True, tag=2):
-    """A message from the dialer of a link.
+    """A message from the dialer of a link. A `request_id` of 0 implies no order on the link.
 
     Attributes:
         is_established: Whether a reply arrived recently. Otherwise the link may work in one
             direction only, and the request is no evidence that its sender takes part in the job.
         model: The dialer's model, only for a peer that reported `needs_model`.
+        exponents: In a pull, asks for residues on these grids instead of the exact model.
     """
 
     header: Header
@@ -148,7 +151,8 @@ class Request(Struct, array_like=True, tag=2):
     is_established: bool
     is_pull: bool = False
     push: Push | None = None
-    model: bytes | None = None
+    model: Buffer | None = None
+    exponents: bytes | None = None
 
 
 class Reply(Struct, array_like=True, tag=3):
@@ -157,6 +161,7 @@ class Reply(Struct, array_like=True, tag=3):
     Attributes:
         received_sequence: The last push received, committed or not. It controls retransmission.
         needs_model: Whether the sender's model is stale and it cannot pull a recent one.
+        has_residues: Whether `model` holds residues instead of exact values.
     """
 
     header: Header
@@ -164,14 +169,22 @@ class Reply(Struct, array_like=True, tag=3):
     received_sequence: Unsigned = 0
     receipt: Receipt | None = None
     needs_model: bool = False
-    model: bytes | None = None
+    model: Buffer | None = None
+    has_residues: bool = False
 
 
 Message = Request | Reply
 
-encode_message = msgspec.msgpack.Encoder().encode
 # Raises msgspec.DecodeError, a ValueError, on malformed input.
 decode_message = msgspec.msgpack.Decoder(Message).decode
+
+
+def encode_message(message: Message) -> bytes | Chunks:
+    """Return `Chunks` for a message with a large share or model."""
+    byte_count = len(message.model or b"")
+    if isinstance(message, Request) and message.push:
+        byte_count += len(message.push.share)
+    return encode_payload(message, is_large=byte_count >= MIN_CHUNK_BYTES)
 
 
 def compute_max_message_bytes(parameter_count: int) -> int:

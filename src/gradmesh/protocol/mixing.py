@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.kernels.vectors import add_difference, summarize_vector
 from gradmesh.protocol.messages import Header
 from gradmesh.protocol.state import WorkerState
@@ -21,6 +21,8 @@ class PulledModel:
     parameters: FloatVector
     model_round: int
     is_final: bool
+    # The expected squared norm of the error that compression left in `parameters`.
+    squared_error: float = 0.0
 
 
 class Mixer:
@@ -38,7 +40,9 @@ class Mixer:
         self.pulled_models: dict[int, PulledModel] = {}
         self.superseding_models: dict[int, PulledModel] = {}
 
-    def add_model(self, peer: int, header: Header, model: bytes) -> None:
+    def add_model(
+        self, peer: int, header: Header, model: Buffer, squared_error: float = 0.0
+    ) -> None:
         """Store a peer's model. Raise ValueError if it has the wrong size or is not finite."""
         own_model = self._state.model
         if len(model) != own_model.nbytes:
@@ -46,7 +50,7 @@ class Mixer:
         parameters = np.frombuffer(model, own_model.dtype)
         if not math.isfinite(summarize_vector(parameters).magnitude):
             raise ValueError("a model has non-finite values")
-        pulled = PulledModel(parameters, header.model_round, header.is_final)
+        pulled = PulledModel(parameters, header.model_round, header.is_final, squared_error)
         if self.is_superseded_by(header):
             self.superseding_models[peer] = pulled
         elif header.model_round + self.stale_rounds >= self._model_round:
@@ -87,7 +91,9 @@ class Mixer:
         return self._state.progress.model_round
 
 
-def measure_distance(model: FloatVector, reference: FloatVector) -> float:
+def measure_distance(
+    model: FloatVector, reference: FloatVector, squared_error: float = 0.0
+) -> float:
     """Return the distance between two models, relative to the larger of 1 and the second's norm."""
-    squared_distance = summarize_vector(model, reference).squared_norm
+    squared_distance = summarize_vector(model, reference).squared_norm + squared_error
     return math.sqrt(squared_distance / max(1.0, summarize_vector(reference).squared_norm))

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
-from gradmesh.kernels.sketches import PROJECTION_SIZE
+from gradmesh.kernels.vectors import PROJECTION_SIZE
 from gradmesh.protocol.gossip import GossipTable, Indexes
 from gradmesh.protocol.heartbeats import HeartbeatTable
 from gradmesh.protocol.ledger import Ledger

@@ -6,8 +6,7 @@ heartbeat table must confirm that such models exist, and the worker adopts the m
 
 import math
 
-import numpy as np
-
+from gradmesh.kernels.vectors import compute_median
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Header
@@ -112,7 +111,7 @@ class ReplacementGate:
         models, context = self.find_confirmed_models(now), self._context
         if not models:
             return None
-        context.state.model = np.median([model.parameters for model in models], axis=0)
+        context.state.model = compute_median([model.parameters for model in models])
         context.state.progress.model_round = max(model.model_round for model in models)
         self._superseded_since = self._collecting_since = math.inf
         self._asked_peers.clear()

@@ -58,7 +58,7 @@ class RoundRunner:
             state.trace.add_event(Operation.PULL, peer, model_round, weight)
         relayed_count = context.neighborhood.router.relayed_count
         self.task = StepTask(
-            context.mixer.mix_models(),
+            context.commits.add_rounding_error(context.mixer.mix_models()),
             tracking.compute_correction(state),
             min(max(state.progress.position, view.clock), context.settings.rounds - 1),
             state.progress.step_index,
@@ -78,17 +78,16 @@ class RoundRunner:
         if result.solver_state is not None:
             state.solver_state = result.solver_state
             context.commits.is_checkpoint_required = True
-        if not tracking.is_result_usable(result):
+        if not tracking.update_gradient(state, result, context.settings.tracking):
             self._discard_result(task)
             return
         self._discard_count = 0
-        state.model = result.model
+        context.commits.update_model(result.model)
         smoothing = _LOSS_SMOOTHING if progress.loss else 0.0
         progress.loss = smoothing * progress.loss + (1 - smoothing) * float(result.loss)
         if view.has_majority and self._is_model_recent:
             progress.model_round = max(progress.model_round, task.schedule_round + 1)
         state.trace.add_event(Operation.PUBLISH, 0, progress.model_round)
-        tracking.update_gradient(state, result.gradient, context.settings.tracking)
         peer = self._exchange.select_push_target(now)
         if peer is not None:
             context.delivery.log_push(

@@ -1,7 +1,7 @@
 """A worker's durable state, and the log records that hold it.
 
 A log is one checkpoint followed by commits. A commit has the ledger entries, the progress and the
-model. The smoothed gradient, the latest gradient and the solver state can be recomputed, so only
+model or its delta. The gradient statistics and the solver state can be recomputed, so only
 checkpoints have them.
 """
 
@@ -12,8 +12,12 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import Buffer, FloatVector, view_bytes
+from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks, encode_payload
 from gradmesh.errors import GradmeshError
+from gradmesh.kernels.deltas import apply_delta
+from gradmesh.kernels.shares import WHOLE_SHARE, add_share, convert_balance, encode_share
+from gradmesh.kernels.vectors import PROJECTION_SIZE
 from gradmesh.protocol.accounts import Accounts, Entry
 from gradmesh.protocol.ledger import WEIGHT_INDEX, Ledger, compute_ledger_size
 from gradmesh.protocol.messages import Generation
@@ -49,11 +53,12 @@ class Progress(Struct):
 
 
 class Commit(Struct, array_like=True):
-    """`model` is None if it is unchanged."""
+    """At most one of `model` and `model_delta` is set, and neither if the model is unchanged."""
 
     progress: Progress
     entries: list[Entry]
-    model: bytes | None
+    model: Buffer | None
+    model_delta: Buffer | None = None
 
 
 class _CheckpointVersion(Struct):
@@ -61,6 +66,8 @@ class _CheckpointVersion(Struct):
 
 
 class Checkpoint(_CheckpointVersion):
+    """`smoothed_gradient` is encoded like a share."""
+
     job_id: str
     index: int
     incarnation: int
@@ -68,14 +75,13 @@ class Checkpoint(_CheckpointVersion):
     accounts: Accounts
     signed_amendments: list[bytes]
     dtype: str
-    model: bytes
-    balance: bytes
-    gradient: bytes
-    smoothed_gradient: bytes
-    solver_state: bytes | None
+    model: Buffer
+    balance: Buffer
+    gradient_projection: tuple[float, ...]
+    smoothed_gradient: Buffer
+    solver_state: Buffer | None
 
 
-_encode_record = msgspec.msgpack.Encoder().encode
 decode_commit = msgspec.msgpack.Decoder(Commit).decode
 decode_checkpoint = msgspec.msgpack.Decoder(Checkpoint).decode
 
@@ -88,8 +94,9 @@ class WorkerState:
         incarnation: Identifies this ledger, and grows when the worker loses its disk. It is 0
             until a worker with an empty disk has heard from a peer.
         model: Replaced, never modified in place.
-        gradient: The latest local gradient, in the ledger's layout with a weight of 1.
-        smoothed_gradient: Its moving average, in the same layout.
+        smoothed_gradient: The moving average of the local gradient, in the ledger's layout with a
+            weight of 1.
+        gradient_projection: The projection of the latest local gradient.
         trace: The operations that this process has applied. No record holds it.
     """
 
@@ -98,17 +105,19 @@ class WorkerState:
     progress: Progress
     ledger: Ledger
     model: FloatVector
-    gradient: FloatVector
     smoothed_gradient: FloatVector
     solver_state: bytes | None = None
     signed_amendments: list[bytes] = field(default_factory=list)
     trace: Trace = field(default_factory=Trace)
+    gradient_projection: tuple[float, ...] = (0.0,) * PROJECTION_SIZE
 
-    def encode_commit(self, model: bytes | None) -> bytes:
-        return _encode_record(Commit(self.progress, self.ledger.uncommitted_entries, model))
+    def encode_commit(self, model: Buffer | None, model_delta: bytes | None) -> bytes | Chunks:
+        commit = Commit(self.progress, self.ledger.uncommitted_entries, model, model_delta)
+        return encode_payload(commit, is_large=len(self.model) >= MIN_CHUNK_BYTES)
 
-    def encode_checkpoint(self, model: bytes) -> bytes:
-        return _encode_record(
+    def encode_checkpoint(self, gradient_bits: int) -> bytes | Chunks:
+        """The result stays valid while the state changes: only the balance needs a copy."""
+        return encode_payload(
             Checkpoint(
                 STATE_FORMAT_VERSION,
                 self.job_id,
@@ -118,12 +127,13 @@ class WorkerState:
                 self.ledger.accounts,
                 self.signed_amendments,
                 self.model.dtype.str,
-                model,
-                self.ledger.balance.tobytes(),
-                self.gradient.tobytes(),
-                self.smoothed_gradient.tobytes(),
+                view_bytes(self.model),
+                view_bytes(self.ledger.balance.copy()),
+                self.gradient_projection,
+                encode_share(self.smoothed_gradient, gradient_bits),
                 self.solver_state,
-            )
+            ),
+            is_large=len(self.model) >= MIN_CHUNK_BYTES,
         )
 
 
@@ -133,34 +143,54 @@ def create_state(job_id: str, index: int, initial_model: FloatVector) -> WorkerS
     gradient = np.zeros(size, initial_model.dtype)
     gradient[WEIGHT_INDEX] = 1
     ledger = Ledger.create_empty(index, size, Generation())
-    return WorkerState(job_id, 0, Progress(), ledger, initial_model, gradient, gradient.copy())
+    return WorkerState(job_id, 0, Progress(), ledger, initial_model, gradient)
 
 
-def recover_state(records: Sequence[bytes]) -> WorkerState:
-    """Replay a checkpoint and the commits that follow it."""
-    version = msgspec.msgpack.decode(records[0], type=_CheckpointVersion).format_version
+def recover_state(records: Sequence[Buffer]) -> WorkerState:
+    """Replay a checkpoint and the commits that follow it. One record is in memory at a time."""
+    state = _restore_checkpoint(records[0])
+    for index in range(1, len(records)):
+        commit = decode_commit(records[index])
+        state.progress = commit.progress
+        if commit.model:
+            view_bytes(state.model)[:] = commit.model
+        if commit.model_delta:
+            apply_delta(state.model, commit.model_delta)
+        for entry in commit.entries:
+            state.ledger.apply(entry)
+    _copy_pending_shares(state.ledger.accounts)
+    return state
+
+
+def _restore_checkpoint(record: Buffer) -> WorkerState:
+    version = msgspec.msgpack.decode(record, type=_CheckpointVersion).format_version
     if version != STATE_FORMAT_VERSION:
         raise GradmeshError(
             f"the state has format version {version}, and this release reads version "
             f"{STATE_FORMAT_VERSION}; install the release that wrote it or a later one"
         )
-    checkpoint = decode_checkpoint(records[0])
-    balance = np.frombuffer(checkpoint.balance, np.int64).copy()
-    ledger = Ledger(checkpoint.index, balance, checkpoint.accounts)
-    progress, model = checkpoint.progress, checkpoint.model
-    for record in records[1:]:
-        commit = decode_commit(record)
-        progress, model = commit.progress, commit.model or model
-        for entry in commit.entries:
-            ledger.apply(entry)
+    checkpoint = decode_checkpoint(record)
+    # The balance's memory first serves to decode the smoothed gradient.
+    balance = np.zeros(len(checkpoint.balance) // 8, np.int64)
+    add_share(balance, checkpoint.smoothed_gradient, WHOLE_SHARE)
+    smoothed_gradient = convert_balance(balance, np.empty(len(balance), checkpoint.dtype))
+    view_bytes(balance)[:] = checkpoint.balance
+    _copy_pending_shares(checkpoint.accounts)
     return WorkerState(
         checkpoint.job_id,
         checkpoint.incarnation,
-        progress,
-        ledger,
-        np.frombuffer(model, checkpoint.dtype),
-        np.frombuffer(checkpoint.gradient, checkpoint.dtype).copy(),
-        np.frombuffer(checkpoint.smoothed_gradient, checkpoint.dtype).copy(),
-        checkpoint.solver_state,
+        checkpoint.progress,
+        Ledger(checkpoint.index, balance, checkpoint.accounts),
+        np.frombuffer(checkpoint.model, checkpoint.dtype).copy(),
+        smoothed_gradient,
+        None if checkpoint.solver_state is None else bytes(checkpoint.solver_state),
         checkpoint.signed_amendments,
+        gradient_projection=checkpoint.gradient_projection,
     )
+
+
+def _copy_pending_shares(accounts: Accounts) -> None:
+    """A decoded share is a view, which would keep its whole record in memory."""
+    for link in accounts.outbound.values():
+        if link.pending:
+            link.pending = msgspec.structs.replace(link.pending, share=bytes(link.pending.share))

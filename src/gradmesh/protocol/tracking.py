@@ -1,5 +1,6 @@
 """The tracker arithmetic of a round: `tracker = gradient + balance`."""
 
+import math
 from typing import Any, TypeVar
 
 import numpy as np
@@ -9,9 +10,10 @@ from gradmesh.arrays import FloatVector
 from gradmesh.kernels.shares import (
     FIXED_POINT_SCALE,
     MAX_SHARE_VALUE,
-    convert_to_float,
+    convert_balance,
     encode_share,
 )
+from gradmesh.kernels.vectors import add_difference, summarize_vector
 from gradmesh.protocol.ledger import WEIGHT_INDEX
 from gradmesh.protocol.settings import TrackingConfig
 from gradmesh.protocol.state import WorkerState
@@ -21,6 +23,8 @@ from gradmesh.protocol.steps import StepResult
 _WEIGHT_SMOOTHING = 0.95
 # It follows at once if the weight exceeds its average by this factor.
 _MAX_WEIGHT_EXCESS = 2
+# Sums and differences of models below this bound are finite in float32.
+_MAX_MODEL_VALUE = 2.0**100
 
 _Values = TypeVar("_Values", float, NDArray[np.float64])
 
@@ -51,25 +55,25 @@ def get_push_sum_weight(state: WorkerState) -> float:
 
 def compute_correction(state: WorkerState) -> FloatVector:
     """Return what the local steps add to each minibatch gradient."""
-    return convert_to_float(state.ledger.balance, state.model.dtype)[: len(state.model)]
+    return convert_balance(state.ledger.balance, state.smoothed_gradient[: len(state.model)])
 
 
-def is_result_usable(result: StepResult) -> bool:
-    """Return whether the result is finite and its gradient is within the ledger's range."""
-    is_finite = np.isfinite(result.loss) and np.isfinite(result.model).all()
-    return bool(is_finite and np.abs(result.gradient).max() < MAX_SHARE_VALUE)
-
-
-def update_gradient(state: WorkerState, gradient: FloatVector, config: TrackingConfig) -> None:
-    state.gradient[: len(gradient)] = gradient
-    smoothed = state.smoothed_gradient[: len(gradient)]
-    smoothed *= config.smoothing
-    smoothed += (1 - config.smoothing) * gradient
+def update_gradient(state: WorkerState, result: StepResult, config: TrackingConfig) -> bool:
+    """Take the gradient of `result`, or return False if a value is out of range or not finite."""
+    summary = summarize_vector(result.gradient)
+    if not (
+        math.isfinite(result.loss)
+        and summary.magnitude < MAX_SHARE_VALUE
+        and summarize_vector(result.model).magnitude < _MAX_MODEL_VALUE
+    ):
+        return False
+    state.gradient_projection = tuple(summary.projection.tolist())
+    smoothed = state.smoothed_gradient[: len(result.gradient)]
+    add_difference(smoothed, result.gradient, smoothed, 1 - config.smoothing, output=smoothed)
+    return True
 
 
 def compute_share(state: WorkerState, config: TrackingConfig) -> bytes:
     """Encode the part of the smoothed tracker that this round pushes."""
-    tracker = convert_to_float(state.ledger.balance, state.model.dtype)
-    tracker += state.smoothed_gradient
-    tracker *= config.push_fraction
-    return encode_share(tracker, config.share_bits)
+    balance = state.ledger.balance
+    return encode_share(state.smoothed_gradient, config.share_bits, balance, config.push_fraction)

@@ -11,6 +11,7 @@ from typing import Any
 
 import msgspec
 
+from gradmesh.arrays import Buffer
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol.actions import Log, Persist, Send
 from gradmesh.protocol.commits import Publication
@@ -110,10 +111,10 @@ class WorkerDriver:
         """Admit an unknown index too: its first message carries the amendment that adds it."""
         return peer not in self.components.membership.revoked_indexes
 
-    def handle_request(self, peer: int, payload: bytes) -> None:
+    def handle_request(self, peer: int, payload: Buffer) -> None:
         self._receive_message(peer, payload, Request)
 
-    def handle_reply(self, peer: int, payload: bytes) -> None:
+    def handle_reply(self, peer: int, payload: Buffer) -> None:
         self._receive_message(peer, payload, Reply)
 
     def handle_link_failure(self, peer: int, reason: str) -> None:
@@ -142,7 +143,7 @@ class WorkerDriver:
         if member and member.is_dialable and (address := host.get_listen_address(member)):
             host.report_port(await self._endpoint.listen(*address))
 
-    def _receive_message(self, peer: int, payload: bytes, expected_type: type) -> None:
+    def _receive_message(self, peer: int, payload: Buffer, expected_type: type) -> None:
         self.components.observer.observe_receive(peer, payload)
         try:
             message = decode_message(payload)
@@ -179,9 +180,16 @@ class WorkerDriver:
             self._set_timer(core.deadline, now)
 
     def _send_message(self, action: Send) -> None:
-        payload = encode_message(action.message)
+        message, is_request = action.message, isinstance(action.message, Request)
+        payload = encode_message(message)
+        if isinstance(payload, bytes) and self._endpoint.has_bulk_frame(
+            action.peer, is_request=is_request
+        ):
+            # The message overtakes another, so it must not suggest that the other was lost.
+            message.request_id = 0
+            payload = encode_message(message)
         self.components.observer.observe_send(action.peer, payload)
-        if isinstance(action.message, Request):
+        if is_request:
             self._endpoint.send_request(action.peer, payload)
         else:
             self._endpoint.send_reply(action.peer, payload)

@@ -1,8 +1,11 @@
 """Reads workers' state directories without a lock. A corrupt log counts as an empty one."""
 
+from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
+from gradmesh.arrays import Buffer
 from gradmesh.protocol.state import (
     Progress,
     WorkerState,
@@ -12,7 +15,7 @@ from gradmesh.protocol.state import (
 )
 from gradmesh.runtime.kit import Kit
 from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.storage.log import CorruptLogError, read_records
+from gradmesh.storage.log import CorruptLogError, scan_records
 from gradmesh.storage.segments import FILE_NAMES
 
 
@@ -21,8 +24,9 @@ def is_state_directory(path: Path) -> bool:
 
 
 def read_state(directory: Path) -> WorkerState | None:
-    records = _read_intact_records(directory)
-    return recover_state(records) if records else None
+    with suppress(CorruptLogError, FileNotFoundError):
+        return scan_records(directory, lambda records: recover_state(records) if records else None)
+    return None
 
 
 def read_member_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, WorkerState], list[int]]:
@@ -42,14 +46,12 @@ def read_member_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, WorkerSta
 
 def read_progress(directory: Path) -> Progress:
     """Return the progress of the last record, without replaying the ledger."""
-    records = _read_intact_records(directory)
+    with suppress(CorruptLogError, FileNotFoundError):
+        return scan_records(directory, _decode_progress)
+    return Progress()
+
+
+def _decode_progress(records: Sequence[Buffer]) -> Progress:
     if len(records) > 1:
         return decode_commit(records[-1]).progress
     return decode_checkpoint(records[0]).progress if records else Progress()
-
-
-def _read_intact_records(directory: Path) -> list[bytes]:
-    try:
-        return read_records(directory)
-    except (CorruptLogError, FileNotFoundError):
-        return []

@@ -4,6 +4,9 @@ import os
 from pathlib import Path
 from typing import Protocol
 
+import numpy as np
+
+from gradmesh.arrays import Buffer
 from gradmesh.storage.files import create_directory, sync_directory
 from gradmesh.storage.lock import DirectoryLock
 
@@ -18,11 +21,14 @@ class ReadableDisk(Protocol):
     def read(self, name: str, offset: int, size: int) -> bytes:
         """Return `size` bytes from `offset`, or fewer at the end of the file."""
 
+    def read_large(self, name: str, offset: int, size: int) -> Buffer:
+        """Like `read`, for many megabytes."""
+
 
 class Disk(ReadableDisk, Protocol):
     """Until `sync`, a power loss may keep or lose each written sector, but splits none."""
 
-    def write(self, name: str, offset: int, *chunks: bytes) -> None:
+    def write(self, name: str, offset: int, *chunks: Buffer) -> None:
         """Write `chunks` consecutively from `offset`. A missing file is created durably."""
 
     def truncate(self, name: str, size: int) -> None: ...
@@ -56,6 +62,13 @@ class DirectoryReader:
         except FileNotFoundError:
             return b""
 
+    def read_large(self, name: str, offset: int, size: int) -> Buffer:
+        # NumPy allocates huge pages, which take a quarter of the time to fill.
+        buffer = np.empty(size, np.uint8).data
+        with open(self.path / name, "rb") as file:
+            file.seek(offset)
+            return buffer[: file.readinto(buffer)]
+
 
 class DirectoryDisk(DirectoryReader):
     """A `Disk` on a directory, which is created if necessary and locked until `close`."""
@@ -66,7 +79,7 @@ class DirectoryDisk(DirectoryReader):
         self._lock = DirectoryLock(path)
         self._descriptors: dict[str, int] = {}
 
-    def write(self, name: str, offset: int, *chunks: bytes) -> None:
+    def write(self, name: str, offset: int, *chunks: Buffer) -> None:
         descriptor = self._open_file(name)
         remaining = [memoryview(chunk) for chunk in chunks]
         while remaining:

@@ -4,8 +4,12 @@
 """
 
 import os
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import TypeVar
 
+from gradmesh.arrays import Buffer
+from gradmesh.chunks import Payload, list_buffers
 from gradmesh.errors import GradmeshError
 from gradmesh.storage.disk import DirectoryReader, Disk
 from gradmesh.storage.lock import is_directory_locked
@@ -30,7 +34,10 @@ __all__ = [
     "UnsupportedLogVersionError",
     "is_directory_locked",
     "read_records",
+    "scan_records",
 ]
+
+ResultType = TypeVar("ResultType")
 
 _MAX_READ_ATTEMPTS = 1000
 
@@ -47,8 +54,11 @@ class CommitLog:
         self._end: Position | None = None
         self._is_poisoned = False
 
-    def recover(self) -> list[bytes]:
-        """Return the latest checkpoint and the commits after it, all of them durable."""
+    def recover(self) -> Sequence[Buffer]:
+        """Return the latest checkpoint and the commits after it, all of them durable.
+
+        The result is valid until the next write.
+        """
         self._check_usable()
         segment = read_live_segment(self._disk)
         if segment is None:
@@ -62,14 +72,14 @@ class CommitLog:
         self._end, self._is_poisoned = segment.end, False
         return segment.records
 
-    def append(self, record: bytes) -> None:
+    def append(self, record: Payload) -> None:
         """Add `record` durably."""
         end = self._get_end()
         if end.epoch == EMPTY_EPOCH:
             raise ValueError("The first record must be written with write_checkpoint().")
         self._commit_record(end, record, end.offset)
 
-    def write_checkpoint(self, record: bytes) -> None:
+    def write_checkpoint(self, record: Payload) -> None:
         """Replace all earlier records with `record`, atomically and durably."""
         epoch = self._get_end().epoch + 1
         self._commit_record(Position.start_segment(epoch), record, 0, encode_header(epoch))
@@ -99,11 +109,12 @@ class CommitLog:
             raise ValueError("recover() or discard() must succeed before the log is written.")
         return self._end
 
-    def _commit_record(self, end: Position, record: bytes, offset: int, *header: bytes) -> None:
+    def _commit_record(self, end: Position, record: Payload, offset: int, *header: bytes) -> None:
         # The flag stays set if anything raises. A failed sync cannot be retried: the kernel may
         # have dropped the dirty pages, and would then report success.
         self._is_poisoned = True
-        self._disk.write(get_file_name(end.epoch), offset, *header, end.advance(record), record)
+        prefix = end.advance(record)
+        self._disk.write(get_file_name(end.epoch), offset, *header, prefix, *list_buffers(record))
         self._sync_to(end)
         self._end, self._is_poisoned = end, False
 
@@ -136,25 +147,29 @@ class CommitLog:
         self._end, self._is_poisoned = Position.start_segment(EMPTY_EPOCH), False
 
 
-def read_records(directory: Path) -> list[bytes]:
+def read_records(directory: Path) -> list[Buffer]:
     """Return what `recover` would, without a lock or a write, even while a worker is writing."""
+    return scan_records(directory, list)
+
+
+def scan_records(directory: Path, convert: Callable[[Sequence[Buffer]], ResultType]) -> ResultType:
+    """Return `convert(read_records(directory))`, with one large record in memory at a time."""
     reader = DirectoryReader(directory)
     for _ in range(_MAX_READ_ATTEMPTS):
         headers = read_headers(reader)
         try:
             segment = read_live_segment(reader)
+            result = convert(segment.records if segment else [])
         except CorruptLogError as error:
             # A worker changes a file's header before it overwrites the records.
             if read_headers(reader) != headers:
                 continue
             raise CorruptLogError(f"The commit log in {directory} is corrupt. {error}") from None
-        if segment is None:
-            return []
-        if segment.end.offset > segment.synced_offset:
+        if segment and segment.end.offset > segment.synced_offset:
             # The caller may publish a round number, which a power loss must not take back.
             with open(directory / get_file_name(segment.end.epoch), "rb") as file:
                 os.fdatasync(file.fileno())
-        return segment.records
+        return result
     raise GradmeshError(
         f"The commit log in {directory} was overwritten during each of {_MAX_READ_ATTEMPTS} "
         "attempts to read it. Retry, or stop the worker first."

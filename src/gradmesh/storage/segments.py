@@ -13,11 +13,14 @@ that fails before it was durable and is corrupt, and one that fails after it is 
 """
 
 import struct
-from dataclasses import dataclass, field
-from typing import NamedTuple
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple, overload
 
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64, xxh3_64_intdigest
 
+from gradmesh.arrays import Buffer
+from gradmesh.chunks import MIN_CHUNK_BYTES, Payload, list_buffers
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.storage.disk import ReadableDisk
 
@@ -58,11 +61,64 @@ class Position:
     def start_segment(cls, epoch: int) -> "Position":
         return cls(epoch, HEADER_BYTES, epoch)
 
-    def advance(self, record: bytes) -> bytes:
+    def advance(self, record: Payload) -> bytes:
         """Move past `record`, and return the prefix that is stored before it."""
-        self.offset += _RECORD_PREFIX.size + len(record)
-        self.checksum = xxh3_64_intdigest(record, self.checksum)
-        return _RECORD_PREFIX.pack(len(record), self.checksum)
+        digest, length = xxh3_64(seed=self.checksum), len(record)
+        for buffer in list_buffers(record):
+            digest.update(buffer)
+        self.offset += _RECORD_PREFIX.size + length
+        self.checksum = digest.intdigest()
+        return _RECORD_PREFIX.pack(length, self.checksum)
+
+
+class _Location(NamedTuple):
+    name: str
+    offset: int
+    length: int
+    seed: int
+    checksum: int
+
+
+class Records(Sequence[Buffer]):
+    """Verified records. A large one is read and verified again at each access, and not kept."""
+
+    def __init__(self, disk: ReadableDisk) -> None:
+        self._disk = disk
+        self._items: list[Buffer | _Location] = []
+
+    def __len__(self) -> int:
+        return len(self._items)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Sequence) and list(self) == list(other)
+
+    @overload
+    def __getitem__(self, index: int) -> Buffer: ...
+
+    @overload
+    def __getitem__(self, index: slice) -> list[Buffer]: ...
+
+    def __getitem__(self, index: int | slice) -> Buffer | list[Buffer]:
+        if isinstance(index, slice):
+            return [self[i] for i in range(len(self))[index]]
+        item = self._items[index]
+        if not isinstance(item, _Location):
+            return item
+        record = self._disk.read_large(item.name, item.offset, item.length)
+        if xxh3_64_intdigest(record, item.seed) != item.checksum:
+            raise CorruptLogError(f"The record at offset {item.offset} of {item.name} has changed.")
+        return record
+
+    def append_if_valid(self, location: _Location) -> bool:
+        digest, end = xxh3_64(seed=location.seed), location.offset + location.length
+        data = b""
+        for offset in range(location.offset, end, MIN_CHUNK_BYTES):
+            data = self._disk.read(location.name, offset, min(MIN_CHUNK_BYTES, end - offset))
+            digest.update(data)
+        if digest.intdigest() != location.checksum:
+            return False
+        self._items.append(data if len(data) == location.length else location)
+        return True
 
 
 @dataclass(slots=True)
@@ -71,7 +127,7 @@ class Segment:
 
     end: Position
     synced_offset: int
-    records: list[bytes] = field(default_factory=list)
+    records: Records
 
 
 def get_file_name(epoch: int) -> str:
@@ -125,17 +181,16 @@ def _decode_header(name: str, data: bytes) -> _Header | None:
 def _read_segment(disk: ReadableDisk, header: _Header) -> Segment:
     name = get_file_name(header.epoch)
     file_size = disk.get_size(name)
-    segment = Segment(Position.start_segment(header.epoch), header.synced_offset)
+    segment = Segment(Position.start_segment(header.epoch), header.synced_offset, Records(disk))
     end = segment.end
     while len(prefix := disk.read(name, end.offset, _RECORD_PREFIX.size)) == _RECORD_PREFIX.size:
         length, checksum = _RECORD_PREFIX.unpack(prefix)
         payload_offset = end.offset + len(prefix)
         if payload_offset + length > file_size:
             break
-        record = disk.read(name, payload_offset, length)
-        if xxh3_64_intdigest(record, end.checksum) != checksum:
+        location = _Location(name, payload_offset, length, end.checksum, checksum)
+        if not segment.records.append_if_valid(location):
             break
-        segment.records.append(record)
         end.offset, end.checksum = payload_offset + length, checksum
     if end.offset < header.synced_offset:
         raise CorruptLogError(

@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from gradmesh.chunks import Chunks
 from gradmesh.protocol.steps import StepResult
 from gradmesh.runtime.driver import WorkerComponents, WorkerDriver
 from gradmesh.runtime.process_table import map_array
@@ -92,10 +93,10 @@ class FaultyEndpoint(Endpoint):
         self._sender = index
         self._rng = random.Random()
 
-    def send_request(self, peer: int, payload: bytes) -> None:
+    def send_request(self, peer: int, payload: bytes | Chunks) -> None:
         self._send_copies(super().send_request, peer, payload)
 
-    def send_reply(self, peer: int, payload: bytes) -> None:
+    def send_reply(self, peer: int, payload: bytes | Chunks) -> None:
         self._send_copies(super().send_reply, peer, payload)
 
     def create_connection(self, context: ssl.SSLContext, max_frame_bytes: int) -> Connection:
@@ -103,7 +104,9 @@ class FaultyEndpoint(Endpoint):
             context, max_frame_bytes, lambda: self._schedule.get_current().sample_cut(self._rng)
         )
 
-    def _send_copies(self, send: Callable[[int, bytes], None], peer: int, payload: bytes) -> None:
+    def _send_copies(
+        self, send: Callable[[int, bytes | Chunks], None], peer: int, payload: bytes | Chunks
+    ) -> None:
         for delay in self._schedule.get_current().sample_delays(self._sender, peer, self._rng):
             if delay:
                 asyncio.get_running_loop().call_later(delay, send, peer, payload)

@@ -5,6 +5,7 @@ import os
 import random
 from typing import NamedTuple
 
+from gradmesh.arrays import Buffer
 from gradmesh.storage.disk import SECTOR_BYTES
 from gradmesh.storage.segments import CorruptLogError, get_file_name, read_live_segment
 
@@ -39,7 +40,9 @@ class SimulatedDisk:
     def read(self, name: str, offset: int, size: int) -> bytes:
         return bytes(self._files.get(name, b"")[offset : offset + size])
 
-    def write(self, name: str, offset: int, *chunks: bytes) -> None:
+    read_large = read
+
+    def write(self, name: str, offset: int, *chunks: Buffer) -> None:
         data = b"".join(chunks)
         is_crashing = self._count_operation()
         if is_crashing or self.is_full:

@@ -157,7 +157,7 @@ class SimulatedWorker:
         now, timing = self._now, self._scenario.timing
         for action in core.poll(now):
             if isinstance(action, Send):
-                payload = encode_message(action.message)
+                payload = bytes(encode_message(action.message))
                 self._observer.observe_send(action.peer, payload)
                 self._transmit(
                     self.index, action.peer, isinstance(action.message, Request), payload

@@ -8,15 +8,16 @@ import socket
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import cast
 
+from gradmesh.arrays import Buffer
+from gradmesh.chunks import Chunks
 from gradmesh.transport.errors import LinkError
-from gradmesh.transport.framing import FrameParser, encode_length
+from gradmesh.transport.framing import SLICE_BYTES, FrameParser, encode_length, split_bulk_frame
 from gradmesh.transport.tls import TlsStream
 
-_SLICE_BYTES = 256 * 1024
 _MIN_QUEUE_BYTES = 1024 * 1024
 _FRAME_OVERHEAD_BYTES = 64
 _LINGER_SECONDS = 1.0
@@ -26,13 +27,18 @@ _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 5),
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
     (socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 10_000),
+    # Unsent bytes wait in the process, where an ordinary frame can overtake a bulk frame.
+    (socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, SLICE_BYTES),
     # The local port of a dialed connection must not prevent a restarted worker from listening.
     (socket.SOL_SOCKET, socket.SO_REUSEADDR, 1),
 )
 
 
 class Connection(asyncio.Protocol):
-    """Frames passed to `send_frame` wait in the queue until `serve` is called."""
+    """Frames passed to `send_frame` wait in the queue until `serve` is called.
+
+    `Chunks` are sent as bulk frames, which ordinary frames overtake. Each kind keeps its order.
+    """
 
     def __init__(self, context: ssl.SSLContext, max_frame_bytes: int) -> None:
         self.max_frame_bytes = max_frame_bytes
@@ -40,13 +46,19 @@ class Connection(asyncio.Protocol):
         self._tls = TlsStream(context)
         self._parser = FrameParser()
         self._transport: asyncio.Transport | None = None
-        self._handle_frame: Callable[[bytes], None] | None = None
+        self._handle_frame: Callable[[Buffer], None] | None = None
         self._state_changed = asyncio.Event()
         self._error: LinkError | None = None
         self._queue: deque[bytes] = deque()
+        self._bulk_queue: deque[Chunks] = deque()
+        self._bulk_pieces: Iterator[bytes] | None = None
         self._queued_bytes = 0
         self._head_offset = 0
         self._is_paused = False
+
+    @property
+    def has_bulk_frame(self) -> bool:
+        return bool(self._bulk_queue)
 
     async def wait_for_certificate(self) -> bytes:
         """Return the peer's certificate, as PEM, once TLS has verified it."""
@@ -61,9 +73,9 @@ class Connection(asyncio.Protocol):
     async def receive_handshake_frame(self) -> bytes:
         while (payload := self._parser.read_frame()) is None:
             await self._wait_for_change()
-        return payload
+        return bytes(payload)
 
-    async def serve(self, handle_frame: Callable[[bytes], None], idle_seconds: float) -> None:
+    async def serve(self, handle_frame: Callable[[Buffer], None], idle_seconds: float) -> None:
         """Send and deliver frames. Return when idle, and raise `LinkError` when closed."""
         self._handle_frame = handle_frame
         self._parser.max_frame_bytes = self.max_frame_bytes
@@ -75,13 +87,16 @@ class Connection(asyncio.Protocol):
                 async with asyncio.timeout(remaining):
                     await self._wait_for_change()
 
-    def send_frame(self, payload: bytes) -> None:
+    def send_frame(self, payload: bytes | Chunks) -> None:
         """Queue `payload`, or drop all of it if the queue is full or the connection closed."""
         self.last_active_time = time.monotonic()
         queued_bytes = self._queued_bytes + len(payload) + _FRAME_OVERHEAD_BYTES
         if self._error is None and queued_bytes <= 2 * self.max_frame_bytes + _MIN_QUEUE_BYTES:
             self._queued_bytes = queued_bytes
-            self._queue.append(payload)
+            if isinstance(payload, Chunks):
+                self._bulk_queue.append(payload)
+            else:
+                self._queue.append(payload)
             self._send_queue()
 
     def write_frame_slice(self, data: bytes | memoryview) -> None:
@@ -98,6 +113,8 @@ class Connection(asyncio.Protocol):
         self._error = error or LinkError("The connection was closed locally.")
         self._handle_frame = None
         self._queue.clear()
+        self._bulk_queue.clear()
+        self._bulk_pieces = None
         self._state_changed.set()
         if self._transport is not None and not self._transport.is_closing():
             if self._transport.get_write_buffer_size():
@@ -153,7 +170,7 @@ class Connection(asyncio.Protocol):
         self._state_changed.clear()
         await self._state_changed.wait()
 
-    def _deliver_frames(self, handle_frame: Callable[[bytes], None]) -> None:
+    def _deliver_frames(self, handle_frame: Callable[[Buffer], None]) -> None:
         try:
             while self._error is None and (payload := self._parser.read_frame()) is not None:
                 handle_frame(payload)
@@ -167,14 +184,30 @@ class Connection(asyncio.Protocol):
 
     def _send_queue(self) -> None:
         """Encrypt in slices as the socket drains, so that no large frame is copied whole."""
-        while self._queue and self._handle_frame is not None and not self._is_paused:
-            payload, start = self._queue[0], self._head_offset
-            self._head_offset += _SLICE_BYTES
-            data = memoryview(payload)[start : self._head_offset]
-            if self._head_offset >= len(payload):
-                self._head_offset = 0
-                self._queued_bytes -= len(self._queue.popleft()) + _FRAME_OVERHEAD_BYTES
-            self.write_frame_slice(data if start else encode_length(payload) + data)
+        while self._handle_frame is not None and not self._is_paused:
+            if self._queue:
+                self._send_slice()
+            elif self._bulk_queue:
+                self._send_bulk_piece()
+            else:
+                return
+
+    def _send_slice(self) -> None:
+        payload, start = self._queue[0], self._head_offset
+        self._head_offset += SLICE_BYTES
+        data = memoryview(payload)[start : self._head_offset]
+        if self._head_offset >= len(payload):
+            self._head_offset = 0
+            self._queued_bytes -= len(self._queue.popleft()) + _FRAME_OVERHEAD_BYTES
+        self.write_frame_slice(data if start else encode_length(payload) + data)
+
+    def _send_bulk_piece(self) -> None:
+        self._bulk_pieces = self._bulk_pieces or split_bulk_frame(self._bulk_queue[0])
+        if piece := next(self._bulk_pieces, None):
+            self.write_frame_slice(piece)
+        else:
+            self._bulk_pieces = None
+            self._queued_bytes -= len(self._bulk_queue.popleft()) + _FRAME_OVERHEAD_BYTES
 
     def _send_plaintext(self, data: bytes | memoryview) -> None:
         if self._error is None:

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from gradmesh.arrays import Buffer
 from gradmesh.transport.certificates import Credentials, create_ssl_context
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.errors import LinkError, describe_failure
@@ -24,8 +25,8 @@ async def query_worker(
     handshake = Handshake(credentials, hello, is_authorized=lambda index, serial: True)
     replies: list[bytes] = []
 
-    def store_reply(reply: bytes) -> None:
-        replies.append(reply)
+    def store_reply(reply: Buffer) -> None:
+        replies.append(bytes(reply))
         connection.close()
 
     try:

@@ -1,7 +1,8 @@
 """A worker's connections: requests use the links that it dials, and replies those it accepts.
 
-Delivery is best effort, and FIFO on each connection. Every method must be called on the event
-loop's thread. No handler method is called from inside `send_request` or `send_reply`.
+Delivery is best effort, and FIFO on each connection, except that `bytes` overtake queued `Chunks`.
+Every method must be called on the event loop's thread. No handler method is called from inside
+`send_request` or `send_reply`.
 """
 
 import asyncio
@@ -14,6 +15,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
 
+from gradmesh.arrays import Buffer
+from gradmesh.chunks import Chunks
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.transport.certificates import Credentials, Identity, create_ssl_context, get_identity
 from gradmesh.transport.connection import Connection
@@ -30,9 +33,9 @@ class Handler(Protocol):
     def get_address(self, peer: int) -> Address | None:
         """Return where `peer` listens, or None if it must not be dialed."""
 
-    def handle_request(self, peer: int, payload: bytes) -> None: ...
+    def handle_request(self, peer: int, payload: Buffer) -> None: ...
 
-    def handle_reply(self, peer: int, payload: bytes) -> None: ...
+    def handle_reply(self, peer: int, payload: Buffer) -> None: ...
 
     def handle_link_failure(self, peer: int, reason: str) -> None:
         """A dial failed, a dialed connection broke, or a connection from `peer` was refused."""
@@ -105,7 +108,7 @@ class Endpoint:
             ) from error
         return int(self._server.sockets[0].getsockname()[1])
 
-    def send_request(self, peer: int, payload: bytes) -> None:
+    def send_request(self, peer: int, payload: bytes | Chunks) -> None:
         """Send over the dialed connection to `peer`, and dial if there is none."""
         self._check_size(payload)
         if self._is_closed:
@@ -117,11 +120,16 @@ class Endpoint:
             self._outbound.add(connection, task, peer)
         connection.send_frame(payload)
 
-    def send_reply(self, peer: int, payload: bytes) -> None:
+    def send_reply(self, peer: int, payload: bytes | Chunks) -> None:
         """Send over the newest connection from `peer`, and drop `payload` if there is none."""
         self._check_size(payload)
         if (connection := self._inbound.get_connection(peer)) is not None:
             connection.send_frame(payload)
+
+    def has_bulk_frame(self, peer: int, *, is_request: bool) -> bool:
+        """Return whether an ordinary request or reply to `peer` would overtake an earlier one."""
+        connection = (self._outbound if is_request else self._inbound).get_connection(peer)
+        return connection is not None and connection.has_bulk_frame
 
     def disconnect(self, peer: int) -> None:
         """Close the data connections to and from `peer`, without reporting a link failure."""
@@ -140,7 +148,7 @@ class Endpoint:
         """Override this to use a subclass of `Connection`."""
         return Connection(context, max_frame_bytes)
 
-    def _check_size(self, payload: bytes) -> None:
+    def _check_size(self, payload: bytes | Chunks) -> None:
         if len(payload) > self._max_frame_bytes:
             raise ValueError(
                 f"The payload has {len(payload)} bytes; max_frame_bytes is {self._max_frame_bytes}."
@@ -203,10 +211,10 @@ class Endpoint:
         await connection.serve(handle_request, 2 * self._limits.idle_seconds)
 
     async def _serve_control(self, connection: Connection, identity: Identity) -> None:
-        def answer_query(payload: bytes) -> None:
+        def answer_query(payload: Buffer) -> None:
             # `disconnect` does not reach control connections, so revocation is checked each time.
             if self._handshake.is_member(identity):
-                connection.send_frame(self._handler.handle_control(identity, payload))
+                connection.send_frame(self._handler.handle_control(identity, bytes(payload)))
             else:
                 connection.close()
 

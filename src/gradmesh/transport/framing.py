@@ -1,21 +1,47 @@
-"""Frames on a byte stream: a 4-byte length, then the payload. This module does no I/O."""
+"""Frames on a byte stream: a 4-byte length, then the payload. This module does no I/O.
+
+A bulk frame is a marker and its length, then slices of `SLICE_BYTES` that each follow a marker.
+Ordinary frames may come between its slices, so a long transfer does not hold up heartbeats.
+"""
 
 import io
 import struct
 from collections import deque
+from collections.abc import Iterator
 
+import numpy as np
+
+from gradmesh.arrays import Buffer
+from gradmesh.chunks import Chunks
 from gradmesh.transport.errors import LinkError
 
 HANDSHAKE_FRAME_BYTES = 4096
+SLICE_BYTES = 256 * 1024
 _LENGTH = struct.Struct("<I")
+_BULK_MARKER, _SLICE_MARKER = 2**32 - 3, 2**32 - 2
 
 
 class FrameTooLargeError(LinkError):
     """The peer announced a frame above the limit. The stream cannot be used further."""
 
 
-def encode_length(payload: bytes) -> bytes:
+def encode_length(payload: Buffer) -> bytes:
     return _LENGTH.pack(len(payload))
+
+
+def split_bulk_frame(payload: Chunks) -> Iterator[bytes]:
+    """Yield the pieces of a bulk frame. Ordinary frames may be sent between any two."""
+    pieces: list[Buffer] = [_LENGTH.pack(_BULK_MARKER), _LENGTH.pack(len(payload))]
+    free_bytes = 0
+    for buffer in payload.buffers:
+        view = memoryview(buffer)
+        while view:
+            if not free_bytes:
+                yield b"".join(pieces)
+                pieces, free_bytes = [_LENGTH.pack(_SLICE_MARKER)], SLICE_BYTES
+            pieces.append(view[:free_bytes])
+            view, free_bytes = view[free_bytes:], free_bytes - len(pieces[-1])
+    yield b"".join(pieces)
 
 
 class FrameParser:
@@ -29,34 +55,71 @@ class FrameParser:
         self._chunks: deque[memoryview] = deque()
         # Unlike join() or bytes(bytearray), BytesIO.getvalue() makes no second copy.
         self._partial = io.BytesIO()
-        self._payload_bytes: int | None = None
+        self._prefix: int | None = None
+        self._bulk = memoryview(b"")
+        self._bulk_offset = 0
 
     def feed(self, data: bytes) -> None:
         self._chunks.append(memoryview(data))
 
-    def read_frame(self) -> bytes | None:
+    def read_frame(self) -> Buffer | None:
         """Return the next payload, or None if it is incomplete."""
-        if self._payload_bytes is None:
-            if (prefix := self._read_exactly(_LENGTH.size)) is None:
+        while True:
+            if self._prefix is None:
+                if (prefix := self._read_exactly(_LENGTH.size)) is None:
+                    return None
+                self._prefix = _LENGTH.unpack(prefix)[0]
+            if self._prefix == _BULK_MARKER:
+                is_complete = self._start_bulk_frame()
+            elif self._prefix == _SLICE_MARKER and self._bulk:
+                is_complete = self._read_slice()
+            else:
+                if (payload := self._read_exactly(self._check_length(self._prefix))) is not None:
+                    self._prefix = None
+                return payload
+            if not is_complete:
                 return None
-            self._payload_bytes = _LENGTH.unpack(prefix)[0]
-        if self._payload_bytes > self.max_frame_bytes:
+            self._prefix = None
+            if self._bulk_offset == len(self._bulk):
+                bulk, self._bulk = self._bulk, memoryview(b"")
+                return bulk.toreadonly()
+
+    def _check_length(self, length: int) -> int:
+        if length > self.max_frame_bytes:
             raise FrameTooLargeError(
-                f"The peer announced a frame of {self._payload_bytes} bytes, and the limit is "
+                f"The peer announced a frame of {length} bytes, and the limit is "
                 f"{self.max_frame_bytes} bytes."
             )
-        if (payload := self._read_exactly(self._payload_bytes)) is not None:
-            self._payload_bytes = None
-        return payload
+        return length
+
+    def _start_bulk_frame(self) -> bool:
+        if (prefix := self._read_exactly(_LENGTH.size)) is None:
+            return False
+        # NumPy allocates huge pages, and the kernel provides them only as they are written.
+        self._bulk = np.empty(self._check_length(_LENGTH.unpack(prefix)[0]), np.uint8).data
+        self._bulk_offset = 0
+        return True
+
+    def _read_slice(self) -> bool:
+        end = min((self._bulk_offset // SLICE_BYTES + 1) * SLICE_BYTES, len(self._bulk))
+        while self._chunks and self._bulk_offset < end:
+            chunk = self._take_chunk(end - self._bulk_offset)
+            self._bulk[self._bulk_offset : self._bulk_offset + len(chunk)] = chunk
+            self._bulk_offset += len(chunk)
+        return self._bulk_offset == end
+
+    def _take_chunk(self, max_bytes: int) -> memoryview:
+        chunk = self._chunks.popleft()
+        if len(chunk) <= max_bytes:
+            return chunk
+        self._chunks.appendleft(chunk[max_bytes:])
+        return chunk[:max_bytes]
 
     def _read_exactly(self, size: int) -> bytes | None:
         while missing_bytes := size - self._partial.tell():
             if not self._chunks:
                 return None
-            chunk = self._chunks.popleft()
-            if len(chunk) > missing_bytes:
-                self._chunks.appendleft(chunk[missing_bytes:])
-                chunk = chunk[:missing_bytes]
+            chunk = self._take_chunk(missing_bytes)
             if len(chunk) == size:
                 return bytes(chunk)
             self._partial.write(chunk)

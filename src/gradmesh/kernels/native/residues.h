@@ -4,7 +4,9 @@
 #include "blocks.h"
 
 #define GROUP_BLOCKS 64
-#define RESIDUE_BLOCK_BYTES (BLOCK_SIZE + 2)
+#define RESIDUE_BLOCK_BYTES (BLOCK_SIZE + 3)
+#define HASH_OFFSET BLOCK_SIZE
+#define EXPONENT_OFFSET (BLOCK_SIZE + 2)
 /* The largest distance that `decode_residues` reports. It marks a group with a failed block. */
 #define FAILED_DISTANCE 255
 
@@ -35,21 +37,61 @@ KERNEL void encode_residues(uint8_t *output, Vector model, const uint8_t *reques
             double values[BLOCK_SIZE];
             uint32_t cells[BLOCK_SIZE];
             load_block(values, model, block);
-            int finest_exponent = get_exponent(find_magnitude(values)) - precision_bits;
+            double magnitude = find_magnitude(values);
+            int finest_exponent = get_exponent(magnitude) - precision_bits;
             if (finest_exponent > exponent && exponent < EXPONENT_BIAS - 1) {
                 /* The grid is finer than the values' precision. Start the group again. */
                 exponent = MIN(finest_exponent, EXPONENT_BIAS - 1);
                 block = first - 1;
                 continue;
             }
-            double factor = get_power_of_two(-exponent);
+            int whole_exponent = MAX(get_exponent(magnitude * (1.0 / INT8_MAX)), -EXPONENT_BIAS);
+            int block_exponent = MIN(exponent, whole_exponent);
+            double factor = get_power_of_two(-block_exponent);
             uint8_t *encoded = output + group_count + block * RESIDUE_BLOCK_BYTES;
             FOR_EACH_LANE(i) cells[i] = round_to_integer(values[i] * factor);
             FOR_EACH_LANE(i) encoded[i] = cells[i];
-            *(UnalignedInt16 *)(encoded + BLOCK_SIZE) = hash_cells(cells, multipliers);
+            *(UnalignedInt16 *)(encoded + HASH_OFFSET) = hash_cells(cells, multipliers);
+            encoded[EXPONENT_OFFSET] = block_exponent + EXPONENT_BIAS;
         }
         output[group] = exponent + EXPONENT_BIAS;
     }
+}
+
+/* Both decoders replace the own values by the sender's, and return the distance in cells. */
+INLINE int decode_whole_block(double *restrict values, const uint8_t *encoded, int group_exponent) {
+    double step = get_power_of_two(encoded[EXPONENT_OFFSET] - EXPONENT_BIAS);
+    double differences[BLOCK_SIZE];
+    FOR_EACH_LANE(i) differences[i] = (int32_t)(int8_t)encoded[i];
+    FOR_EACH_LANE(i) {
+        double decoded = differences[i] * step, own = values[i];
+        values[i] = fabs(decoded - own) > step / 2 ? decoded : own;
+        differences[i] = values[i] - own;
+    }
+    double distance = find_magnitude(differences) * get_power_of_two(-group_exponent);
+    return distance < FAILED_DISTANCE ? (int)distance : FAILED_DISTANCE - 1;
+}
+
+INLINE int decode_residue_block(
+    double *restrict values, const uint8_t *encoded, int exponent, const uint32_t *multipliers
+) {
+    double step = get_power_of_two(exponent), factor = get_power_of_two(-exponent);
+    double shifted[BLOCK_SIZE];
+    uint32_t cells[BLOCK_SIZE];
+    int32_t offsets[BLOCK_SIZE], distance = 0;
+    FOR_EACH_LANE(i) shifted[i] = values[i] * factor + 0x1.8p52;
+    FOR_EACH_LANE(i) cells[i] = get_bits(shifted[i]);
+    FOR_EACH_LANE(i) offsets[i] = (int8_t)(encoded[i] - cells[i]);
+    FOR_EACH_LANE(i) cells[i] += offsets[i];
+    if (hash_cells(cells, multipliers) != (uint16_t)*(UnalignedInt16 *)(encoded + HASH_OFFSET)) {
+        return FAILED_DISTANCE;
+    }
+    FOR_EACH_LANE(i) distance = MAX(distance, MAX(offsets[i], -offsets[i]));
+    FOR_EACH_LANE(i) {
+        double offset = offsets[i], decoded = (shifted[i] - 0x1.8p52 + offset) * step;
+        values[i] = offset != 0 ? decoded : values[i];
+    }
+    return distance;
 }
 
 /* Store the decoded model, and for each group the largest distance from `own`, in cells. */
@@ -62,24 +104,11 @@ KERNEL void decode_residues(Vector output, uint8_t *distances, const uint8_t *in
         ptrdiff_t group = block / GROUP_BLOCKS;
         const uint8_t *encoded = input + group_count + block * RESIDUE_BLOCK_BYTES;
         int exponent = input[group] - EXPONENT_BIAS;
-        double step = get_power_of_two(exponent), factor = get_power_of_two(-exponent);
-        double values[BLOCK_SIZE], shifted[BLOCK_SIZE];
-        uint32_t cells[BLOCK_SIZE];
-        int32_t offsets[BLOCK_SIZE], distance = 0;
+        double values[BLOCK_SIZE];
         load_block(values, own, block);
-        FOR_EACH_LANE(i) shifted[i] = values[i] * factor + 0x1.8p52;
-        FOR_EACH_LANE(i) cells[i] = get_bits(shifted[i]);
-        FOR_EACH_LANE(i) offsets[i] = (int8_t)(encoded[i] - cells[i]);
-        FOR_EACH_LANE(i) cells[i] += offsets[i];
-        FOR_EACH_LANE(i) distance = MAX(distance, MAX(offsets[i], -offsets[i]));
-        if (hash_cells(cells, multipliers) == (uint16_t)*(UnalignedInt16 *)(encoded + BLOCK_SIZE)) {
-            FOR_EACH_LANE(i) {
-                double offset = offsets[i], decoded = (shifted[i] - 0x1.8p52 + offset) * step;
-                values[i] = offset != 0 ? decoded : values[i];
-            }
-        } else {
-            distance = FAILED_DISTANCE;
-        }
+        int distance = encoded[EXPONENT_OFFSET] < input[group]
+                           ? decode_whole_block(values, encoded, exponent)
+                           : decode_residue_block(values, encoded, exponent, multipliers);
         distances[group] = MAX(distances[group], distance);
         store_block(output, block, values);
     }

@@ -9,11 +9,13 @@ import itertools
 import struct
 import threading
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
 
+from gradmesh.arrays import Buffer
+from gradmesh.chunks import Payload
 from gradmesh.errors import InputError
 from gradmesh.runtime.observer import Observer
 from gradmesh.testing.history.events import Event
@@ -34,7 +36,7 @@ class FileRecorder(Observer):
         self._compressor = zlib.compressobj()
         self._lock = threading.Lock()
 
-    def observe_start(self, records: list[bytes]) -> None:
+    def observe_start(self, records: Sequence[Buffer]) -> None:
         # The process holds the lock on its state directory, so no other start can interleave.
         self._directory.mkdir(parents=True, exist_ok=True)
         start_count = len(list(self._directory.glob(f"{self._index}-*.history")))
@@ -43,7 +45,7 @@ class FileRecorder(Observer):
         self._file.write(_FORMAT_HEADER)
         self._recorder.observe_start(records)
 
-    def observe_write(self, record: bytes, is_checkpoint: bool) -> None:
+    def observe_write(self, record: Payload, is_checkpoint: bool) -> None:
         with self._lock:
             self._recorder.observe_write(record, is_checkpoint)
 
@@ -51,11 +53,11 @@ class FileRecorder(Observer):
         with self._lock:
             self._recorder.observe_sync()
 
-    def observe_send(self, peer: int, payload: bytes) -> None:
+    def observe_send(self, peer: int, payload: Payload) -> None:
         with self._lock:
             self._recorder.observe_send(peer, payload)
 
-    def observe_receive(self, peer: int, payload: bytes) -> None:
+    def observe_receive(self, peer: int, payload: Buffer) -> None:
         with self._lock:
             self._recorder.observe_receive(peer, payload)
 

@@ -1,7 +1,9 @@
 """Turns the callbacks of one worker process into history events."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
+from gradmesh.arrays import Buffer
+from gradmesh.chunks import Payload
 from gradmesh.runtime.observer import Observer
 from gradmesh.testing.history import formats
 from gradmesh.testing.history.events import (
@@ -30,20 +32,20 @@ class Recorder(Observer):
         self._published_round: int | None = None
         self._highest_round = -1
 
-    def observe_start(self, records: list[bytes]) -> None:
+    def observe_start(self, records: Sequence[Buffer]) -> None:
         for record_index, record in enumerate(records):
-            self._summarizer.summarize(record, is_checkpoint=record_index == 0)
+            self._summarizer.summarize(bytes(record), is_checkpoint=record_index == 0)
         self._emit(Start(self._summarizer.digest))
 
-    def observe_write(self, record: bytes, is_checkpoint: bool) -> None:
-        self._emit(self._summarizer.summarize(record, is_checkpoint))
+    def observe_write(self, record: Payload, is_checkpoint: bool) -> None:
+        self._emit(self._summarizer.summarize(bytes(record), is_checkpoint))
 
     def observe_sync(self) -> None:
         self._emit(Sync())
 
-    def observe_send(self, peer: int, payload: bytes) -> None:
+    def observe_send(self, peer: int, payload: Payload) -> None:
         index = self._index
-        message = formats.read_message(payload, index, peer)
+        message = formats.read_message(bytes(payload), index, peer)
         if (peer, message.is_request) not in self._used_links:
             self._used_links.add((peer, message.is_request))
             self._emit(LinkUsed(index, peer) if message.is_request else LinkUsed(peer, index))
@@ -54,8 +56,8 @@ class Recorder(Observer):
         if heartbeat and heartbeat[1]:
             self.observe_status(heartbeat[0])
 
-    def observe_receive(self, peer: int, payload: bytes) -> None:
-        message = formats.read_message(payload, peer, self._index)
+    def observe_receive(self, peer: int, payload: Buffer) -> None:
+        message = formats.read_message(bytes(payload), peer, self._index)
         for origin, _, target, _, body in message.transfers:
             if target == self._index:
                 self._summarizer.note_arrival(origin, body)

@@ -1,0 +1,111 @@
+"""The compressed pulls and commits of large models, forced on for small ones."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks
+from gradmesh.protocol.commits import CommitWriter
+from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.settings import TrackingConfig
+from gradmesh.protocol.state import create_state, recover_state
+from gradmesh.testing.faults import DiskLoss, Kill, MessageFaults, Partition
+from gradmesh.testing.quadratic import QuadraticSolver, create_topology
+from tests.protocol.cluster import (
+    WEIGHT_TOLERANCE,
+    Cluster,
+    create_scenario,
+    create_settings,
+    measure_weight_error,
+    run_cluster,
+)
+
+COMPRESSED = TrackingConfig(large_model_parameters=1)
+LOSSY = MessageFaults(loss_rate=0.1, duplicate_rate=0.1, reorder_rate=0.1)
+
+
+def run_quadratic(centers, curvature, initial_model, *faults, rounds=400, **options):
+    scenario = create_scenario(
+        *faults, settings=create_settings(rounds, tracking=COMPRESSED), **options
+    )
+    cluster = Cluster(
+        dataclasses.replace(
+            scenario,
+            initial_model=initial_model,
+            create_solver=lambda index: QuadraticSolver(centers[index], 0.1, curvature),
+        )
+    )
+    cluster.run()
+    return cluster
+
+
+def test_weight_test_passes_across_sites_with_outbound_only_workers():
+    cluster = run_cluster(
+        settings=create_settings(600, tracking=COMPRESSED),
+        topology=create_topology([4, 4], outbound_only=(1, 2, 5)),
+        learning_rate=0.05,
+    )
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+    cluster.assert_promises()
+
+
+def test_coordinates_of_every_scale_converge_under_message_faults():
+    rng = np.random.default_rng(0)
+    centers = rng.standard_normal((5, 5000)) * 10.0 ** rng.uniform(-3, 1, 5000)
+    cluster = run_quadratic(centers, 1.0, np.zeros(5000), rounds=900, messages=LOSSY)
+    for model in cluster.get_final_models().values():
+        assert np.abs(model - centers.mean(axis=0)).max() < 1e-6
+    cluster.assert_promises()
+
+
+def test_frozen_parameters_keep_their_bits_and_a_late_worker_adopts_the_result_exactly():
+    rng = np.random.default_rng(0)
+    centers, initial_model = np.split(rng.standard_normal((6, 300), np.float32), [5])
+    is_trained = np.arange(300) % 3 > 0
+    cluster = run_quadratic(
+        centers,
+        is_trained.astype(np.float32),
+        initial_model[0],
+        Kill(workers=(1,), start=0.2, end=0.22),
+        DiskLoss(workers=(2,), start=0.4),
+        Partition(workers=(3,), start=0.8, end=1.1),
+    )
+    models = cluster.get_final_models()
+    assert len(models) == 5
+    for model in models.values():
+        assert model[~is_trained].tobytes() == initial_model[0, ~is_trained].tobytes()
+        assert np.linalg.norm(model - models[0]) < 1e-4 * np.linalg.norm(models[0])
+    others = np.array([model for index, model in models.items() if index != 3])
+    assert ((others.min(axis=0) <= models[3]) & (models[3] <= others.max(axis=0))).all()
+
+
+def test_a_round_sends_two_bytes_for_each_parameter():
+    centers = np.random.default_rng(0).standard_normal((5, 40_000), np.float32)
+    cluster = run_quadratic(centers, 1.0, np.zeros(40_000, np.float32), rounds=150)
+    round_count = sum(worker.round_count for worker in cluster.workers.values())
+    # The consensus phase and the control data account for the rest.
+    assert 2 < cluster.sent_bytes / round_count / 40_000 < 2.6
+
+
+@pytest.mark.parametrize("size", [1000, MIN_CHUNK_BYTES])
+def test_deltas_restore_the_published_model_and_accumulate_small_steps(size):
+    state = create_state("job", 0, np.zeros(size, np.float32))
+    state.solver_state = b"moments"
+    writer = CommitWriter(state, large_model_parameters=1)
+    # The small step is below the resolution of a delta that also holds the large one.
+    step = np.resize(np.float32([1, 1e-3]), size)
+    records = []
+    for _ in range(6):
+        record = writer.begin(Phase.TRAINING, has_round=True).record
+        assert isinstance(record, Chunks) == (size == MIN_CHUNK_BYTES)
+        state.ledger.balance += 1
+        records.append(bytes(record))
+        published = writer.finish()
+        writer.update_model(writer.add_rounding_error(state.model.copy()) + step)
+    recovered = recover_state(records)
+    assert recovered.model.tobytes() == published.model.tobytes()
+    assert recovered.solver_state == b"moments"
+    assert not recovered.ledger.balance.any()
+    assert len(records[-1]) < 1.02 * size + 200
+    assert writer.add_rounding_error(state.model.copy()) == pytest.approx(6 * step, rel=1e-5)
