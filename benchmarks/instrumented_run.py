@@ -1,0 +1,191 @@
+"""Runs real worker processes whose solver and driver record when they work and what they move."""
+
+import dataclasses
+import json
+import os
+import resource
+import socket
+import time
+from collections import defaultdict
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+
+from gradmesh.data.synthetic import generate_dataset
+from gradmesh.protocol.steps import StepResult
+from gradmesh.runtime.driver import WorkerDriver
+from gradmesh.runtime.launcher import FaultInjector, Launcher, LaunchListener
+from gradmesh.runtime.observer import Observer
+from gradmesh.runtime.processes import WorkerProcesses
+from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.runtime.run_setup import open_run
+from gradmesh.training.layout import ParameterLayout, TensorSpec
+from gradmesh.transport.connection import Connection
+from gradmesh.transport.endpoint import Endpoint
+
+SO_MAX_PACING_RATE = 47
+LARGE_MESSAGE_BYTES = 2**20
+
+
+class VectorTrainer:
+    """A model of `hidden_sizes[0]` parameters whose steps take a set time and almost no CPU."""
+
+    def __init__(self, config, encoding):
+        self.layout = ParameterLayout([TensorSpec("values", config.hidden_sizes)])
+
+    def create_parameters(self, seed):
+        return np.random.default_rng(seed).standard_normal(self.layout.parameter_count, np.float32)
+
+    def compute_gradient(self, parameters, batch):
+        return 0.0, np.zeros_like(parameters)
+
+    def predict(self, parameters, batch):
+        return np.full(len(batch.labels), 0.5)
+
+
+class IdleSolver:
+    """Sleeps in place of computing. Its state is as large as Adam's."""
+
+    def __init__(self, step_seconds):
+        self._step_seconds = step_seconds
+        self._gradient = None
+
+    def run_steps(self, task):
+        step_count = max(1, getattr(task, "min_step_count", 1))
+        deadline = time.monotonic() + step_count * self._step_seconds
+        if self._gradient is None:
+            pattern = np.random.default_rng().standard_normal(10_007, np.float32)
+            self._gradient = np.resize(1e-3 * pattern, len(task.model))
+        model = np.subtract(task.model, self._gradient, out=task.model)
+        state = np.ones(2 * model.nbytes, np.uint8).data if task.include_solver_state else None
+        if self._step_seconds:
+            time.sleep(max(0, deadline - time.monotonic()))
+        return StepResult(model, self._gradient, 1.0, step_count, state)
+
+    def restore_state(self, solver_state):
+        pass
+
+
+class Probe(Observer):
+    """Appends a line to a file after each `period` rounds. Times are on the monotonic clock."""
+
+    def __init__(self, path, period):
+        self._path, self._period = path, period
+        self._totals = defaultdict(float)
+        self._round_ended_at = None
+        self.solver = None
+
+    def observe_send(self, peer, payload):
+        self._totals["sent_bytes"] += len(payload)
+
+    def observe_write(self, record, is_checkpoint):
+        self._totals["written_bytes"] += len(record)
+        self._totals["checkpoint_count"] += is_checkpoint
+
+    def observe_reply(self, payload):
+        if len(payload) >= LARGE_MESSAGE_BYTES and self._round_ended_at:
+            self._totals["exchange_seconds"] += time.monotonic() - self._round_ended_at
+            self._totals["pull_count"] += 1
+
+    def restore_state(self, solver_state):
+        self.solver.restore_state(solver_state)
+
+    def run_steps(self, task):
+        totals, started_at, started_cpu = self._totals, time.monotonic(), time.thread_time()
+        if totals["round_count"] % self._period == 0:
+            usage = resource.getrusage(resource.RUSAGE_SELF)
+            totals.update(time=started_at, pid=os.getpid(), position=task.schedule_round)
+            totals.update(peak_bytes=usage.ru_maxrss * 1024, cpu_seconds=time.process_time())
+            with self._path.open("a") as file:
+                print(json.dumps(totals), file=file)
+        result = self.solver.run_steps(task)
+        self._round_ended_at = time.monotonic()
+        totals["round_count"] += 1
+        totals["step_count"] += result.step_count
+        totals["compute_seconds"] += self._round_ended_at - started_at
+        totals["compute_cpu_seconds"] += time.thread_time() - started_cpu
+        return result
+
+
+def create_driver_type(step_seconds, link_mbit):
+    """The kernel paces each connection to half of `link_mbit`: a push and a pull share a link."""
+
+    class PacedConnection(Connection):
+        def connection_made(self, transport):
+            if link_mbit:
+                option = (socket.SOL_SOCKET, SO_MAX_PACING_RATE, int(link_mbit * 1e6 / 16))
+                transport.get_extra_info("socket").setsockopt(*option)
+            super().connection_made(transport)
+
+    class PacedEndpoint(Endpoint):
+        def create_connection(self, context, max_frame_bytes):
+            return PacedConnection(context, max_frame_bytes)
+
+    class ProbedDriver(WorkerDriver):
+        def __init__(self, components):
+            probe = components.observer
+            probe.solver = components.solver if step_seconds is None else IdleSolver(step_seconds)
+            super().__init__(dataclasses.replace(components, solver=probe))
+
+        def create_endpoint(self):
+            return super().create_endpoint(PacedEndpoint)
+
+        def handle_reply(self, peer, payload):
+            super().handle_reply(peer, payload)
+            self.components.observer.observe_reply(payload)
+
+    return ProbedDriver
+
+
+class KillListener(LaunchListener):
+    """Sends SIGKILL to worker 0 when the job reaches `kill_round`."""
+
+    def __init__(self, processes, kill_round):
+        self._processes, self._kill_round = processes, kill_round
+        self.killed_at = None
+
+    def show_progress(self, progress):
+        if self._kill_round and self.killed_at is None and progress.round >= self._kill_round:
+            self.killed_at = time.monotonic()
+            self._processes.kill_workers([0])
+
+
+def create_job(directory, worker_count, tables, row_count=20_000):
+    """Generate shards, and return a job file with the given tables besides [data]."""
+    job_path = generate_dataset(Path(directory), worker_count=worker_count, row_count=row_count)
+    job_path.write_text(f'[data]\nshards = "shards/*"\nholdout = "holdout.parquet"\n{tables}\n')
+    return job_path
+
+
+def describe_vector_model(parameter_count):
+    return (
+        f'[model]\nfactory = "instrumented_run:VectorTrainer"\nhidden_sizes = [{parameter_count}]\n'
+    )
+
+
+def run_job(job_path, *, step_seconds=None, link_mbit=None, kill_round=None, period=1):
+    """Return the run, each worker's samples, and the time of the kill.
+
+    With `step_seconds`, an `IdleSolver` replaces the job's solver.
+    """
+    directory = job_path.parent
+    run = RunDirectory(directory / "run")
+    processes = WorkerProcesses(
+        run,
+        lambda index: Probe(directory / f"probe-{index:04}.jsonl", period),
+        create_driver_type(step_seconds, link_mbit),
+    )
+    listener = KillListener(processes, kill_round)
+    with closing(processes), open_run(job_path, run):
+        Launcher(processes, FaultInjector(), listener).run()
+    samples = [
+        [defaultdict(float, json.loads(line)) for line in path.read_text().splitlines()]
+        for path in sorted(directory.glob("probe-*.jsonl"))
+    ]
+    return run, samples, listener.killed_at
+
+
+def sum_increase(samples, key):
+    """Return the growth of a counter between each worker's first and last sample."""
+    return sum(rows[-1][key] - rows[0][key] for rows in samples)

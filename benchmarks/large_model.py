@@ -1,0 +1,106 @@
+"""Bytes, memory, time and recovery of a 40M-parameter job on real processes, with TLS and syncs.
+
+python benchmarks/large_model.py                     # sleeping solver: the exchange alone
+python benchmarks/large_model.py --pytorch --kill    # examples/fraud_model.py, and a SIGKILL
+"""
+
+import argparse
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+from instrumented_run import create_job, describe_vector_model, run_job, sum_increase
+
+from gradmesh.runtime.kit import load_kit
+from gradmesh.runtime.report import create_report, evaluate_holdout
+from gradmesh.runtime.states import read_member_states
+
+EXAMPLE = Path(__file__).parents[1] / "examples" / "fraud_model.py"
+WARM_UP_ROUNDS = 4
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--rounds", type=int, default=36)
+    parser.add_argument("--parameters", type=int, default=40_000_000)
+    parser.add_argument("--pytorch", action="store_true")
+    parser.add_argument("--step-seconds", type=float, default=0.1, help="of the sleeping solver")
+    parser.add_argument("--local-steps", type=int, help="default: chosen by each worker")
+    parser.add_argument("--link-mbit", type=float, help="default: loopback speed")
+    parser.add_argument("--kill", action="store_true", help="kill worker 0 at 3/4 of the job")
+    parser.add_argument("--exact", action="store_true", help="do not compress pulls and commits")
+    return parser.parse_args()
+
+
+def write_job(directory, arguments):
+    tables = f"[training]\nrounds = {arguments.rounds}\nbatch_size = 256\n"
+    tables += "learning_rate = 0.003\nepsilon = 1e-4\n"
+    if arguments.local_steps:
+        tables += f"local_steps = {arguments.local_steps}\n"
+    if arguments.exact:
+        tables += "[tracking]\nlarge_model_parameters = 1_000_000_000\n"
+    if not arguments.pytorch:
+        tables += describe_vector_model(arguments.parameters)
+        return create_job(directory, arguments.workers, tables)
+    tables += '[model]\nfactory = "fraud_model:create_trainer"'
+    job_path = create_job(directory, arguments.workers, tables, 500_000 * arguments.workers)
+    shutil.copy(EXAMPLE, directory)
+    return job_path
+
+
+def print_rounds(samples, killed_at):
+    peak_bytes = max(row["peak_bytes"] for rows in samples for row in rows)
+    if killed_at:
+        restart = next(row for row in samples[0] if row["pid"] != samples[0][0]["pid"])
+        print(f"from SIGKILL to the next local step: {restart['time'] - killed_at:.2f} s")
+        samples = samples[1:]
+    samples = [rows[WARM_UP_ROUNDS:] for rows in samples]
+    totals = {key: sum_increase(samples, key) for key in samples[0][-1]}
+    round_count = totals["round_count"]
+    durations = np.concatenate([np.diff([row["time"] for row in rows]) for rows in samples])
+    overhead = (totals["cpu_seconds"] - totals["compute_cpu_seconds"]) / round_count
+    exchange_seconds = totals["exchange_seconds"] / totals["pull_count"]
+    print(f"sent: {totals['sent_bytes'] / round_count / 1e6:.1f} MB a round")
+    print(f"written: {totals['written_bytes'] / round_count / 1e6:.1f} MB a round")
+    print(f"peak resident: {peak_bytes / 2**30:.2f} GiB")
+    print(f"local steps: {totals['step_count'] / round_count:.1f} a round")
+    print(f"pulls: {totals['pull_count'] / round_count:.2f} a round")
+    print(f"round: median {np.median(durations):.2f} s, slowest {durations.max():.2f} s")
+    print(f"computing: {totals['compute_seconds'] / totals['time']:.1%} of the time")
+    print(
+        f"pause between rounds: {(totals['time'] - totals['compute_seconds']) / round_count:.3f} s"
+    )
+    print(f"exchange: {exchange_seconds:.3f} s from the last step to the decoded pull")
+    print(f"CPU outside the solver: {overhead:.3f} s a round")
+
+
+def main():
+    arguments = parse_arguments()
+    step_seconds = arguments.step_seconds * (arguments.local_steps or 1)
+    with tempfile.TemporaryDirectory() as directory:
+        run, samples, killed_at = run_job(
+            write_job(directory, arguments),
+            step_seconds=None if arguments.pytorch else step_seconds,
+            link_mbit=arguments.link_mbit,
+            kill_round=arguments.rounds * 3 // 4 if arguments.kill else None,
+        )
+        last_round_at = max(rows[-1]["time"] for rows in samples)
+        print(f"last round, consensus and exit: {time.monotonic() - last_round_at:.1f} s")
+        print_rounds(samples, killed_at)
+        kit = load_kit(run.kits_directory)
+        states, indexes = read_member_states(run, kit)
+        report = create_report(kit.manifest, states, indexes)
+        print(f"audit: {report.audit.verdict}, resets: {len(report.resets)}")
+        print(f"model distance: {report.model_distance:.1e}")
+        if arguments.pytorch:
+            metrics = evaluate_holdout(
+                kit.manifest, states[0].model, Path(directory, "holdout.parquet")
+            )
+            print(f"held-out log loss: {metrics.log_loss:.5f}")
+
+
+if __name__ == "__main__":
+    main()
