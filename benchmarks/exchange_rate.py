@@ -17,7 +17,7 @@ def main():
         job_path = create_job(
             directory, arguments.workers, tables + describe_vector_model(arguments.parameters)
         )
-        _, samples, _ = run_job(job_path, step_seconds=0, period=arguments.rounds // 20)
+        _, samples, _ = run_job(job_path, period=arguments.rounds // 20)
     samples = [rows[1:] for rows in samples]
     round_count = sum_increase(samples, "round_count")
     # A round whose link is busy skips its push or pull, so the bytes show how many were complete.

@@ -31,6 +31,8 @@ LARGE_MESSAGE_BYTES = 2**20
 class VectorTrainer:
     """A model of `hidden_sizes[0]` parameters whose steps take a set time and almost no CPU."""
 
+    step_seconds = 0.0
+
     def __init__(self, config, encoding):
         self.layout = ParameterLayout([TensorSpec("values", config.hidden_sizes)])
 
@@ -43,22 +45,25 @@ class VectorTrainer:
     def predict(self, parameters, batch):
         return np.full(len(batch.labels), 0.5)
 
+    def create_solver(self, batch_source, config, objective_weight):
+        return IdleSolver(self.step_seconds, config.local_steps or 1)
+
 
 class IdleSolver:
     """Sleeps in place of computing. Its state is as large as Adam's."""
 
-    def __init__(self, step_seconds):
-        self._step_seconds = step_seconds
+    def __init__(self, step_seconds, step_count):
+        self._step_seconds, self._step_count = step_seconds, step_count
         self._gradient = None
 
     def run_steps(self, task):
-        step_count = max(1, getattr(task, "min_step_count", 1))
+        step_count = max(self._step_count, getattr(task, "min_step_count", 1))
         deadline = time.monotonic() + step_count * self._step_seconds
         if self._gradient is None:
             pattern = np.random.default_rng().standard_normal(10_007, np.float32)
             self._gradient = np.resize(1e-3 * pattern, len(task.model))
         model = np.subtract(task.model, self._gradient, out=task.model)
-        state = np.ones(2 * model.nbytes, np.uint8).data if task.include_solver_state else None
+        state = b"".join((model.data, model.data)) if task.include_solver_state else None
         if self._step_seconds:
             time.sleep(max(0, deadline - time.monotonic()))
         return StepResult(model, self._gradient, 1.0, step_count, state)
@@ -108,7 +113,7 @@ class Probe(Observer):
         return result
 
 
-def create_driver_type(step_seconds, link_mbit):
+def create_driver_type(link_mbit):
     """The kernel paces each connection to half of `link_mbit`: a push and a pull share a link."""
 
     class PacedConnection(Connection):
@@ -125,7 +130,7 @@ def create_driver_type(step_seconds, link_mbit):
     class ProbedDriver(WorkerDriver):
         def __init__(self, components):
             probe = components.observer
-            probe.solver = components.solver if step_seconds is None else IdleSolver(step_seconds)
+            probe.solver = components.solver
             super().__init__(dataclasses.replace(components, solver=probe))
 
         def create_endpoint(self):
@@ -164,17 +169,14 @@ def describe_vector_model(parameter_count):
     )
 
 
-def run_job(job_path, *, step_seconds=None, link_mbit=None, kill_round=None, period=1):
-    """Return the run, each worker's samples, and the time of the kill.
-
-    With `step_seconds`, an `IdleSolver` replaces the job's solver.
-    """
+def run_job(job_path, *, link_mbit=None, kill_round=None, period=1):
+    """Return the run, each worker's samples, and the time of the kill."""
     directory = job_path.parent
     run = RunDirectory(directory / "run")
     processes = WorkerProcesses(
         run,
         lambda index: Probe(directory / f"probe-{index:04}.jsonl", period),
-        create_driver_type(step_seconds, link_mbit),
+        create_driver_type(link_mbit),
     )
     listener = KillListener(processes, kill_round)
     with closing(processes), open_run(job_path, run):

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import numpy as np
-from instrumented_run import create_job, describe_vector_model, run_job, sum_increase
+from instrumented_run import VectorTrainer, create_job, describe_vector_model, run_job, sum_increase
 
 from gradmesh.runtime.kit import load_kit
 from gradmesh.runtime.report import create_report, evaluate_holdout
@@ -79,11 +79,10 @@ def print_rounds(samples, killed_at):
 
 def main():
     arguments = parse_arguments()
-    step_seconds = arguments.step_seconds * (arguments.local_steps or 1)
+    VectorTrainer.step_seconds = arguments.step_seconds
     with tempfile.TemporaryDirectory() as directory:
         run, samples, killed_at = run_job(
             write_job(directory, arguments),
-            step_seconds=None if arguments.pytorch else step_seconds,
             link_mbit=arguments.link_mbit,
             kill_round=arguments.rounds * 3 // 4 if arguments.kill else None,
         )

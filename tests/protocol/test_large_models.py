@@ -2,17 +2,20 @@
 
 import dataclasses
 
+import msgspec
 import numpy as np
 import pytest
 
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks
 from gradmesh.protocol.commits import CommitWriter
 from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.messages import Request, decode_message
 from gradmesh.protocol.settings import TrackingConfig
 from gradmesh.protocol.state import create_state, recover_state
 from gradmesh.testing.faults import DiskLoss, Kill, MessageFaults, Partition
 from gradmesh.testing.quadratic import QuadraticSolver, create_topology
 from tests.protocol.cluster import (
+    SHORT_NETWORK,
     WEIGHT_TOLERANCE,
     Cluster,
     create_scenario,
@@ -86,6 +89,52 @@ def test_a_round_sends_two_bytes_for_each_parameter():
     round_count = sum(worker.round_count for worker in cluster.workers.values())
     # The consensus phase and the control data account for the rest.
     assert 2 < cluster.sent_bytes / round_count / 40_000 < 2.6
+
+
+class MeteredCluster(Cluster):
+    cross_site_bytes = 0
+
+    def _transmit(self, sender, receiver, is_request, payload):
+        message = decode_message(payload)
+        push = message.push if isinstance(message, Request) else None
+        if self._sites[sender] != self._sites[receiver]:
+            self.cross_site_bytes += len(message.model or b"") + len(push.share if push else b"")
+        super()._transmit(sender, receiver, is_request, payload)
+
+
+@pytest.mark.parametrize("cap", [0.025, None])
+def test_cross_site_cap_holds_and_changes_no_weight(cap):
+    network = msgspec.structs.replace(SHORT_NETWORK, cross_site_mbit_per_second=cap)
+    settings = create_settings(900, network=network)
+    scenario = create_scenario(
+        settings=settings, topology=create_topology([3, 3]), learning_rate=0.03
+    )
+    cluster = MeteredCluster(scenario)
+    cluster.run()
+    mbit_per_second = cluster.cross_site_bytes * 8e-6 / cluster.queue.now / 6
+    assert (mbit_per_second < 0.025) == (cap is not None)
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+    cluster.assert_promises()
+
+
+def test_unequal_step_counts_change_no_weight():
+    centers = np.eye(5)
+
+    class RepeatingSolver(QuadraticSolver):
+        def run_steps(self, task):
+            results = []
+            for _ in range(2 ** int(self.center.argmax())):
+                results.append(super().run_steps(task))
+                task = dataclasses.replace(task, model=results[-1].model)
+            gradient = np.mean([result.gradient for result in results], axis=0)
+            return dataclasses.replace(results[-1], gradient=gradient, step_count=len(results))
+
+    scenario = create_scenario(settings=create_settings(600, tracking=COMPRESSED))
+    cluster = Cluster(
+        dataclasses.replace(scenario, create_solver=lambda i: RepeatingSolver(centers[i], 0.01))
+    )
+    cluster.run()
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
 
 
 @pytest.mark.parametrize("size", [1000, MIN_CHUNK_BYTES])

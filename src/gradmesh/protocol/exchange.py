@@ -12,6 +12,7 @@ from gradmesh.protocol.delivery import Outbox, StaleStateError
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Message, ProtocolViolationError, Reply, Request
 from gradmesh.protocol.pulls import PullCodec
+from gradmesh.protocol.traffic import CrossSiteBudget
 
 # Audit reports change rarely, so only one request in this many carries them.
 _AUDIT_GOSSIP_INTERVAL = 5
@@ -25,6 +26,7 @@ class Exchange:
         self._control = control
         self._request_count = 0
         self._pulls = PullCodec(context)
+        self._push_budget, self._pull_budget = CrossSiteBudget(context), CrossSiteBudget(context)
         self._slot_cursor = context.index
 
     def handle_message(self, peer: int, message: Message, now: float) -> None:
@@ -51,6 +53,7 @@ class Exchange:
                 neighborhood.links[peer].peer_generation == context.state.ledger.generation.number
                 and neighborhood.is_established(peer, now)
                 and not context.delivery.has_pending_push(peer)
+                and self._push_budget.is_available(peer, now)
             ):
                 return peer
         return None
@@ -76,7 +79,7 @@ class Exchange:
         neighbors = self._rotate_neighbors()
         self._slot_cursor += 1
         available = [peer for peer in neighbors if not links[peer].is_congested]
-        pull_peer = next((p for p in available if is_pull and not links[p].pull_request_id), None)
+        pull_peer = next((p for p in available if is_pull and self._can_pull(p, now)), None)
         peers = push_peers | set(available[:1]) | ({pull_peer} if pull_peer is not None else set())
         if self._slot_cursor % context.settings.network.neighbor_count == 0:
             peers |= {
@@ -103,9 +106,9 @@ class Exchange:
         for peer in sorted(peers):
             link = neighborhood.links[peer]
             if now - link.requested_at >= context.limits.tick_seconds / 2:
-                self._send_request(peer, now, is_pull=is_pull and not link.pull_request_id)
+                self._send_request(peer, now, is_pull=is_pull and self._can_pull(peer, now))
         for peer in self._control.replacements.select_sources():
-            if not neighborhood.links[peer].pull_request_id:
+            if self._can_pull(peer, now):
                 self._send_request(peer, now, is_pull=True)
 
     def _handle_request(self, peer: int, request: Request, now: float) -> None:
@@ -147,6 +150,7 @@ class Exchange:
         if reply.receipt and is_valid and gate.admit_transfer(reply.receipt, now):
             context.delivery.receive_receipt(peer, reply.receipt)
         if reply.model and context.phase != Phase.FINISHED:
+            self._pull_budget.charge_bytes(peer, len(reply.model), now)
             self._pulls.receive_model(peer, reply)
         if not context.neighborhood.neighbors:
             context.neighborhood.update_neighbors(
@@ -191,10 +195,15 @@ class Exchange:
         if has_push:
             request.push = context.delivery.durable.pushes[peer]
             link.push_request_id = request.request_id
+            self._push_budget.charge_bytes(peer, len(request.push.share), now)
         if has_model and published:
             request.model, link.model_request_id = view_bytes(published.model), request.request_id
         neighborhood.note_request(peer, now)
         self._send(peer, request)
+
+    def _can_pull(self, peer: int, now: float) -> bool:
+        is_outstanding = self._context.neighborhood.links[peer].pull_request_id
+        return not is_outstanding and self._pull_budget.is_available(peer, now)
 
     def _rotate_neighbors(self) -> list[int]:
         neighbors = self._context.neighborhood.neighbors

@@ -18,6 +18,7 @@ class NetworkConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     liveness_timeout_seconds: Annotated[float, Meta(ge=0.01, le=3600)] = 2.0
     start_timeout_seconds: Seconds = 20.0
     linger_seconds: Seconds = 30.0
+    cross_site_mbit_per_second: Annotated[float, Meta(ge=0.001, le=1e9)] | None = None
 
 
 class TrackingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

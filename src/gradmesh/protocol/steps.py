@@ -17,6 +17,7 @@ class StepTask:
         step_index: The number of minibatches consumed so far, which is the data position.
         include_solver_state: Whether the result must carry the solver state for a checkpoint.
         direction_scale: The factor, at most 1, of the corrected gradient.
+        min_step_count: Raises the configured number of minibatches, to hide a slow exchange.
     """
 
     model: FloatVector
@@ -25,6 +26,7 @@ class StepTask:
     step_index: int
     include_solver_state: bool = False
     direction_scale: float = 1.0
+    min_step_count: int = 1
 
 
 @dataclass(frozen=True, slots=True)

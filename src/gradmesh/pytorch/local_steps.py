@@ -53,7 +53,7 @@ class LocalSteps:
         self._flat_module = flat_module
         self._optimizers = optimizers
         self._schedules = [ClockSchedule(scheduler) for scheduler in schedulers]
-        self._step_count = step_count
+        self._min_step_count = self._step_count = step_count
         self._l2 = l2
         self._objective_weight = objective_weight
         self._optimized = _collect_parameters(optimizers)
@@ -95,6 +95,7 @@ class LocalSteps:
             )
             if tensor.requires_grad and tensor in self._optimized
         ]
+        self._step_count = max(self._min_step_count, task.min_step_count)
         self._remaining_step_count = self._step_count
         self._direction_scale = task.direction_scale
 

@@ -73,7 +73,7 @@ class TorchTrainer:
         optimizers = [created] if isinstance(created, Optimizer) else created
         schedulers = [self._create_scheduler(optimizer, config) for optimizer in optimizers]
         steps = LocalSteps(
-            flat_module, optimizers, schedulers, config.local_steps, self._l2, objective_weight
+            flat_module, optimizers, schedulers, config.min_local_steps, self._l2, objective_weight
         )
         return _ModuleSolver(
             steps,

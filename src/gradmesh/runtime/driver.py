@@ -5,7 +5,7 @@ import logging
 import math
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
@@ -19,12 +19,13 @@ from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.membership import Membership
 from gradmesh.protocol.messages import Reply, Request, decode_message, encode_message
-from gradmesh.protocol.steps import LocalSolver, StepResult
+from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
 from gradmesh.runtime.event_log import EventLog
 from gradmesh.runtime.executor import AdaptiveExecutor
 from gradmesh.runtime.host import WorkerHost
 from gradmesh.runtime.kit import Kit
 from gradmesh.runtime.observer import Observer
+from gradmesh.runtime.pacing import StepPlanner
 from gradmesh.runtime.persistence import persist_record
 from gradmesh.runtime.queries import Answer, Query
 from gradmesh.storage.log import CommitLog
@@ -54,6 +55,7 @@ class WorkerComponents:
     host: WorkerHost
     max_message_bytes: int
     save_result: Callable[[Publication], None]
+    step_planner: StepPlanner | None = None
 
 
 class WorkerDriver:
@@ -65,6 +67,7 @@ class WorkerDriver:
     def __init__(self, components: WorkerComponents) -> None:
         self.components = components
         self._core = components.core
+        self._planner = components.step_planner
         self._loop = asyncio.get_running_loop()
         self._outcome: asyncio.Future[None] = self._loop.create_future()
         self._endpoint = self.create_endpoint()
@@ -98,7 +101,10 @@ class WorkerDriver:
         self._advance()
 
     def finish_round(self, result: StepResult) -> None:
-        self._core.finish_round(result, time.monotonic())
+        now = time.monotonic()
+        self._core.finish_round(result, now)
+        if self._planner:
+            self._planner.note_round_end(result.step_count, now, time.monotonic())
         self._advance()
 
     def get_address(self, peer: int) -> Address | None:
@@ -154,6 +160,8 @@ class WorkerDriver:
             self.components.event_log.write_peer_warning("invalid_message", peer, problem)
             return
         self._core.handle_message(peer, message, time.monotonic())
+        if self._planner and isinstance(message, Reply) and message.model:
+            self._planner.note_pulled_model(peer, time.monotonic())
         self._advance()
 
     def _advance(self) -> None:
@@ -175,12 +183,20 @@ class WorkerDriver:
             self._outcome.set_result(None)
             return
         if task := core.start_round(now):
-            self._rounds.submit(partial(self.components.solver.run_steps, task), self.finish_round)
+            self._start_round(task, now)
         if core.deadline < self._timer_deadline:
             self._set_timer(core.deadline, now)
 
+    def _start_round(self, task: StepTask, began_at: float) -> None:
+        if self._planner:
+            step_count = self._planner.plan_round(began_at, time.monotonic())
+            task = replace(task, min_step_count=step_count)
+        self._rounds.submit(partial(self.components.solver.run_steps, task), self.finish_round)
+
     def _send_message(self, action: Send) -> None:
         message, is_request = action.message, isinstance(action.message, Request)
+        if self._planner and isinstance(message, Request) and message.is_pull:
+            self._planner.note_pull_request(action.peer)
         payload = encode_message(message)
         if isinstance(payload, bytes) and self._endpoint.has_bulk_frame(
             action.peer, is_request=is_request

@@ -1,6 +1,7 @@
 """Moves a worker's state between its core and its commit log."""
 
 import logging
+from collections.abc import Callable
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
@@ -16,7 +17,7 @@ def load_state(
     log: CommitLog,
     job_id: str,
     index: int,
-    initial_model: FloatVector,
+    create_model: Callable[[], FloatVector],
     observer: Observer,
 ) -> WorkerState:
     """Recover the state. A corrupt log is set aside and treated as an empty disk."""
@@ -28,7 +29,7 @@ def load_state(
         records = []
     observer.observe_start(records)
     if not records:
-        return create_state(job_id, index, initial_model)
+        return create_state(job_id, index, create_model())
     state = recover_state(records)
     if (state.job_id, state.ledger.index) != (job_id, index):
         raise InputError(

@@ -16,6 +16,7 @@ from threadpoolctl import ThreadpoolController
 
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import InputError
+from gradmesh.job import Job
 from gradmesh.protocol.commits import Publication
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.messages import compute_max_message_bytes
@@ -33,6 +34,7 @@ from gradmesh.runtime.kit import (
 )
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.observer import Observer
+from gradmesh.runtime.pacing import StepPlanner
 from gradmesh.runtime.persistence import load_state
 from gradmesh.runtime.run_directory import MODEL_FILE_NAME
 from gradmesh.storage.disk import DirectoryDisk
@@ -84,8 +86,8 @@ def run_worker(
     ):
         try:
             observer = create_observer(index)
-            initial_model = trainer.create_parameters(manifest.job.training.seed)
-            state = load_state(commit_log, manifest.job_id, index, initial_model, observer)
+            create_model = partial(trainer.create_parameters, manifest.job.training.seed)
+            state = load_state(commit_log, manifest.job_id, index, create_model, observer)
             write_manifest(state_directory, kit)
             cache_directory = state_directory / _CACHE_DIRECTORY_NAME
             sampler = create_sampler(manifest, index, data_path, cache_directory)
@@ -107,8 +109,9 @@ def run_worker(
                 event_log=event_log,
                 observer=observer,
                 host=host,
-                max_message_bytes=compute_max_message_bytes(len(initial_model)),
+                max_message_bytes=compute_max_message_bytes(len(state.model)),
                 save_result=partial(_save_result, state_directory, manifest),
+                step_planner=_create_step_planner(manifest.job, len(state.model)),
             )
             event_log.write_event("start", f"{sampler.row_count} rows, job {manifest.job_id}")
             uvloop.run(_drive_core(components, create_driver))
@@ -149,6 +152,11 @@ def limit_threads(thread_count: int) -> None:
     for pool in ThreadpoolController().lib_controllers:
         if pool.num_threads != thread_count:
             pool.set_num_threads(thread_count)
+
+
+def _create_step_planner(job: Job, parameter_count: int) -> StepPlanner | None:
+    is_large = parameter_count >= job.tracking.large_model_parameters
+    return StepPlanner() if is_large and job.training.local_steps is None else None
 
 
 def _check_state_directory(directory: Path, manifest: Manifest) -> None:

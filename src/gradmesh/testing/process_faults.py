@@ -82,14 +82,13 @@ class ProcessFaultInjector(FaultInjector):
         self._members = members
         self._run = run
         self._total_rounds = job.training.rounds
-        self._local_steps = job.training.local_steps
         limits = compute_limits(job.create_protocol_settings(), len(members))
         self._liveness_seconds = limits.liveness_seconds
         self._directory = run.path / f"faults-{self.digest:016x}"
         self._rng = random.Random(job.training.seed)
         self._paused_pids: set[int] = set()
         self._unimpaired_indexes: list[int] = []
-        self._step_indexes: list[int] = []
+        self._positions: list[int] = []
         self._advanced_at = self._measured_at = time.monotonic()
 
     def create_driver(self, components: WorkerComponents) -> WorkerDriver:
@@ -159,19 +158,19 @@ class ProcessFaultInjector(FaultInjector):
         now = time.monotonic()
         if now - self._measured_at < _PERIOD_WINDOW_SECONDS:
             return
-        step_indexes = self._run.process_table.rows["step_index"][: len(self._members)].tolist()
-        previous = self._step_indexes or step_indexes
-        if self._step_indexes and step_indexes == previous:
+        positions = self._run.process_table.rows["position"][: len(self._members)].tolist()
+        previous = self._positions or positions
+        if self._positions and positions == previous:
             return
-        step_counts = [
-            step_indexes[index] - previous[index]
+        round_counts = [
+            positions[index] - previous[index]
             for index in self._unimpaired_indexes
             if self._schedule.get_speed(index) == 1
         ]
-        round_count = statistics.median(step_counts or [0]) / self._local_steps
+        round_count = statistics.median(round_counts or [0])
         seconds = now - self._measured_at
         self._followed.clock.round_seconds = seconds / round_count if round_count >= 1 else 0.0
-        self._step_indexes, self._measured_at, self._advanced_at = step_indexes, now, now
+        self._positions, self._measured_at, self._advanced_at = positions, now, now
 
     def _pass_boundary(self, boundary: float) -> None:
         self._followed.pass_boundary()

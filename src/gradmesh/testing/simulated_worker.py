@@ -138,7 +138,7 @@ class SimulatedWorker:
         self._arm_crash_point(operation_count=8)
         try:
             state = load_state(
-                self._log, JOB_ID, self.index, scenario.initial_model, self._observer
+                self._log, JOB_ID, self.index, lambda: scenario.initial_model, self._observer
             )
         except (SimulatedCrash, OSError) as error:
             self.kill(is_power_loss=isinstance(error, SimulatedCrash))

@@ -33,7 +33,7 @@ def train_centrally(
     source, and it takes at least as many steps as a worker of the decentralized job.
     """
     weights = [1.0] * len(batch_sources) if objective_weights is None else objective_weights
-    step_count = max(training_config.rounds * training_config.local_steps, _MINIMUM_STEP_COUNT)
+    step_count = max(training_config.rounds * training_config.min_local_steps, _MINIMUM_STEP_COUNT)
     config = msgspec.structs.replace(
         apply_model_defaults(training_config, trainer), rounds=step_count
     )

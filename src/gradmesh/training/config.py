@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 OptimizerName = Literal["sgd", "momentum", "adam", "adamw"]
 ScheduleName = Literal["quadratic", "linear", "cosine", "constant"]
 
+_DEFAULT_LOCAL_STEPS = 2
 _LOGISTIC_L2 = 1e-4
 _MLP_L2_PER_DEVIATION = 0.004
 
@@ -59,7 +60,8 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     Attributes:
         rounds: The length of the job on the cluster clock.
         batch_size: The rows in one minibatch.
-        local_steps: The minibatches in one round.
+        local_steps: The minibatches in one round. None selects 2, and lets each worker with a
+            large model take more, so that the exchange hides behind computation.
         optimizer: The update rule.
         learning_rate: The peak rate. None selects a default for the model and `optimizer`.
         schedule: The decay of the learning rate. "constant" also disables the warm-up.
@@ -73,7 +75,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     rounds: _PositiveInt = 2000
     batch_size: _PositiveInt = 512
-    local_steps: _PositiveInt = 2
+    local_steps: _PositiveInt | None = None
     optimizer: OptimizerName = "adam"
     learning_rate: _PositiveFloat | None = None
     schedule: ScheduleName = "quadratic"
@@ -83,3 +85,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     epsilon: _PositiveFloat = 1e-4
     weight_decay: _NonNegativeFloat = 0.01
     seed: Annotated[int, Meta(ge=0)] = 0
+
+    @property
+    def min_local_steps(self) -> int:
+        return self.local_steps or _DEFAULT_LOCAL_STEPS
