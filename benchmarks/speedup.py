@@ -1,0 +1,239 @@
+"""Measure the speedup from more workers, on the real core in the simulator.
+
+Usage: python benchmarks/speedup.py nodes [--topologies NAME ...] [--workers N ...] [--jobs N]
+       python benchmarks/speedup.py loss [--plot PATH] [--workers N ...] [--jobs N]
+
+`nodes` prints the effective node count: planned, from the traces, and from the model's noise.
+`loss` plots the excess loss of logistic regression on fresh data, beside a rotating-hub schedule.
+Settings are the defaults, and a tenth of the workers run at a third of the speed.
+"""
+
+import argparse
+import dataclasses
+import itertools
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import numpy as np
+from matplotlib.figure import Figure
+from threadpoolctl import threadpool_limits
+
+from gradmesh.audit.applied_weights import measure_applied_weights
+from gradmesh.audit.schedule_report import analyze_schedule
+from gradmesh.data.batch import Batch
+from gradmesh.data.encoding import FeatureEncoding, NumericFeature
+from gradmesh.protocol.core import WorkerCore
+from gradmesh.protocol.routing import Router
+from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.testing.faults import FaultPlan, Slow
+from gradmesh.testing.quadratic import QuadraticSolver, create_topology
+from gradmesh.testing.scenario import Scenario
+from gradmesh.testing.simulator import Simulator
+from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.logistic import LogisticTrainer
+from gradmesh.training.objective import compute_probabilities
+from gradmesh.training.solver import create_solver
+
+SITE_COUNT = 6
+SITES = range(SITE_COUNT)
+# Name: the dial rules, and whether every second worker is outbound-only.
+TOPOLOGIES = {
+    "open": (None, False),
+    "ring": ({site: [site, (site + 1) % SITE_COUNT] for site in SITES}, True),
+    "star": ({site: [site, 0] for site in SITES}, True),
+    "chain": ({site: [site, max(site - 1, 0)] for site in SITES}, True),
+}
+NOISE_DIMENSION = 2048
+NOISE_STEP_SIZE = 0.05
+NOISE_BURN_IN_ROUNDS = 60
+FEATURE_COUNT = 127
+BATCH_SIZE = 8
+LEARNING_RATES = (0.05, 0.1, 0.2, 0.4, 0.8)
+HUB_COUNT = 6
+
+
+def create_scenario(topology, worker_count, rounds, dimension, create_worker_solver):
+    dials, has_outbound_only = TOPOLOGIES[topology]
+    sizes = [len(part) for part in np.array_split(range(worker_count), SITE_COUNT)]
+    outbound_only = range(1, worker_count, 2) if has_outbound_only else ()
+    slow = np.random.default_rng(0).choice(worker_count, worker_count // 10, replace=False)
+    return Scenario(
+        ProtocolSettings(rounds=rounds),
+        *create_topology(sizes, dials, outbound_only),
+        np.zeros(dimension, np.float32),
+        create_worker_solver,
+        FaultPlan(faults=(Slow(workers=tuple(slow.tolist())),)),
+    )
+
+
+class NoisySolver:
+    """Gradient descent on `|x|**2 / 2`, with unit noise in each coordinate of the gradient."""
+
+    def __init__(self, index):
+        self._rng = np.random.default_rng(index)
+
+    def run_steps(self, task):
+        noise = self._rng.standard_normal(NOISE_DIMENSION, np.float32)
+        return QuadraticSolver(noise, NOISE_STEP_SIZE).run_steps(task)
+
+
+def measure_node_counts(topology, worker_count, rounds):
+    """Return the planned, the traced and the noise-based effective node count."""
+    scenario = create_scenario(topology, worker_count, 2 * rounds, NOISE_DIMENSION, NoisySolver)
+    simulator, means = Simulator(scenario), []
+    workers = simulator.workers.values()
+    while (position := 2 * rounds * simulator.progress) < rounds:
+        simulator.step()
+        if position >= NOISE_BURN_IN_ROUNDS:
+            means.append(np.mean([worker.core.published.model for worker in workers], axis=0))
+    round_count = rounds - NOISE_BURN_IN_ROUNDS
+    # The noise that has not decayed at the two ends of the interval corrects the mean's variance.
+    average = np.mean(means, axis=0) + (means[-1] - means[0]) / (NOISE_STEP_SIZE * round_count)
+    traces = {worker.index: worker.core.get_trace() for worker in workers}
+    return (
+        analyze_schedule(scenario.settings, simulator.membership).effective_node_count,
+        measure_applied_weights(traces, scenario.settings.tracking).effective_node_count,
+        1 / (round_count * np.mean(average**2)),
+    )
+
+
+class FreshRows:
+    """New rows in every step. Sites have different feature means and the same true model."""
+
+    true_weights = np.random.default_rng(1).normal(0, FEATURE_COUNT**-0.5, FEATURE_COUNT)
+    site_means = np.random.default_rng(2).normal(0, 0.1, (SITE_COUNT, FEATURE_COUNT))
+
+    def __init__(self, site, seed):
+        self._mean, self._rng = self.site_means[site], np.random.default_rng([3, seed])
+
+    def sample_features(self, row_count):
+        features = self._rng.standard_normal((row_count, FEATURE_COUNT), np.float32)
+        features += self._mean
+        return features
+
+    def read_batch(self, step_index):
+        features = self.sample_features(BATCH_SIZE)
+        labels = self._rng.random(BATCH_SIZE) < compute_probabilities(features @ self.true_weights)
+        return Batch(features, np.zeros((BATCH_SIZE, 0), np.int32), labels.astype(np.float32))
+
+
+class ParallelSolver:
+    """Trains one model for each learning rate, side by side in one vector."""
+
+    def __init__(self, trainer, rows, rounds):
+        configs = (
+            TrainingConfig(rounds=rounds, optimizer="sgd", learning_rate=rate)
+            for rate in LEARNING_RATES
+        )
+        self._solvers = [create_solver(trainer, rows, config) for config in configs]
+
+    def run_steps(self, task):
+        parts = (vector.reshape(len(self._solvers), -1) for vector in (task.model, task.correction))
+        results = [
+            solver.run_steps(dataclasses.replace(task, model=model, correction=correction))
+            for solver, model, correction in zip(self._solvers, *parts, strict=True)
+        ]
+        model = np.concatenate([result.model for result in results])
+        gradient = np.concatenate([result.gradient for result in results])
+        return dataclasses.replace(results[0], model=model, gradient=gradient)
+
+
+class HubRouter(Router):
+    """Sends every second slot to one of six hubs, which change with the slot's epoch."""
+
+    def _iterate_candidates(self, slot, epoch):
+        if slot % 2:
+            rng = np.random.default_rng(epoch)
+            hubs = rng.choice(len(self._membership.members), HUB_COUNT, replace=False)
+            yield from {int(hubs[(self._index + slot) % HUB_COUNT])} - {self._index}
+        yield from super()._iterate_candidates(slot, epoch)
+
+
+class HubCore(WorkerCore):
+    def __init__(self, settings, membership, state, *arguments):
+        super().__init__(settings, membership, state, *arguments)
+        self._context.neighborhood.router = HubRouter(settings, membership, state.ledger.index)
+
+
+SCHEDULES = {"gradmesh routing": WorkerCore, "rotating hubs": HubCore}
+
+
+def measure_excess_losses(schedule, worker_count, rounds):
+    """Return the final model's expected log loss above the true model's, by learning rate."""
+    features = tuple(NumericFeature(name=f"x{i}") for i in range(FEATURE_COUNT))
+    encoding = FeatureEncoding(label="label", numeric_features=features, positive_rate=0.5)
+    trainer = LogisticTrainer(ModelConfig(l2=0.0), encoding)
+
+    def create_worker_solver(index):
+        return ParallelSolver(trainer, FreshRows(index * SITE_COUNT // worker_count, index), rounds)
+
+    dimension = len(LEARNING_RATES) * trainer.layout.parameter_count
+    scenario = create_scenario("open", worker_count, rounds, dimension, create_worker_solver)
+    simulator = Simulator(dataclasses.replace(scenario, core_type=SCHEDULES[schedule]))
+    simulator.run()
+    models = simulator.get_final_models()[0].reshape(len(LEARNING_RATES), -1)
+    holdout = np.vstack([FreshRows(s, worker_count + s).sample_features(5000) for s in SITES])
+    true_logits = holdout @ FreshRows.true_weights
+
+    def compute_loss(logits):
+        return np.mean(np.logaddexp(0, logits) - compute_probabilities(true_logits) * logits)
+
+    logits = models[:, :-1].astype(np.float64) @ holdout.T + models[:, -1:]
+    return [compute_loss(row) - compute_loss(true_logits) for row in logits]
+
+
+def plot_losses(losses, worker_counts, rounds, path):
+    figure = Figure(figsize=(10, 4), layout="constrained")
+    by_workers, by_rate = figure.subplots(1, 2, sharey=True)
+    for schedule, color in zip(SCHEDULES, ("C0", "C3"), strict=True):
+        best = [min(losses[schedule, count]) for count in worker_counts]
+        by_workers.loglog(worker_counts, best, "o-", color=color, label=schedule)
+        for count, style in zip(worker_counts, itertools.cycle(("o--", "s-", "^:"))):
+            label = f"{schedule}, {count} workers"
+            by_rate.loglog(LEARNING_RATES, losses[schedule, count], style, color=color, label=label)
+    first = min(losses["gradmesh routing", worker_counts[0]]) * worker_counts[0]
+    by_workers.plot(worker_counts, first / np.array(worker_counts), "k:", label="linear speedup")
+    by_workers.set(xlabel="workers, each count at its best learning rate", ylabel="excess log loss")
+    by_rate.set(xlabel="peak learning rate")
+    for axes, ticks in ((by_workers, worker_counts), (by_rate, LEARNING_RATES)):
+        axes.set_xticks(ticks, map(str, ticks))
+        axes.set_xticks([], minor=True)
+        axes.legend(fontsize="small")
+    figure.suptitle(f"Logistic regression on fresh data after {rounds} rounds (simulated network)")
+    figure.savefig(path, dpi=110)
+
+
+def run_cases(function, names, arguments):
+    """Yield each name and worker count with its result. The largest cases start first."""
+    cases = [(name, count) for count in sorted(arguments.workers, reverse=True) for name in names]
+    with ProcessPoolExecutor(arguments.jobs, initializer=threadpool_limits, initargs=(1,)) as pool:
+        futures = {case: pool.submit(function, *case, arguments.rounds) for case in cases}
+        yield from ((case, futures[case].result()) for case in sorted(cases))
+
+
+def run_benchmark():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("mode", choices=("nodes", "loss"))
+    parser.add_argument("--workers", type=int, nargs="+", default=(100, 300, 900))
+    parser.add_argument("--topologies", nargs="+", choices=TOPOLOGIES, default=list(TOPOLOGIES))
+    parser.add_argument("--rounds", type=int, default=400)
+    parser.add_argument("--jobs", type=int, default=2, help="simulations to run in parallel")
+    parser.add_argument("--plot", type=Path, default=Path("speedup.png"))
+    arguments = parser.parse_args()
+    if arguments.mode == "nodes":
+        print("| Topology | Workers | Planned | Traced | Noise |" + "\n" + "|---" * 5 + "|")
+        for (name, count), values in run_cases(
+            measure_node_counts, arguments.topologies, arguments
+        ):
+            cells = " | ".join(f"{value:.0f} ({value / count:.2f} n)" for value in values)
+            print(f"| {name} | {count} | {cells} |", flush=True)
+        return
+    losses = dict(run_cases(measure_excess_losses, SCHEDULES, arguments))
+    print("| Schedule | Workers |", *(f"{rate} |" for rate in LEARNING_RATES))
+    for (schedule, count), values in losses.items():
+        print(f"| {schedule} | {count} |", *(f"{value:.2e} |" for value in values))
+    plot_losses(losses, sorted(arguments.workers), arguments.rounds, arguments.plot)
+
+
+if __name__ == "__main__":
+    run_benchmark()

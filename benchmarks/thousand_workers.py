@@ -1,0 +1,115 @@
+"""Measure 1,000 worker processes against 100, on this machine.
+
+Usage: python benchmarks/thousand_workers.py [--workers N N] [--seconds N]
+
+Each job trains an MLP with about 10,000 parameters in six sites, with default settings. Network
+bytes are those of the loopback interface, so nothing else should run. Exits with 1 if a limit is
+missed.
+"""
+
+import argparse
+import statistics
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+from local_runs import find_pids, query_run, start_training, sum_cpu_seconds, sum_field
+
+from gradmesh.data.synthetic import generate_dataset
+from gradmesh.protocol.heartbeats import Phase
+from gradmesh.training.config import TrainingConfig
+
+SITE_COUNT = 6
+# One period of the routing schedule, after which a worker has met all its peers.
+WARM_UP_ROUNDS = 250
+TIMEOUT_SECONDS = 400
+MAX_COST_RATIO = 1.3
+COSTS = (
+    "CPU ms a worker-round",
+    "MiB a worker",
+    "KB sent a worker-round",
+    "KB written a worker-round",
+)
+
+
+def write_job(directory, worker_count):
+    job_path = generate_dataset(directory, worker_count=worker_count, row_count=2000 * worker_count)
+    with job_path.open("a") as file:
+        file.write('[model]\nkind = "mlp"\nhidden_sizes = [48]\n[training]\nrounds = 100_000\n')
+        for site, indexes in enumerate(np.array_split(range(worker_count), SITE_COUNT)):
+            file.write(f'[[sites]]\nname = "site-{site}"\nworkers = {len(indexes)}\n')
+    return job_path
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the workers did not get there within {TIMEOUT_SECONDS} s")
+        time.sleep(0.1)
+
+
+def read_counters(rows, pids):
+    """Return the time, worker-rounds, CPU seconds, bytes sent and bytes written so far."""
+    sent_bytes = int(Path("/proc/net/dev").read_text().partition("lo:")[2].split()[0])
+    round_count = rows["step_index"].sum() / TrainingConfig().local_steps
+    counters = [time.monotonic(), round_count, sum_cpu_seconds(pids), sent_bytes]
+    return np.array([*counters, sum_field(pids, "io", "write_bytes")])
+
+
+def time_status(run):
+    start = time.monotonic()
+    query_run("status", run)
+    return time.monotonic() - start
+
+
+def measure_cluster(worker_count, seconds):
+    with tempfile.TemporaryDirectory() as directory:
+        job_path = write_job(Path(directory), worker_count)
+        start = time.monotonic()
+        with start_training(job_path) as run:
+            rows = run.process_table.rows[:worker_count]
+            wait_until(lambda: (rows["phase"] >= Phase.TRAINING).all())
+            start_seconds = time.monotonic() - start
+            wait_until(lambda: np.median(rows["round"]) >= WARM_UP_ROUNDS)
+            pids = find_pids(run, worker_count)
+            before = read_counters(rows, pids)
+            time.sleep(seconds)
+            elapsed, round_count, cpu_seconds, sent, written = read_counters(rows, pids) - before
+            status_seconds = statistics.median(time_status(run) for _ in range(3))
+            memory_mib = sum_field(pids, "smaps_rollup", "Pss") / 1024
+            costs = np.array([1000 * cpu_seconds, 0, sent / 1000, written / 1000]) / round_count
+            costs[1] = memory_mib / worker_count
+            return dict(zip(COSTS, costs, strict=True)) | {
+                "start s": start_seconds,
+                "GiB": memory_mib / 1024,
+                "worker-rounds a second": round_count / elapsed,
+                "busy cores": cpu_seconds / elapsed,
+                "status s": status_seconds,
+                "restarts": rows["start_count"].sum() - worker_count,
+            }
+
+
+def run_benchmark():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workers", type=int, nargs=2, default=(100, 1000))
+    parser.add_argument("--seconds", type=float, default=20, help="the measured interval")
+    arguments = parser.parse_args()
+    small, large = (measure_cluster(count, arguments.seconds) for count in arguments.workers)
+    results = {name: large[name] <= MAX_COST_RATIO * small[name] for name in COSTS} | {
+        "start s": large["start s"] < 60,
+        "GiB": large["GiB"] <= 24,
+        "worker-rounds a second": large["worker-rounds a second"] >= 10_000,
+        "status s": large["status s"] < 2,
+    }
+    print("| | {} workers | {} workers | |\n|---|---|---|---|".format(*arguments.workers))
+    for name in small:
+        verdict = "" if results.get(name, True) else "MISSED"
+        print(f"| {name} | {small[name]:.2f} | {large[name]:.2f} | {verdict} |")
+    return int(not all(results.values()))
+
+
+if __name__ == "__main__":
+    sys.exit(run_benchmark())
