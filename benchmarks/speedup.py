@@ -12,6 +12,7 @@ import argparse
 import dataclasses
 import itertools
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -45,10 +46,11 @@ TOPOLOGIES = {
 }
 NOISE_DIMENSION = 2048
 NOISE_STEP_SIZE = 0.05
-NOISE_BURN_IN_ROUNDS = 60
+NOISE_START_ROUND = 30
+NOISE_DECAY_ROUNDS = 120
 FEATURE_COUNT = 127
 BATCH_SIZE = 8
-LEARNING_RATES = (0.05, 0.1, 0.2, 0.4, 0.8)
+LEARNING_RATES = (0.1, 0.2, 0.3, 0.45, 0.7)
 HUB_COUNT = 6
 
 
@@ -67,33 +69,39 @@ def create_scenario(topology, worker_count, rounds, dimension, create_worker_sol
 
 
 class NoisySolver:
-    """Gradient descent on `|x|**2 / 2`, with unit noise in each coordinate of the gradient."""
+    """Gradient descent on `|x|**2 / 2`, with unit noise in the gradients of `noisy_rounds`."""
 
-    def __init__(self, index):
-        self._rng = np.random.default_rng(index)
+    def __init__(self, noisy_rounds, index):
+        self._noisy_rounds, self._rng = noisy_rounds, np.random.default_rng(index)
 
     def run_steps(self, task):
         noise = self._rng.standard_normal(NOISE_DIMENSION, np.float32)
+        noise *= task.schedule_round in self._noisy_rounds
         return QuadraticSolver(noise, NOISE_STEP_SIZE).run_steps(task)
 
 
 def measure_node_counts(topology, worker_count, rounds):
-    """Return the planned, the traced and the noise-based effective node count."""
-    scenario = create_scenario(topology, worker_count, 2 * rounds, NOISE_DIMENSION, NoisySolver)
+    """Return the planned, the traced and the noise-based effective node count.
+
+    The noise stops early, so that the sum of the mean models has all of its effect.
+    """
+    noisy_rounds = range(NOISE_START_ROUND, rounds - NOISE_DECAY_ROUNDS)
+    create_worker_solver = partial(NoisySolver, noisy_rounds)
+    scenario = create_scenario(
+        topology, worker_count, 2 * rounds, NOISE_DIMENSION, create_worker_solver
+    )
     simulator, means = Simulator(scenario), []
     workers = simulator.workers.values()
     while (position := 2 * rounds * simulator.progress) < rounds:
         simulator.step()
-        if position >= NOISE_BURN_IN_ROUNDS:
+        if position >= NOISE_START_ROUND:
             means.append(np.mean([worker.core.published.model for worker in workers], axis=0))
-    round_count = rounds - NOISE_BURN_IN_ROUNDS
-    # The noise that has not decayed at the two ends of the interval corrects the mean's variance.
-    average = np.mean(means, axis=0) + (means[-1] - means[0]) / (NOISE_STEP_SIZE * round_count)
+    average = np.mean(means, axis=0) * (rounds - NOISE_START_ROUND) / len(noisy_rounds)
     traces = {worker.index: worker.core.get_trace() for worker in workers}
     return (
         analyze_schedule(scenario.settings, simulator.membership).effective_node_count,
         measure_applied_weights(traces, scenario.settings.tracking).effective_node_count,
-        1 / (round_count * np.mean(average**2)),
+        1 / (len(noisy_rounds) * np.mean(average**2)),
     )
 
 
