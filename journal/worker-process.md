@@ -99,3 +99,9 @@ result until `period / speed` has passed. At `speed = 0.33` it ran 271 rounds ag
 
 - A worker that is absent at the end and gets the result later has a finished disk, so a report
   built from the disks alone named nobody. The report now also counts the finished workers' votes.
+
+## Found by the history checker
+
+- When signed heartbeats began to lag the log by up to three rounds, the process table still showed
+  the logged round. A worker thus reported round 7 to `status` and then round 6 to a peer. The driver
+  now reports `WorkerCore.reported_round`, which is the heartbeat's.

@@ -17,10 +17,10 @@ def test_a_wrong_state_fails_the_run(workspace, damage):
     directory = workspace.path / "run/workers/1"
     state = read_state(directory)
     state.ledger.balance[0] += damage == "balance"
-    model = state.model + (damage == "model")
+    state.model = state.model + (damage == "model")
     with closing(CommitLog(DirectoryDisk(directory))) as log:
         log.recover()
-        log.write_checkpoint(state.encode_checkpoint(model.tobytes()))
+        log.write_checkpoint(state.encode_checkpoint(gradient_bits=64))
 
     report = workspace.run_json(*TRAIN, exit_code=1)
 

@@ -23,7 +23,7 @@ from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.joining import JoinGate
 from gradmesh.protocol.membership import Membership
 from gradmesh.protocol.messages import Message
-from gradmesh.protocol.reporting import create_status
+from gradmesh.protocol.reporting import create_status, get_reported_round
 from gradmesh.protocol.rounds import RoundRunner, is_model_stale, set_position
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.state import WorkerState
@@ -77,6 +77,11 @@ class WorkerCore:
     def published(self) -> Publication | None:
         """The latest durable state. Its model is the job's result once its phase is FINISHED."""
         return self._context.commits.published
+
+    @property
+    def reported_round(self) -> int | None:
+        """The round that clients may see, as in `get_status`. It can lag `published`."""
+        return get_reported_round(self._context)
 
     @property
     def is_done(self) -> bool:

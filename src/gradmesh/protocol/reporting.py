@@ -15,12 +15,10 @@ def create_status(context: WorkerContext, now: float) -> WorkerStatus:
     verdict = context.audit_table.get_verdict(context.heartbeats.member_indexes, live_indexes)
     if any(incident.cause == "audit" for incident in accounts.incidents):
         verdict = replace(verdict, verdict="failed")
-    # The heartbeat may be a few rounds behind the log, and no later message may show less.
-    heartbeat_round = int(context.heartbeats.rows["round"][context.index])
     return WorkerStatus(
         index=context.index,
         state=_get_state_name(phase, is_live=True),
-        round=heartbeat_round if phase >= Phase.TRAINING else None,
+        round=get_reported_round(context),
         step_index=progress.step_index,
         loss=progress.loss,
         neighbors=tuple(sorted(set(context.neighborhood.neighbors))),
@@ -30,6 +28,14 @@ def create_status(context: WorkerContext, now: float) -> WorkerStatus:
         missing_workers=progress.missing_workers,
         members=_describe_members(context, set(live_indexes.tolist())),
     )
+
+
+def get_reported_round(context: WorkerContext) -> int | None:
+    published = context.commits.published
+    if published is None or published.phase < Phase.TRAINING:
+        return None
+    # The heartbeat may be a few rounds behind the log, and no later message may show less.
+    return int(context.heartbeats.rows["round"][context.index])
 
 
 def _describe_members(context: WorkerContext, live_indexes: set[int]) -> tuple[MemberStatus, ...]:

@@ -16,7 +16,6 @@ from gradmesh.errors import GradmeshError
 from gradmesh.protocol.actions import Log, Persist, Send
 from gradmesh.protocol.commits import Publication
 from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.membership import Membership
 from gradmesh.protocol.messages import Reply, Request, decode_message, encode_message
 from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
@@ -234,10 +233,9 @@ class WorkerDriver:
         self._advance()
 
     def _report_progress(self) -> None:
-        published = self._core.published
-        if published and published.phase >= Phase.TRAINING:
-            self.components.observer.observe_status(published.progress.round)
-        self.components.host.report_progress(published, time.monotonic())
+        round_number = self._core.reported_round
+        self.components.observer.observe_status(round_number)
+        self.components.host.report_progress(self._core.published, round_number, time.monotonic())
 
     def _disconnect_revoked_peers(self) -> None:
         self._membership_version = self.components.membership.version

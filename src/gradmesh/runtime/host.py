@@ -36,8 +36,10 @@ class WorkerHost:
     def report_port(self, port: int) -> None:
         """The worker now listens on `port`."""
 
-    def report_progress(self, published: Publication | None, now: float) -> None:
-        """Called after every commit and timer. Clients may see the round from then on."""
+    def report_progress(
+        self, published: Publication | None, round_number: int | None, now: float
+    ) -> None:
+        """Called after every commit and timer. Clients may see `round_number` from then on."""
 
 
 def _is_loopback(host: str) -> bool:

@@ -113,7 +113,9 @@ class LocalHost(WorkerHost):
     def report_port(self, port: int) -> None:
         self._row["port"] = port
 
-    def report_progress(self, published: Publication | None, now: float) -> None:
+    def report_progress(
+        self, published: Publication | None, round_number: int | None, now: float
+    ) -> None:
         row = self._row
         row["updated_at"] = now
         if published is None:
@@ -121,9 +123,9 @@ class LocalHost(WorkerHost):
             return
         progress = published.progress
         row["is_finished"] = progress.is_finished
-        if published.phase >= Phase.TRAINING:
+        if round_number is not None:
             row["position"], row["step_index"] = progress.position, progress.step_index
-            row["round"], row["loss"] = progress.round, progress.loss
+            row["round"], row["loss"] = round_number, progress.loss
         row["phase"] = published.phase
 
 

@@ -1,4 +1,4 @@
-"""Graceful stops: each worker finishes its round and writes a checkpoint."""
+"""Graceful stops: each worker finishes its round and commits it."""
 
 import os
 import signal
