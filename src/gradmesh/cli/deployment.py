@@ -16,10 +16,13 @@ app = typer.Typer()
 def run_check_command(job_path: JobPath, statistics_directory: StatisticsDirectory = None) -> None:
     """Check a job's settings, topology and data without starting it."""
     from gradmesh.job import load_job
-    from gradmesh.runtime.preflight import check_job
+    from gradmesh.runtime.preflight import check_job, check_schedule, prefix_errors
 
     has_addresses = any(site.addresses for site in load_job(job_path).sites)
-    output.print_plan(check_job(job_path, statistics_directory, needs_addresses=has_addresses))
+    plan = check_job(job_path, statistics_directory, needs_addresses=has_addresses)
+    output.print_plan(plan)
+    with prefix_errors(job_path):
+        output.print_schedule(check_schedule(plan.manifest), len(plan.shards))
     print("the job is valid")
 
 

@@ -1,9 +1,10 @@
 """The commands that report on a running or stopped job."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
-from typer import Option
+from typer import Argument, Option
 
 from gradmesh.cli import output
 from gradmesh.cli.parameters import IsJson, RunOrKit
@@ -27,6 +28,21 @@ def run_status_command(path: RunOrKit, is_json: IsJson = False) -> None:
     output.print_table([["worker", "site", "state", "round", "loss", "pid"], *rows])
     audit = f"; online audit: {status.audit}" if status.audit else ""
     print(f"job {status.job_id}: {status.total_rounds} rounds{audit}")
+
+
+@app.command("speedup")
+def run_speedup_command(
+    path: Annotated[Path, Argument(metavar="RUN", help="A running or stopped run.")],
+    is_json: IsJson = False,
+) -> None:
+    """Measure the effective node count from the pulls and pushes that the workers applied."""
+    from gradmesh.runtime.traces import measure_run_weights
+
+    weights = measure_run_weights(path)
+    if is_json:
+        output.print_json(weights)
+    else:
+        output.print_applied_weights(weights)
 
 
 @app.command("audit")

@@ -6,7 +6,9 @@ from typing import TYPE_CHECKING
 import typer
 
 if TYPE_CHECKING:
+    from gradmesh.audit.applied_weights import AppliedWeights
     from gradmesh.audit.offline import AuditReport
+    from gradmesh.audit.schedule_report import ScheduleReport
     from gradmesh.runtime.preflight import JobPlan
     from gradmesh.runtime.report import JobReport
     from gradmesh.training.metrics import Metrics
@@ -76,6 +78,29 @@ def print_plan(plan: "JobPlan") -> None:
     print(f"features: {', '.join(manifest.encoding.get_column_names())}")
     print(f"positive rate: {manifest.encoding.positive_rate:.4g}")
     print(f"parameters: {plan.parameter_count}")
+
+
+def print_schedule(report: "ScheduleReport", worker_count: int) -> None:
+    print(f"effective node count: {report.effective_node_count:.1f} of {worker_count}, as planned")
+    print(
+        f"mixing time: {report.mixing_rounds} rounds; workers have equal weights after "
+        f"{report.required_rounds} rounds"
+    )
+    print(
+        f"links: {report.cross_site_fraction:.0%} cross sites; the busiest worker answers "
+        f"{report.max_fan_in:.1f} pulls a round"
+    )
+
+
+def print_applied_weights(weights: "AppliedWeights") -> None:
+    values = weights.worker_weights.values()
+    print(
+        f"effective node count: {weights.effective_node_count:.1f} of {len(values)} traced "
+        f"workers, in rounds {weights.first_round} to {weights.last_round}"
+    )
+    print(
+        f"relative weights of the workers in those rounds: {min(values):.2f} to {max(values):.2f}"
+    )
 
 
 def get_exit_code(report: "JobReport") -> int:

@@ -27,6 +27,7 @@ from gradmesh.runtime.observer import Observer
 from gradmesh.runtime.pacing import StepPlanner
 from gradmesh.runtime.persistence import persist_record
 from gradmesh.runtime.queries import Answer, Query
+from gradmesh.runtime.traces import TraceWriter
 from gradmesh.storage.log import CommitLog
 from gradmesh.transport.certificates import Identity
 from gradmesh.transport.endpoint import Endpoint
@@ -54,6 +55,7 @@ class WorkerComponents:
     host: WorkerHost
     max_message_bytes: int
     save_result: Callable[[Publication], None]
+    trace_writer: TraceWriter
     step_planner: StepPlanner | None = None
 
 
@@ -229,6 +231,7 @@ class WorkerDriver:
         if published and published.progress.is_finished and not self._is_result_saved:
             self.components.save_result(published)
             self._is_result_saved = True
+        self.components.trace_writer.write_if_due()
         self._report_progress()
         self._advance()
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
+from gradmesh.audit.schedule_report import ScheduleReport, analyze_schedule, check_mixing
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
 from gradmesh.data.statistics import ShardStatistics, compute_statistics, merge_statistics
@@ -73,6 +74,14 @@ def check_job(
         with prefix_errors(f"{job_path}: data.holdout"):
             _check_holdout(job_path.parent / job.data.holdout, manifest)
     return JobPlan(manifest, shards, layout.parameter_count)
+
+
+def check_schedule(manifest: Manifest) -> ScheduleReport:
+    """Analyze the routing, and raise InputError if it mixes too slowly for the job's rounds."""
+    membership = Membership(manifest.sites, manifest.members, _refuse_amendment)
+    report = analyze_schedule(manifest.job.create_protocol_settings(), membership)
+    check_mixing(report, manifest.job.training.rounds)
+    return report
 
 
 @contextmanager

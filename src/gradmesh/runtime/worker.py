@@ -37,6 +37,7 @@ from gradmesh.runtime.observer import Observer
 from gradmesh.runtime.pacing import StepPlanner
 from gradmesh.runtime.persistence import load_state
 from gradmesh.runtime.run_directory import MODEL_FILE_NAME
+from gradmesh.runtime.traces import TraceWriter
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.log import CommitLog
 from gradmesh.training.factory import create_trainer
@@ -111,6 +112,7 @@ def run_worker(
                 host=host,
                 max_message_bytes=compute_max_message_bytes(len(state.model)),
                 save_result=partial(_save_result, state_directory, manifest),
+                trace_writer=TraceWriter(state_directory, core),
                 step_planner=_create_step_planner(manifest.job, len(state.model)),
             )
             event_log.write_event("start", f"{sampler.row_count} rows, job {manifest.job_id}")

@@ -1,0 +1,35 @@
+"""The effective node count in `check` and `speedup`."""
+
+import re
+
+from tests.runtime.workspace import TRAIN
+
+
+def test_check_refuses_a_chain_of_sites_until_the_job_has_enough_rounds(workspace):
+    sites = "".join(
+        f'[[sites]]\nname = "{site}"\nworkers = 2\ndials = ["{site}", "{max(site - 1, 0)}"]\n'
+        for site in range(10)
+    )
+    workspace.create_weight_job([2] * 20, rounds=300, tables=sites)
+    message = workspace.run("check", "job.toml", exit_code=2)
+    rounds = re.search(r"job.toml: .* too slowly .* raise training.rounds to (\d+)", message)[1]
+    workspace.create_weight_job([2] * 20, rounds=rounds, tables=sites)
+    report = workspace.run("check", "job.toml")
+    assert re.search(r"effective node count: (19|20)\.\d of 20", report)
+    assert re.search(rf"mixing time: \d+ rounds; .* after {rounds} rounds", report)
+
+
+def test_speedup_measures_real_workers_and_refuses_incomplete_traces(workspace):
+    workspace.create_weight_job([2] * 4, rounds=400, tables="[network]\noutbound_only = [3]\n")
+    workspace.run(*TRAIN)
+    result = workspace.run_json("speedup", "run")
+    assert 0 < result["effective_node_count"] <= 4
+    assert sorted(result["worker_weights"]) == ["0", "1", "2", "3"]
+    assert "of 4 traced workers" in workspace.run("speedup", "run")
+    assert "is a kit" in workspace.run("speedup", "run/kits/worker-0", exit_code=2)
+    paths = list(workspace.path.glob("run/workers/*/trace-1.bin"))
+    paths[0].write_bytes(b"x")
+    assert "is not a complete trace" in workspace.run("speedup", "run", exit_code=2)
+    for path in paths:
+        path.unlink()
+    assert "too few rounds" in workspace.run("speedup", "run", exit_code=1)
