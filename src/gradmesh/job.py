@@ -10,6 +10,7 @@ from gradmesh.data.config import DataConfig
 from gradmesh.errors import InputError
 from gradmesh.protocol.settings import (
     GenerationConfig,
+    InfluenceConfig,
     NetworkConfig,
     ProtocolSettings,
     TrackingConfig,
@@ -44,6 +45,7 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)
     generations: GenerationConfig = field(default_factory=GenerationConfig)
+    influence: InfluenceConfig = field(default_factory=InfluenceConfig)
     sites: tuple[SiteConfig, ...] = ()
 
     def create_protocol_settings(self) -> ProtocolSettings:
@@ -53,6 +55,7 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             network=self.network,
             tracking=self.tracking,
             generations=self.generations,
+            influence=self.influence,
         )
 
 

@@ -73,11 +73,11 @@ def test_nothing_is_reported_without_a_bug(faults):
 def test_no_deduplication(monkeypatch):
     receive_push = Delivery.receive_push
 
-    def apply_duplicates(delivery, peer, push):
+    def apply_duplicates(delivery, peer, push, *arguments):
         if push.share and push.sequence == delivery.get_receipt(peer).sequence:
             delivery._ledger.record(PushReceived(peer, push, WHOLE_FRACTION))
         else:
-            receive_push(delivery, peer, push)
+            receive_push(delivery, peer, push, *arguments)
 
     monkeypatch.setattr(Delivery, "receive_push", apply_duplicates)
     detection = detect_bugs()

@@ -45,7 +45,10 @@ def test_share_parts_are_added_and_sketched_exactly(dtype, mantissa_bits, fracti
         sketch = sketches.sketch_share(share, 6400, part)
         assert sketch == sketches.compute_sketch(expected)
         assert sketch.checksum == reference.compute_checksum(expected)
-        assert sketch.projection == tuple(reference.compute_projection(expected).view(np.uint64))
+        assert sketch.values.tolist() == [
+            *reference.compute_projection(expected[:-64]),
+            expected[-64],
+        ]
 
 
 @pytest.mark.parametrize("mantissa_bits", [8, 16, 64])

@@ -20,20 +20,10 @@ def test_generator_matches_the_splitmix64_reference_outputs():
 
 
 def test_stored_sketch_is_stable():
-    expected = Sketch(
-        7330753905221166558,
-        (
-            3245584,
-            1714790,
-            1756416,
-            18446744073706295574,
-            1688320,
-            18446744073709507406,
-            8036352,
-            18446744073705552684,
-        ),
-    )
-    assert compute_sketch((np.arange(SIZE, dtype=np.int64) - 70) ** 3) == expected
+    sketch = compute_sketch((np.arange(SIZE, dtype=np.int64) - 70) ** 3)
+    assert sketch.checksum == 7330753905221166558
+    assert sketch.values[[0, 1, 63, 64]].tolist() == [-342784, 328384, -185536, 195112]
+    assert sketch.fold_values() == 8703069402019829144
 
 
 @seeded
@@ -54,5 +44,6 @@ def test_checksum_detects_every_single_bit_error(values, index, bit):
 def test_projection_estimates_the_squared_norm_without_bias():
     samples = np.random.default_rng(0).normal(size=(500, SIZE))
     sketches = map(compute_sketch, (samples * FIXED_POINT_SCALE).astype(np.int64))
-    estimates = [np.square(sketch.convert_projection()).sum() for sketch in sketches]
-    assert abs(np.mean(estimates) / SIZE - 1) < 0.1
+    estimates = [np.square(sketch.convert_values()[:-1]).sum() for sketch in sketches]
+    # The last block has the push-sum weight, which is not projected.
+    assert abs(np.mean(estimates) / (SIZE - 64) - 1) < 0.1

@@ -11,12 +11,13 @@ from typing import Literal
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gradmesh.arrays import FixedVector
 from gradmesh.audit.links import audit_links, is_balance_explained, knows_incarnation
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.kernels.sketches import Sketch, compute_sketch
-from gradmesh.protocol.accounts import Incident
+from gradmesh.protocol.accounts import Incident, find_responsible_workers, find_unexplained_alarms
 from gradmesh.protocol.state import WorkerState
 
 
@@ -25,7 +26,7 @@ class Remainder(Struct, frozen=True):
 
     Attributes:
         norm: The Euclidean norm in gradient units, estimated from sketches in a closed generation.
-        workers: The workers whose lost disk or removal explains it. Empty if nothing does.
+        workers: The workers whose lost disk, removal or quarantine explains it, if any.
     """
 
     generation: int
@@ -39,6 +40,7 @@ class AuditReport(Struct, frozen=True):
     Attributes:
         relative_error: The norm of (trackers + shares in flight - gradients) over the norm of the
             gradient sum, for the latest generation. None if workers are missing.
+        quarantined_workers: The members that the audit leaves out.
     """
 
     passed: bool
@@ -48,39 +50,56 @@ class AuditReport(Struct, frozen=True):
     missing_workers: tuple[int, ...]
     remainders: tuple[Remainder, ...] = ()
     violations: tuple[str, ...] = ()
+    quarantined_workers: tuple[int, ...] = ()
 
 
 def audit_states(states: Mapping[int, WorkerState], member_indexes: Collection[int]) -> AuditReport:
     """Audit the states of the members. A member without a state makes the audit incomplete."""
+    report = _audit_members(states, member_indexes)
+    quarantined = {
+        incident.worker
+        for state in states.values()
+        for incident in state.ledger.accounts.incidents
+        if incident.cause == "quarantine" and incident.worker is not None
+    }
+    if report.passed or not quarantined:
+        return report
+    # The others exchange no mass with a quarantined worker, whatever its own books say.
+    report = _audit_members(states, set(member_indexes) - quarantined)
+    return replace(report, quarantined_workers=tuple(sorted(quarantined)))
+
+
+def _audit_members(
+    states: Mapping[int, WorkerState], member_indexes: Collection[int]
+) -> AuditReport:
     states = {index: state for index, state in states.items() if index in member_indexes}
     missing = tuple(sorted(set(member_indexes) - set(states)))
     if not states:
         return AuditReport(False, "incomplete", None, 0, missing)
     generation = max(state.ledger.generation.number for state in states.values())
     total, closed_totals, violations = _sum_generations(states, generation)
+    incidents = _collect_incidents(states, member_indexes)
     violations += [
         f"worker {index}: its balance differs from the net inflow of its links"
         for index, state in states.items()
         if not is_balance_explained(state)
     ]
-    incidents = _collect_incidents(states, member_indexes)
-    violations += sorted(
-        f"generation {incident.generation}: the online audit raised an alarm"
-        for incident in incidents
-        if incident.cause == "audit" and not _find_lost_workers(incidents, incident.generation)
-    )
+    violations += [
+        f"generation {number}: the online audit raised an alarm"
+        for number in find_unexplained_alarms(incidents)
+    ]
     if missing:
         verdict: Literal["failed", "incomplete"] = "failed" if violations else "incomplete"
         return AuditReport(False, verdict, None, generation, missing, (), tuple(violations))
     norms = {
-        number: float(np.linalg.norm(sketch.convert_projection()))
+        number: float(np.linalg.norm(sketch.convert_values()[:-1]))
         for number, sketch in sorted(closed_totals.items())
         if sketch != Sketch()
     }
     if total.any():
         norms[generation] = float(np.linalg.norm(total / FIXED_POINT_SCALE))
     remainders = tuple(
-        Remainder(number, norm, _find_lost_workers(incidents, number))
+        Remainder(number, norm, find_responsible_workers(incidents, number))
         for number, norm in norms.items()
     )
     violations += [
@@ -140,11 +159,6 @@ def _collect_incidents(
                 elif peer in states and not knows_incarnation(state, states[peer]):
                     incidents.add(Incident("lost_disk", link.generation, peer))
     return incidents
-
-
-def _find_lost_workers(incidents: set[Incident], generation: int) -> tuple[int, ...]:
-    workers = {incident.worker for incident in incidents if incident.generation >= generation}
-    return tuple(sorted(worker for worker in workers if worker is not None))
 
 
 def _measure_gradient_sum(states: Mapping[int, WorkerState], generation: int) -> float:

@@ -5,7 +5,7 @@ The checksum shows whether a sum is exactly zero, and the projection estimates i
 ledgers contain these values: the multipliers are part of the state format.
 """
 
-from typing import Any, Self
+from typing import Annotated, Self
 
 import msgspec
 import numpy as np
@@ -13,42 +13,49 @@ from numpy.typing import NDArray
 
 from gradmesh.arrays import Buffer, FixedVector
 from gradmesh.kernels import _native
-from gradmesh.kernels.hashing import MASK_64
+from gradmesh.kernels.hashing import MASK_64, generate_integers
 from gradmesh.kernels.shares import FIXED_POINT_SCALE, WHOLE_SHARE, Part
-from gradmesh.kernels.vectors import PROJECTION_SIZE, summarize_vector
+from gradmesh.kernels.vectors import PROJECTION_SIZE
+
+# The projection of a ledger vector, followed by its push-sum weight.
+SKETCH_SIZE = PROJECTION_SIZE + 1
+_FOLD_MULTIPLIERS = generate_integers(5, SKETCH_SIZE) | np.uint64(1)
 
 
 class Sketch(msgspec.Struct, frozen=True, array_like=True):
-    """The checksum and the projection of a vector, as unsigned 64-bit integers."""
+    """The checksum of a ledger vector, and `SKETCH_SIZE` 64-bit integers in `data`."""
 
     checksum: int = 0
-    projection: tuple[int, ...] = (0,) * PROJECTION_SIZE
+    data: Annotated[bytes, msgspec.Meta(min_length=8 * SKETCH_SIZE, max_length=8 * SKETCH_SIZE)] = (
+        bytes(8 * SKETCH_SIZE)
+    )
+
+    @property
+    def values(self) -> FixedVector:
+        return np.frombuffer(self.data, np.int64)
 
     def __add__(self, other: Self) -> "Sketch":
-        pairs = zip(self.projection, other.projection, strict=True)
-        return Sketch(
-            (self.checksum + other.checksum) & MASK_64,
-            tuple((left + right) & MASK_64 for left, right in pairs),
-        )
+        checksum = (self.checksum + other.checksum) & MASK_64
+        return Sketch(checksum, (self.values + other.values).tobytes())
 
-    def convert_projection(self) -> NDArray[np.float64]:
-        """Return the projection in gradient units. Its norm estimates the vector's norm."""
-        return np.array(self.projection, np.uint64).view(np.int64) / FIXED_POINT_SCALE
+    def __neg__(self) -> "Sketch":
+        return Sketch(-self.checksum & MASK_64, (-self.values).tobytes())
+
+    def convert_values(self) -> NDArray[np.float64]:
+        """Return the values in gradient units. The projection's norm estimates the vector's."""
+        return self.values / FIXED_POINT_SCALE
+
+    def fold_values(self) -> int:
+        """Return a linear checksum of the values."""
+        return int(_FOLD_MULTIPLIERS @ np.frombuffer(self.data, np.uint64))
 
 
 def compute_checksum(values: FixedVector) -> int:
     return compute_sketch(values).checksum
 
 
-def compute_projection(values: NDArray[Any]) -> NDArray[Any]:
-    """Project int64 or float `values` on `PROJECTION_SIZE` disjoint random sign vectors."""
-    if values.dtype.kind == "f":
-        return summarize_vector(values).projection
-    return np.frombuffer(_native.sketch_vector(values, PROJECTION_SIZE)[1], np.int64)
-
-
 def compute_sketch(values: FixedVector) -> Sketch:
-    return _create_sketch(*_native.sketch_vector(values, PROJECTION_SIZE))
+    return Sketch(*_native.sketch_vector(values, PROJECTION_SIZE))
 
 
 def sketch_share(share: Buffer, size: int, part: Part = WHOLE_SHARE) -> Sketch:
@@ -57,8 +64,4 @@ def sketch_share(share: Buffer, size: int, part: Part = WHOLE_SHARE) -> Sketch:
     Raises:
         ValueError: The share is malformed or out of range.
     """
-    return _create_sketch(*_native.sketch_share(share, size, *part, PROJECTION_SIZE))
-
-
-def _create_sketch(checksum: int, projection: bytes) -> Sketch:
-    return Sketch(checksum, tuple(memoryview(projection).cast("Q")))
+    return Sketch(*_native.sketch_share(share, size, *part, PROJECTION_SIZE))

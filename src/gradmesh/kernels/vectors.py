@@ -10,7 +10,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.kernels import _native
 
 _MEDIAN_SLICE_SIZE = 2**16
-PROJECTION_SIZE = 8
+PROJECTION_SIZE = 64
 
 
 class Summary(NamedTuple):

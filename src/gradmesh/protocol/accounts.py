@@ -1,5 +1,7 @@
 """The durable bookkeeping of a ledger, and the log entries that change it."""
 
+from collections.abc import Collection
+
 from msgspec import Struct
 
 from gradmesh.kernels.sketches import Sketch
@@ -27,7 +29,7 @@ class OutboundLink(Struct):
 
 
 class InboundLink(Struct):
-    """The receiver's end of a link. The fields match those of `OutboundLink`."""
+    """The receiver's end of a link. `generation` is that of the latest accepted mass."""
 
     receipt: Receipt = Receipt()
     accepted_checksum: int = 0
@@ -42,6 +44,36 @@ class Incident(Struct, frozen=True):
     worker: int | None = None
 
 
+def find_responsible_workers(incidents: Collection[Incident], generation: int) -> tuple[int, ...]:
+    """Return the workers whose lost disk, removal or quarantine explains a remainder."""
+    workers = {
+        incident.worker
+        for incident in incidents
+        if incident.generation >= generation and incident.cause != "excess"
+    }
+    return tuple(sorted(worker for worker in workers if worker is not None))
+
+
+def find_unexplained_alarms(incidents: Collection[Incident]) -> list[int]:
+    """Return the generations whose online audit failed with no worker known to be responsible."""
+    alarms = {incident.generation for incident in incidents if incident.cause == "audit"}
+    return sorted(number for number in alarms if not find_responsible_workers(incidents, number))
+
+
+class Declaration(Struct, frozen=True, array_like=True):
+    """What a worker states about its own training in a snapshot.
+
+    Attributes:
+        gradient_projection: The projection of the smoothed gradient.
+        effective_weight: Below 1 if the worker limits its own gradient.
+        model_projection: The projection of the model.
+    """
+
+    gradient_projection: tuple[float, ...]
+    effective_weight: float
+    model_projection: tuple[float, ...]
+
+
 class Snapshot(Struct):
     """One worker's term in a consistent snapshot of a generation.
 
@@ -49,16 +81,18 @@ class Snapshot(Struct):
         sketch: The balance, plus the shares and refunds that were in flight.
         link_digest: The digests of the pushes received minus those of the pushes delivered. It
             sums to zero over a set of workers only if the set exchanged no mass with others.
-        gradient_projection: The projection of the latest local gradient.
+        link_flows: By peer incarnation, the fold of the part of `sketch` that came from it.
         awaited_peers: The receivers whose receipts will tell what was in flight.
     """
 
-    index: int = 0
-    generation: int = 0
-    sketch: Sketch = Sketch()
-    link_digest: int = 0
-    gradient_projection: tuple[float, ...] = ()
-    awaited_peers: list[int] = []
+    index: int
+    generation: int
+    position: int
+    declaration: Declaration
+    sketch: Sketch
+    link_digest: int
+    link_flows: dict[int, int]
+    awaited_peers: list[int]
 
 
 class Accounts(Struct):
@@ -70,6 +104,8 @@ class Accounts(Struct):
         incarnations: The highest known incarnation of each peer. Links belong to it.
         closed_link_checksum: The checksum of the net inflow over links that no longer exist.
         link_digest: The running value of `Snapshot.link_digest` for the current generation.
+        link_flows: The running value of `Snapshot.link_flows` for the current generation.
+        past_snapshots: The latest snapshots before `snapshot`, oldest first.
     """
 
     history: list[tuple[Generation, int]]
@@ -81,6 +117,8 @@ class Accounts(Struct):
     link_digest: int = 0
     snapshot: Snapshot | None = None
     incidents: list[Incident] = []
+    link_flows: dict[int, int] = {}
+    past_snapshots: list[Snapshot] = []
 
 
 class PushSent(Struct, frozen=True, array_like=True, tag=0):
@@ -115,7 +153,8 @@ class GenerationStarted(Struct, frozen=True, array_like=True, tag=4):
 
 class SnapshotTaken(Struct, frozen=True, array_like=True, tag=5):
     index: int
-    gradient_projection: tuple[float, ...]
+    position: int
+    declaration: Declaration
 
 
 class IncidentRecorded(Struct, frozen=True, array_like=True, tag=6):

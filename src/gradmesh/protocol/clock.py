@@ -17,6 +17,7 @@ from gradmesh.protocol.settings import ProtocolSettings
 
 _MIN_CLOCK_SAMPLE_SIZE = 5
 _MEMBERS_PER_LIAR = 20
+_FIRST_SNAPSHOT_POSITION = 10
 # One row is verified for this many rounds by which a view has moved.
 _ROUNDS_PER_VERIFICATION = 4
 
@@ -110,7 +111,9 @@ def compute_view(table: HeartbeatTable, index: int, limits: Limits, now: float) 
 
 def compute_snapshot_index(position: int, rounds: int, limits: Limits) -> int:
     """Return the audit snapshot that is due at `position` of a job with `rounds` rounds."""
-    return min(position, rounds) // limits.audit_rounds + (position >= rounds)
+    # The first snapshot is early, because the influence limits come from its terms.
+    offset = max(0, limits.audit_rounds - _FIRST_SNAPSHOT_POSITION)
+    return (min(position, rounds) + offset) // limits.audit_rounds + (position >= rounds)
 
 
 class ViewVerifier:

@@ -120,7 +120,13 @@ class CommitWriter:
             state.ledger.generation,
             phase,
             state.model,
-            create_report(state.incarnation, state.ledger, len(state.signed_amendments)),
+            create_report(
+                state.incarnation,
+                state.ledger,
+                len(state.signed_amendments),
+                state.progress.position,
+                self._latest.audit_report if self._latest else None,
+            ),
             has_round,
         )
         self.is_in_flight, self.is_checkpoint_required = True, False

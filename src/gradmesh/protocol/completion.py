@@ -14,6 +14,7 @@ import numpy as np
 
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.influence.guard import InfluenceGuard
 from gradmesh.protocol.mixing import measure_distance
 
 # Neighbors must be this much closer than the tolerance, because distances add up along a path.
@@ -45,7 +46,7 @@ class Completion:
         self._last_neighbor_at = self._sweep_started_at = now
         self._few_unconverged_since = math.inf
 
-    def run_averaging_round(self, now: float) -> None:
+    def run_averaging_round(self, guard: InfluenceGuard, now: float) -> None:
         context, state = self._context, self._context.state
         models = context.mixer.pulled_models
         distance = max(
@@ -53,7 +54,8 @@ class Completion:
             for model in models.values()
         )
         self._swept_peers.update(models)
-        context.commits.update_model(context.mixer.mix_models())
+        weights = context.mixer.compute_weights(guard.limit_pull)
+        context.commits.update_model(context.mixer.mix_models(weights))
         # A count of -1 excludes the sweep in progress.
         if distance > context.settings.tracking.consensus_tolerance / _PATH_LENGTH_ALLOWANCE:
             self._close_sweep_count = self._confirming_sweep_count = -1

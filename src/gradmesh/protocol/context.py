@@ -33,6 +33,8 @@ class WorkerContext:
         nonce: Random, and different for every start of the worker.
         actions: What the driver has yet to collect.
         isolated_round_count: The number of rounds since a message last arrived from a peer.
+        sole_sources: The workers that all models come from, if liars could outnumber the honest
+            ones among them. Their models are not limited, because there is nothing to compare with.
         has_quorum: `ClusterView.has_quorum` of the latest view.
     """
 
@@ -52,6 +54,8 @@ class WorkerContext:
         self.phase = Phase.RECOVERING
         self.actions: list[Action] = []
         self.isolated_round_count = 0
+        self.proven_liars: set[int] = set()
+        self.excluded_workers: set[int] = set()
         self.has_quorum = False
         self.delivery = Delivery(state, self.tagger)
         self.commits = CommitWriter(state, settings.tracking.large_model_parameters)
@@ -76,10 +80,18 @@ class WorkerContext:
     def report_liar(self, peer: int, reason: str) -> None:
         """Act on first-hand proof that `peer` does not follow the protocol."""
         self.log("liar", f"worker {peer}: {reason}", is_warning=True)
+        self.proven_liars.add(peer)
 
     def is_excluded(self, peer: int) -> bool:
         """Return whether `peer` is left out of votes, completion and the choice of neighbors."""
-        return False
+        return peer in self.excluded_workers
+
+    def set_excluded_workers(self, workers: set[int]) -> None:
+        if workers != self.excluded_workers:
+            self.excluded_workers, self._view = workers, None
+            self.heartbeats.is_excluded[:] = np.isin(
+                range(len(self.heartbeats.rows)), list(workers)
+            )
 
     def get_view(self, now: float) -> ClusterView:
         """Return the view as of the latest change to the heartbeat table."""
@@ -118,9 +130,8 @@ class WorkerContext:
         return self.find_confirmed_value(column, claim, now) == claim
 
     def check_tables(self, now: float) -> None:
-        """Update the exclusions, and verify random rows and those of workers that went silent."""
+        """Verify random rows and those of workers that went silent."""
         table, limits = self.heartbeats, self.limits
-        table.is_excluded[:] = [self.is_excluded(peer) for peer in range(len(table.rows))]
         silent_indexes = np.flatnonzero(table.updated_at < now - limits.liveness_seconds)
         table.verify_rows(silent_indexes, now)
         table.check_random_row(now)
@@ -170,15 +181,6 @@ class WorkerContext:
         self._close_links_to_former_members()
         self.log("lost_disk", f"{cause}; joining as a new incarnation", is_warning=True)
 
-    def check_audit(self, now: float) -> None:
-        generation = self.audit_table.check_snapshot(
-            self.heartbeats, self.membership.version, self.state.ledger.generation.number, now
-        )
-        if generation is not None:
-            self.state.ledger.record(IncidentRecorded(Incident("audit", generation)))
-            message = f"trackers and gradients of generation {generation} do not have equal sums"
-            self.log("audit_alarm", message, is_warning=True)
-
     def _log_strict_mode(self) -> None:
         message = "a worker has found a forged gossip row; verifying every row for a while"
         self.log("strict_gossip", message, is_warning=True)
@@ -186,6 +188,8 @@ class WorkerContext:
     def _adopt_membership(self) -> None:
         self.limits = compute_limits(self.settings, len(self.membership.members))
         self.verifier.timeout_seconds = self.limits.liveness_seconds
+        sources = self.membership.find_root_workers()
+        self.sole_sources = sources if len(sources) <= 2 * self.limits.tolerated_count else set()
         self.mixer.stale_rounds = self.limits.stale_rounds
         self.heartbeats.set_membership(self.membership)
         self.audit_table.grow(len(self.heartbeats.rows))

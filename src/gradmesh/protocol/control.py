@@ -6,6 +6,7 @@ from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.contradictions import ContradictionTracker, find_forked_incarnation
 from gradmesh.protocol.delivery import StaleStateError
 from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.influence.guard import InfluenceGuard
 from gradmesh.protocol.messages import Generation, Header, TableUpdate
 from gradmesh.protocol.replacements import ReplacementGate
 from gradmesh.protocol.stranded import StrandedPushResolver
@@ -14,8 +15,9 @@ from gradmesh.protocol.stranded import StrandedPushResolver
 class ControlPlane:
     """The control data that every request and reply carries."""
 
-    def __init__(self, context: WorkerContext) -> None:
+    def __init__(self, context: WorkerContext, guard: InfluenceGuard) -> None:
         self._context = context
+        self._guard = guard
         self._peer_membership_versions: dict[int, int] = {}
         self._contradictions = ContradictionTracker(context.heartbeats, context.index)
         self._false_claimants: set[int] = set()
@@ -42,16 +44,17 @@ class ControlPlane:
             header.is_final = published.progress.is_finished
         return header
 
-    def add_tables(
-        self, header: Header, peer: int, now: float, *, include_audit: bool, is_complete: bool
-    ) -> None:
+    def add_tables(self, header: Header, peer: int, now: float, *, is_complete: bool) -> None:
         """Add a window of the gossip tables, or with `is_complete` all their rows."""
         heartbeats = self._context.heartbeats
         window = heartbeats.member_indexes if is_complete else heartbeats.select_window(peer)
         header.heartbeats = heartbeats.encode(window, now)
         header.contradictions = self._contradictions.take_contradictions()
-        if include_audit:
-            header.audit_reports = self._context.audit_table.encode(window, now)
+        audit_table = self._context.audit_table
+        header.audit_summary = audit_table.get_summary()
+        if (missing_rows := audit_table.select_missing_rows(peer)) is not None:
+            header.audit_reports = audit_table.encode(missing_rows, now)
+        self._guard.add_bulletins(header, peer)
 
     def receive_membership(self, peer: int, header: Header) -> bool:
         """Apply the header's amendments, and return whether both workers are members."""
@@ -80,10 +83,12 @@ class ControlPlane:
         if is_two_way:
             context.isolated_round_count = 0
             self.generation_gate.admit_generation(header.generation, now)
+            self._guard.receive_bulletins(header, peer)
         table = context.audit_table
-        reports = header.audit_reports if is_gossip_used else None
-        if reports and table.merge(table.decode(peer, reports, now), now):
-            context.check_audit(now)
+        if is_gossip_used and header.audit_reports:
+            table.merge(table.decode(peer, header.audit_reports, now), now)
+        if header.audit_summary:
+            table.receive_summary(peer, header.audit_summary)
         for notice in self.resolver.receive_notices(header.notices, now):
             self._check_incarnation(notice.origin, notice.target_incarnation, header, now)
         return (

@@ -20,6 +20,7 @@ from gradmesh.protocol.control import ControlPlane
 from gradmesh.protocol.exchange import Exchange
 from gradmesh.protocol.generations import propose_generation
 from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.influence.guard import InfluenceGuard
 from gradmesh.protocol.joining import JoinGate
 from gradmesh.protocol.membership import Membership
 from gradmesh.protocol.messages import Message
@@ -44,6 +45,8 @@ class WorkerCore:
         nonce: 64 random bits, fresh for every start.
     """
 
+    guard_type = InfluenceGuard
+
     def __init__(
         self,
         settings: ProtocolSettings,
@@ -53,9 +56,10 @@ class WorkerCore:
         now: float,
     ) -> None:
         self._context = WorkerContext(settings, membership, state, nonce)
-        self._control = ControlPlane(self._context)
-        self._exchange = Exchange(self._context, self._control)
-        self._rounds = RoundRunner(self._context, self._exchange)
+        self._guard = self.guard_type(self._context)
+        self._control = ControlPlane(self._context, self._guard)
+        self._exchange = Exchange(self._context, self._control, self._guard)
+        self._rounds = RoundRunner(self._context, self._exchange, self._guard)
         self._join_gate = JoinGate(self._context, self._control.replacements, now)
         self._completion = Completion(self._context, now)
         self._absence_detector = AbsenceDetector()
@@ -92,7 +96,7 @@ class WorkerCore:
         return context.phase == Phase.RECOVERING or not context.commits.is_commit_required
 
     def get_status(self, now: float) -> WorkerStatus:
-        return create_status(self._context, now)
+        return create_status(self._context, self._guard.quarantined_workers, now)
 
     def get_trace(self) -> bytes:
         """Return this worker's input to `measure_applied_weights`."""
@@ -167,7 +171,10 @@ class WorkerCore:
         context = self._context
         if not context.is_member:
             self.request_stop()
-        if now >= self._tick_deadline:
+        is_tick_due = now >= self._tick_deadline
+        if context.phase != Phase.RECOVERING:
+            is_tick_due |= self._guard.update(now, is_forced=is_tick_due)
+        if is_tick_due:
             self._tick_deadline = now + context.limits.tick_seconds
             if not self._is_stopping:
                 self._handle_tick(now)
@@ -192,7 +199,6 @@ class WorkerCore:
         context.check_tables(now)
         if context.phase != Phase.RECOVERING:
             self._control.resolver.reconcile_incarnations(now)
-            context.check_audit(now)
         if context.phase >= Phase.TRAINING:
             view = context.get_view(now)
             absences = self._absence_detector.measure_absences(
@@ -245,7 +251,7 @@ class WorkerCore:
         if context.phase == Phase.TRAINING:
             completion.restart(now)
         if context.mixer.pulled_models and not self._has_uncommitted_round:
-            completion.run_averaging_round(now)
+            completion.run_averaging_round(self._guard, now)
             self._has_uncommitted_round = True
         is_stale = is_model_stale(context, context.get_view(now))
         if completion.can_finish(now) and not is_stale:

@@ -4,13 +4,15 @@ A push is logged before it is sent, and its receipt is logged before it is ackno
 holds both back until their commit is durable, and applies each at most once.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import WHOLE_FRACTION
-from gradmesh.kernels.sketches import sketch_share
+from gradmesh.kernels.sketches import Sketch
+from gradmesh.kernels.vectors import summarize_vector
 from gradmesh.protocol.accounts import (
+    Declaration,
     GenerationStarted,
     OutboundLink,
     PeerIdentified,
@@ -85,13 +87,19 @@ class Delivery:
 
     def join_snapshot(self, snapshot_index: int) -> None:
         if snapshot_index > self._ledger.snapshot_index:
-            projection = self._state.gradient_projection
-            self._ledger.record(SnapshotTaken(snapshot_index, projection))
+            state = self._state
+            gradient = summarize_vector(state.smoothed_gradient[: len(state.model)])
+            declaration = Declaration(
+                tuple(gradient.projection.tolist()),
+                state.effective_weight,
+                tuple(summarize_vector(state.model).projection.tolist()),
+            )
+            self._ledger.record(SnapshotTaken(snapshot_index, state.progress.position, declaration))
 
     def log_push(self, peer: int, share: bytes) -> None:
         """Move `share` from the balance to the link to `peer`, which has no pending push."""
         link = self._accounts.outbound.get(peer) or OutboundLink()
-        sketch = sketch_share(share, len(self._ledger.balance))
+        sketch = self._ledger.sketch_share(share)
         checksum = (link.checksum + sketch.checksum) & MASK_64
         ledger = self._ledger
         sequence = link.sequence + 1
@@ -100,8 +108,15 @@ class Delivery:
         ledger.record(PushSent(peer, push))
         self._state.trace.add_event(Operation.SEND, peer, push.sequence)
 
-    def receive_push(self, peer: int, push: Push) -> None:
+    def receive_push(
+        self,
+        peer: int,
+        push: Push,
+        select_fraction: Callable[[int, Sketch], int] = lambda *_: WHOLE_FRACTION,
+    ) -> None:
         """Apply `push` if it is the next on its link. A push without a share is refused.
+
+        `select_fraction` decides how much of a share of the current generation is accepted.
 
         Raises:
             ValueError: The share is malformed.
@@ -117,16 +132,18 @@ class Delivery:
             )
         if push.sequence <= previous.sequence:
             return
-        fraction = 0
-        if push.share:
-            sketch = sketch_share(push.share, len(self._ledger.balance))
-            if (previous.checksum + sketch.checksum) & MASK_64 != push.checksum:
-                # The histories differ. The sender learns that from the receipt in the reply.
-                return
-            if self._ledger.balance_bits <= _MAX_BALANCE_BITS:
-                fraction = WHOLE_FRACTION
+        sketch = self._ledger.sketch_share(push.share) if push.share else None
+        if sketch and (previous.checksum + sketch.checksum) & MASK_64 != push.checksum:
+            # The histories differ. The sender learns that from the receipt in the reply.
+            return
         self.join_generation(push.generation)
         self.join_snapshot(push.snapshot_index)
+        if sketch is None or self._ledger.balance_bits > _MAX_BALANCE_BITS:
+            fraction = 0
+        elif push.generation.number == self._ledger.generation.number:
+            fraction = select_fraction(peer, sketch)
+        else:
+            fraction = WHOLE_FRACTION
         tag = self._create_tag(TagKind.RECEIPT, peer, push.sequence)
         self._ledger.record(PushReceived(peer, push, fraction, tag))
         accepted = fraction / WHOLE_FRACTION

@@ -10,20 +10,21 @@ from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.control import ControlPlane
 from gradmesh.protocol.delivery import Outbox, StaleStateError
 from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.influence.guard import InfluenceGuard
 from gradmesh.protocol.messages import Message, ProtocolViolationError, Reply, Request
 from gradmesh.protocol.pulls import PullCodec
 from gradmesh.protocol.traffic import CrossSiteBudget
-
-# Audit reports change rarely, so only one request in this many carries them.
-_AUDIT_GOSSIP_INTERVAL = 5
 
 
 class Exchange:
     """The dialer's and the listener's side of all links."""
 
-    def __init__(self, context: WorkerContext, control: ControlPlane) -> None:
+    def __init__(
+        self, context: WorkerContext, control: ControlPlane, guard: InfluenceGuard
+    ) -> None:
         self._context = context
         self._control = control
+        self._guard = guard
         self._request_count = 0
         self._pulls = PullCodec(context)
         self._push_budget, self._pull_budget = CrossSiteBudget(context), CrossSiteBudget(context)
@@ -52,7 +53,9 @@ class Exchange:
             if (
                 neighborhood.links[peer].peer_generation == context.state.ledger.generation.number
                 and neighborhood.is_established(peer, now)
+                and context.delivery.get_incarnation(peer)
                 and not context.delivery.has_pending_push(peer)
+                and self._guard.can_push_to(peer)
                 and self._push_budget.is_available(peer, now)
             ):
                 return peer
@@ -118,7 +121,7 @@ class Exchange:
         )
         replacements, gate = self._control.replacements, self._control.generation_gate
         if request.push and is_valid and gate.admit_transfer(request.push, now):
-            context.delivery.receive_push(peer, request.push)
+            context.delivery.receive_push(peer, request.push, self._guard.select_accepted_fraction)
         if request.model and replacements.is_model_requested(peer, header):
             context.mixer.add_model(peer, header, request.model)
         reply = Reply(self._control.create_header(peer), request.request_id)
@@ -126,7 +129,6 @@ class Exchange:
             reply.header,
             peer,
             now,
-            include_audit=header.audit_reports is not None,
             is_complete=header.incarnation == 0 and reply.header.incarnation != 0,
         )
         if published := context.commits.published:
@@ -185,7 +187,6 @@ class Exchange:
             header,
             peer,
             now,
-            include_audit=self._request_count % _AUDIT_GOSSIP_INTERVAL == 0,
             is_complete=link.peer_generation < 0 and neighborhood.is_established(peer, now),
         )
         request = Request(header, self._request_count, neighborhood.is_established(peer, now))

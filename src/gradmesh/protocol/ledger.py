@@ -19,6 +19,7 @@ from gradmesh.kernels.shares import (
     BLOCK_SIZE,
     NEGATED_SHARE,
     WHOLE_FRACTION,
+    WHOLE_SHARE,
     Part,
     add_share,
     get_accepted_part,
@@ -43,6 +44,7 @@ from gradmesh.protocol.accounts import (
 from gradmesh.protocol.messages import Generation, Push, Receipt
 
 WEIGHT_INDEX = -BLOCK_SIZE
+_PAST_SNAPSHOT_COUNT = 3
 
 
 def compute_ledger_size(parameter_count: int) -> int:
@@ -54,12 +56,15 @@ class Ledger:
 
     Attributes:
         balance_bits: The bit length of the largest balance value, or 0 until a share is applied.
+        balance_sketch: The running sum of the sketches of what was added to the balance.
     """
 
     def __init__(self, index: int, balance: FixedVector, accounts: Accounts) -> None:
         self.index = index
         self.balance = balance
         self.balance_bits = 0
+        self.balance_sketch = compute_sketch(balance)
+        self._last_sketch: tuple[object, Sketch] = (None, Sketch())
         self.accounts = accounts
         self.uncommitted_entries: list[Entry] = []
 
@@ -79,6 +84,17 @@ class Ledger:
         """Return an incident that may have left a remainder in `generation`."""
         return next((i for i in self.accounts.incidents if i.generation >= generation), None)
 
+    def sketch_share(self, share: bytes | memoryview, part: Part = WHOLE_SHARE) -> Sketch:
+        """Sketch `part` of a share. Raise ValueError if the share is malformed."""
+        if part == NEGATED_SHARE:
+            return -self.sketch_share(share)
+        if part != WHOLE_SHARE:
+            return sketch_share(share, len(self.balance), part)
+        # A share is sketched once to decide on it, and again when its entry is applied.
+        if self._last_sketch[0] is not share:
+            self._last_sketch = (share, sketch_share(share, len(self.balance)))
+        return self._last_sketch[1]
+
     def record(self, entry: Entry) -> None:
         """Apply `entry` now and include it in the next commit."""
         self.apply(entry)
@@ -89,7 +105,7 @@ class Ledger:
             case PushSent(peer, push):
                 link = self.accounts.outbound.setdefault(peer, OutboundLink())
                 link.pending, link.generation = push, push.generation.number
-                self.balance_bits = add_share(self.balance, push.share, NEGATED_SHARE)
+                self._credit(peer, push, NEGATED_SHARE)
             case PushReceived():
                 self._receive(entry)
             case PushSettled(peer, receipt):
@@ -99,9 +115,9 @@ class Ledger:
             case GenerationStarted(generation, position):
                 self.accounts.retired[self.generation.number] = compute_sketch(self.balance)
                 self.accounts.history.append((generation, position))
-                self.accounts.link_digest = 0
+                self.accounts.link_digest, self.accounts.link_flows = 0, {}
                 self.balance.fill(0)
-                self.balance_bits = 0
+                self.balance_bits, self.balance_sketch = 0, Sketch()
             case SnapshotTaken():
                 self._take_snapshot(entry)
             case IncidentRecorded(incident):
@@ -111,13 +127,8 @@ class Ledger:
         push, generation = entry.push, entry.push.generation.number
         link = self.accounts.inbound.setdefault(entry.peer, InboundLink())
         if entry.fraction:
-            accepted = get_accepted_part(entry.fraction)
-            self._credit(push, accepted)
-            if entry.fraction == WHOLE_FRACTION:
-                accepted_checksum = push.checksum - link.receipt.checksum
-            else:
-                accepted_checksum = sketch_share(push.share, len(self.balance), accepted).checksum
-            link.accepted_checksum = (link.accepted_checksum + accepted_checksum) & MASK_64
+            accepted = self._credit(entry.peer, push, get_accepted_part(entry.fraction))
+            link.accepted_checksum = (link.accepted_checksum + accepted.checksum) & MASK_64
         link.receipt = Receipt(
             push.sequence,
             push.checksum,
@@ -126,9 +137,10 @@ class Ledger:
             entry.receipt_tag,
             push.tag,
         )
-        link.generation = generation
+        if entry.fraction:
+            link.generation = generation
         if generation == self.generation.number:
-            digest = _compute_push_digest(entry.peer, self.index, push.sequence)
+            digest = _compute_push_digest(entry.peer, self.index, link.receipt)
             self.accounts.link_digest = (self.accounts.link_digest + digest) & MASK_64
 
     def _settle(self, peer: int, receipt: Receipt) -> None:
@@ -137,10 +149,8 @@ class Ledger:
         assert push is not None and push.sequence == receipt.sequence
         refund_sketch = Sketch()
         if receipt.fraction != WHOLE_FRACTION:
-            refund = get_refunded_part(receipt.fraction)
-            refund_sketch = sketch_share(push.share, len(self.balance), refund)
-            self._credit(push, refund)
-        digest = _compute_push_digest(self.index, peer, push.sequence)
+            refund_sketch = self._credit(peer, push, get_refunded_part(receipt.fraction))
+        digest = _compute_push_digest(self.index, peer, receipt)
         if push.generation.number == self.generation.number:
             self.accounts.link_digest = (self.accounts.link_digest - digest) & MASK_64
         snapshot = self.accounts.snapshot
@@ -148,10 +158,12 @@ class Ledger:
             snapshot.awaited_peers.remove(peer)
             if receipt.snapshot_index < snapshot.index:
                 # The receiver's term has the accepted part, so only the refund was in flight.
-                snapshot.sketch += refund_sketch
+                in_flight = refund_sketch
                 snapshot.link_digest = (snapshot.link_digest - digest) & MASK_64
             else:
-                snapshot.sketch += sketch_share(push.share, len(self.balance))
+                in_flight = self.sketch_share(push.share)
+            snapshot.sketch += in_flight
+            self._add_link_flow(snapshot.link_flows, peer, in_flight)
         accepted_checksum = push.checksum - link.checksum - refund_sketch.checksum
         link.accepted_checksum = (link.accepted_checksum + accepted_checksum) & MASK_64
         link.sequence, link.checksum, link.pending = push.sequence, push.checksum, None
@@ -176,13 +188,19 @@ class Ledger:
             self._add_incident(Incident(entry.cause, max(generations), entry.peer))
 
     def _take_snapshot(self, entry: SnapshotTaken) -> None:
-        generation = self.generation.number
-        self.accounts.snapshot = Snapshot(
+        accounts, generation = self.accounts, self.generation.number
+        if accounts.snapshot:
+            accounts.past_snapshots.append(accounts.snapshot)
+            del accounts.past_snapshots[:-_PAST_SNAPSHOT_COUNT]
+        accounts.snapshot = Snapshot(
             entry.index,
             generation,
+            entry.position,
+            entry.declaration,
+            # Computed from the vector, so that the audit also covers the arithmetic on it.
             compute_sketch(self.balance),
-            self.accounts.link_digest,
-            entry.gradient_projection,
+            accounts.link_digest,
+            dict(accounts.link_flows),
             [
                 peer
                 for peer, link in self.accounts.outbound.items()
@@ -194,13 +212,21 @@ class Ledger:
         if incident not in self.accounts.incidents:
             self.accounts.incidents.append(incident)
 
-    def _credit(self, push: Push, part: Part) -> None:
+    def _credit(self, peer: int, push: Push, part: Part) -> Sketch:
+        """Add `part` of a share to the balance of its generation, and return the part's sketch."""
         generation, retired = push.generation.number, self.accounts.retired
+        sketch = self.sketch_share(push.share, part)
         if generation == self.generation.number:
             self.balance_bits = add_share(self.balance, push.share, part)
+            self.balance_sketch += sketch
+            self._add_link_flow(self.accounts.link_flows, peer, sketch)
         else:
-            sketch = sketch_share(push.share, len(self.balance), part)
             retired[generation] = retired.get(generation, Sketch()) + sketch
+        return sketch
+
+    def _add_link_flow(self, link_flows: dict[int, int], peer: int, inflow: Sketch) -> None:
+        incarnation = self.accounts.incarnations[peer]
+        link_flows[incarnation] = (link_flows.get(incarnation, 0) + inflow.fold_values()) & MASK_64
 
 
 def compute_outflow_checksum(link: OutboundLink) -> int:
@@ -209,5 +235,7 @@ def compute_outflow_checksum(link: OutboundLink) -> int:
     return (link.accepted_checksum + pending_checksum) & MASK_64
 
 
-def _compute_push_digest(sender: int, receiver: int, sequence: int) -> int:
-    return xxhash.xxh3_64_intdigest(struct.pack("<QQQ", sender, receiver, sequence))
+def _compute_push_digest(sender: int, receiver: int, receipt: Receipt) -> int:
+    """Identify a push that moved mass. A refused push counts as none."""
+    packed = struct.pack("<QQQ", sender, receiver, receipt.sequence)
+    return xxhash.xxh3_64_intdigest(packed) if receipt.fraction else 0

@@ -117,6 +117,13 @@ class Membership:
         excluded_sites: list[str] = min(map(find_excluded_sites, roots.values()), key=len)
         return sorted(set(excluded_sites))
 
+    def find_root_workers(self) -> set[int]:
+        """Return the workers that every member can reach along dial paths."""
+        groups = self.group_dialable_workers()
+        sites = {member.site for member in self.members.values()}
+        reachable = [self._find_reachable_sites(site, groups) | {site} for site in sites]
+        return {index for site in set.intersection(*reachable) for index in groups[site]}
+
     def _find_reachable_sites(self, start: str, groups: dict[str, list[int]]) -> set[str]:
         reachable: set[str] = set()
         frontier = [start]

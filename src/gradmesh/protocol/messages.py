@@ -5,6 +5,7 @@ committed state, except the flow-control fields that say otherwise. Any message 
 duplicated or reordered.
 """
 
+from enum import IntEnum
 from typing import Annotated, Literal
 
 import msgspec
@@ -18,7 +19,7 @@ PROTOCOL_VERSION = 1
 
 Counter = Annotated[int, Meta(ge=0, lt=2**31)]
 Unsigned = Annotated[int, Meta(ge=0)]
-ResetCause = Literal["start", "absent", "lost_disk", "removed", "audit"]
+ResetCause = Literal["start", "absent", "lost_disk", "removed", "audit", "quarantine", "excess"]
 
 
 class ProtocolViolationError(ValueError):
@@ -112,6 +113,29 @@ class Contradiction(Struct, frozen=True, array_like=True):
     rows: bytes
 
 
+class BulletinKind(IntEnum):
+    ACCUSATIONS = 0
+    STATEMENTS = 1
+
+
+class Bulletin(Struct, frozen=True, array_like=True):
+    """A signed record that every worker stores and relays."""
+
+    author: Counter
+    kind: BulletinKind
+    version: Annotated[int, Meta(ge=1, lt=2**30)]
+    body: Annotated[bytes, Meta(max_length=2**18)]
+    signature: bytes
+
+
+class BulletinGossip(Struct, array_like=True):
+    """The digest of the sender's bulletins, their versions if digests differ, and missing ones."""
+
+    digest: Unsigned
+    ranks: dict[Counter, Unsigned] | None = None
+    bulletins: list[Bulletin] = []
+
+
 class Header(Struct, array_like=True):
     """The control data of every message.
 
@@ -134,6 +158,8 @@ class Header(Struct, array_like=True):
     audit_reports: TableUpdate | None = None
     notices: list[Notice] = []
     contradictions: list[Contradiction] = []
+    audit_summary: bytes = b""
+    bulletins: BulletinGossip | None = None
 
 
 class Request(Struct, array_like=True, tag=2):

@@ -6,6 +6,7 @@ damage the model of the majority.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -62,26 +63,24 @@ class Mixer:
             return False
         return model.is_final or model.model_round > self._model_round + self.stale_rounds
 
-    def list_weights(self) -> list[tuple[int, int, float]]:
-        """Return the peer, the `model_round` and the weight of each model in the next mix."""
-        return [
-            (peer, model.model_round, self._compute_weight(len(self.pulled_models)))
-            for peer, model in self.pulled_models.items()
-        ]
+    def compute_weights(self, limit_pull: Callable[[int, FloatVector], float]) -> dict[int, float]:
+        """Return each peer's weight in the next mix, scaled by what `limit_pull` returns for it."""
+        models = self.pulled_models
+        return {
+            peer: self._compute_weight(len(models)) * limit_pull(peer, model.parameters)
+            for peer, model in models.items()
+        }
 
-    def mix_models(self) -> FloatVector:
-        """Return a new array with the mixed model. Each pulled model gets the mixing weight."""
-        models = [model.parameters for model in self.pulled_models.values()]
-        self.pulled_models.clear()
-        own_model = self._state.model
-        if not models:
-            return own_model.copy()
-        # Mixing differences leaves equal models bit-identical, which frozen parameters rely on.
-        weight = self._compute_weight(len(models))
-        mixed = add_difference(own_model, models[0], own_model, weight)
-        for model in models[1:]:
-            add_difference(mixed, model, own_model, weight, output=mixed)
-        return mixed
+    def mix_models(self, weights: dict[int, float]) -> FloatVector:
+        """Return a new array with the mixed model."""
+        models, self.pulled_models = self.pulled_models, {}
+        own_model, mixed = self._state.model, None
+        for peer, weight in weights.items():
+            if weight:
+                # Mixing differences leaves equal models bit-identical, as frozen parameters need.
+                start, target = own_model if mixed is None else mixed, models[peer].parameters
+                mixed = add_difference(start, target, own_model, weight, output=mixed)
+        return own_model.copy() if mixed is None else mixed
 
     def _compute_weight(self, model_count: int) -> float:
         return (1 - (1 - self.mixing_weight) ** model_count) / model_count

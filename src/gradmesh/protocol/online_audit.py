@@ -3,14 +3,21 @@
 Pushes and receipts carry snapshot indexes, and a worker takes a snapshot before it applies anything
 from a later one, so the snapshots with one index form a consistent cut. Each worker publishes its
 term once the receipts have told it what was in flight. The terms spread by gossip.
+
+If a receipt is late, the worker first publishes an incomplete term. Incomplete terms cannot prove
+conservation, but they still expose a remainder larger than honest workers could have in flight.
 """
+
+from collections.abc import Collection
+from typing import Literal, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
+from gradmesh.kernels.sketches import SKETCH_SIZE
 from gradmesh.kernels.vectors import PROJECTION_SIZE
-from gradmesh.protocol.gossip import GossipTable, Indexes
+from gradmesh.protocol.gossip import GossipTable, Indexes, Rows
 from gradmesh.protocol.heartbeats import HeartbeatTable
 from gradmesh.protocol.ledger import Ledger
 from gradmesh.protocol.status import AuditVerdict
@@ -22,47 +29,131 @@ _ROW_TYPE = np.dtype(
         ("version", "<u8"),
         ("checksum", "<u8"),
         ("link_digest", "<u8"),
+        ("snapshot_index", "<u4"),
         ("generation", "<i4"),
         ("membership_version", "<u2"),
-        ("has_incident", "<u2"),
-        ("projection", "<f4", PROJECTION_SIZE),
+        ("has_incident", "?"),
+        ("is_complete", "?"),
+        ("effective_weight", "<f4"),
+        ("model_projection", "<f4", PROJECTION_SIZE),
+        ("sketch", "<f4", SKETCH_SIZE),
         ("gradient_projection", "<f4", PROJECTION_SIZE),
     ]
 )
-Report = tuple[object, ...]
+_MAX_ROWS_PER_MESSAGE = 128
+_INCOMPLETE_TERM_DELAY_ROUNDS = 16
+# Projections travel as float32, so their sum is zero only to this part of their magnitudes.
+_ROUNDING_TOLERANCE = 1e-6
 
 
-def create_report(incarnation: int, ledger: Ledger, membership_version: int) -> Report | None:
-    """Return this worker's table row for its latest snapshot, if that snapshot is complete."""
+class Report(NamedTuple):
+    """The leading fields of a table row, and the rest."""
+
+    incarnation: int
+    version: int
+    values: tuple[object, ...]
+
+
+class Expectation(NamedTuple):
+    """What the terms of a snapshot are checked against.
+
+    Attributes:
+        max_outflow_norm: Bounds the error of an honest worker's missing or incomplete term.
+    """
+
+    membership_version: int
+    max_generation: int
+    live_indexes: Indexes
+    quarantined: Collection[int]
+    max_outflow_norm: float
+
+
+class FailedSnapshot(NamedTuple):
+    snapshot_index: int
+    generation: int
+    workers: Indexes
+    terms: Rows
+
+
+def create_report(
+    incarnation: int,
+    ledger: Ledger,
+    membership_version: int,
+    position: int,
+    previous: Report | None,
+) -> Report | None:
+    """Return this worker's table row for its latest snapshot, or `previous` if that is current."""
     snapshot = ledger.accounts.snapshot
-    if snapshot is None or snapshot.awaited_peers:
+    if snapshot is None:
         return None
+    is_complete = not snapshot.awaited_peers
+    version = 2 * snapshot.index + is_complete
+    is_early = not is_complete and position < snapshot.position + _INCOMPLETE_TERM_DELAY_ROUNDS
+    if is_early or (previous and previous.version == version):
+        return previous
     has_incident = any(
-        incident.generation >= snapshot.generation and incident.cause != "audit"
+        incident.generation >= snapshot.generation and incident.cause in ("lost_disk", "removed")
         for incident in ledger.accounts.incidents
     )
-    return (
-        incarnation,
-        snapshot.index,
+    values = (
         snapshot.sketch.checksum,
         snapshot.link_digest,
+        snapshot.index,
         snapshot.generation,
         membership_version,
         has_incident,
-        snapshot.sketch.convert_projection(),
-        snapshot.gradient_projection,
+        is_complete,
+        snapshot.declaration.effective_weight,
+        snapshot.declaration.model_projection,
+        snapshot.sketch.convert_values(),
+        snapshot.declaration.gradient_projection,
     )
+    return Report(incarnation, version, values)
 
 
 class AuditTable(GossipTable):
-    """The latest term of each worker. A row's version is its snapshot index."""
+    """The latest term of each worker.
+
+    Rows are large and change rarely, so a message carries one byte for each row's version, and only
+    the rows that the peer lacks.
+
+    Attributes:
+        settled_index: The latest snapshot for which no better verdict can be expected.
+    """
 
     def __init__(self, index: int, verifier: RowVerifier) -> None:
         super().__init__(_ROW_TYPE, index, verifier, "audit term")
         self._verdict = AuditVerdict()
+        self._failed_generation = -1
+        self._summary, self._summary_revision = b"", -1
+        self._peer_summaries: dict[int, bytes] = {}
+        self.settled_index = 0
 
     def publish(self, report: Report) -> None:
-        self.write_own_row(report)
+        row = self.rows[self._own_index]
+        if (report.incarnation, report.version) > (row["incarnation"], row["version"]):
+            self.write_own_row((report.incarnation, report.version, *report.values))
+
+    def get_summary(self) -> bytes:
+        """Return each row's version modulo 255, plus 1, or 0 for a row that is empty."""
+        if self._summary_revision != self.revision:
+            self._summary_revision = self.revision
+            versions = self.rows["version"]
+            self._summary = ((versions % 255 + 1) * (versions > 0)).astype(np.uint8).tobytes()
+        return self._summary
+
+    def receive_summary(self, peer: int, summary: bytes) -> None:
+        self._peer_summaries[peer] = summary
+
+    def select_missing_rows(self, peer: int) -> Indexes | None:
+        """Return the rows that `peer` lacked in its last summary, once."""
+        own, theirs = self.get_summary(), self._peer_summaries.pop(peer, b"")
+        if own == theirs or len(own) != len(theirs):
+            return None
+        own_versions, peer_versions = np.frombuffer(own, np.uint8), np.frombuffer(theirs, np.uint8)
+        is_behind = (peer_versions - own_versions > 16) | (peer_versions == 0)
+        indexes = np.flatnonzero(is_behind & (own_versions > 0))[:_MAX_ROWS_PER_MESSAGE]
+        return indexes if len(indexes) else None
 
     def get_verdict(self, member_indexes: Indexes, live_indexes: Indexes) -> AuditVerdict:
         """Return the latest verdict, which is incomplete while members are unreachable."""
@@ -72,44 +163,74 @@ class AuditTable(GossipTable):
         return self._verdict
 
     def check_snapshot(
-        self, heartbeats: HeartbeatTable, membership_version: int, max_generation: int, now: float
-    ) -> int | None:
-        """Check this worker's latest snapshot. Return its generation if that has a new failure."""
-        snapshot_index = int(self.rows["version"][self._own_index])
-        previous = self._verdict
-        is_decided = previous.snapshot_index == snapshot_index and not previous.missing_workers
-        if snapshot_index == 0 or is_decided:
-            return None
-        member_indexes = heartbeats.member_indexes
-        rows = self.take(member_indexes)
-        has_reported = rows["version"] == snapshot_index
-        has_reported &= rows["membership_version"] == membership_version
-        has_reported &= rows["incarnation"] == heartbeats.take(member_indexes)["incarnation"]
-        has_reported &= rows["generation"] <= max_generation
-        if not has_reported.any():
-            return None
-        # A worker that was still in an earlier generation has a zero term in the latest one.
-        generation = int(rows["generation"][has_reported].max())
-        has_failed = previous.verdict == "failed"
-        if has_failed and generation <= previous.generation:
-            return None
-        terms = rows[has_reported & (rows["generation"] == generation)]
-        missing = tuple(member_indexes[~has_reported].tolist())
-        is_closed = int(terms["link_digest"].sum()) == 0
-        if terms["has_incident"].any() or (len(terms) < len(rows) and not is_closed):
-            return None
-        if is_closed and int(terms["checksum"].sum()) == 0:
-            if not has_failed:
-                self._verdict = AuditVerdict(
-                    "incomplete" if missing else "passed", snapshot_index, generation, 0.0, missing
-                )
-            return None
-        if not self.verify_rows(member_indexes, now):
-            return None
-        remainder, gradient = (
-            float(np.linalg.norm(terms[name].sum(axis=0, dtype=np.float64)))
-            for name in ("projection", "gradient_projection")
+        self,
+        heartbeats: HeartbeatTable,
+        expectation: Expectation,
+        now: float,
+    ) -> FailedSnapshot | None:
+        """Check the own latest snapshot, and return it if it is a generation's first failure."""
+        membership_version, max_generation, live_indexes, quarantined, max_outflow_norm = (
+            expectation
         )
-        relative_error = remainder / max(gradient, 1 / FIXED_POINT_SCALE)
-        self._verdict = AuditVerdict("failed", snapshot_index, generation, relative_error, missing)
-        return generation
+        snapshot_index = int(self.rows["snapshot_index"][self._own_index])
+        previous = self._verdict
+        is_final = previous.verdict == "failed" or not previous.missing_workers
+        if snapshot_index == 0 or (previous.snapshot_index == snapshot_index and is_final):
+            return None
+        is_expected = np.zeros(len(self.rows), bool)
+        is_expected[heartbeats.member_indexes] = True
+        is_expected[list(quarantined)] = False
+        has_reported = is_expected & (self.rows["snapshot_index"] == snapshot_index)
+        if not np.array_equal(has_reported[live_indexes], is_expected[live_indexes]):
+            return None
+        has_reported &= self.rows["membership_version"] == membership_version
+        has_reported &= self.rows["incarnation"] == heartbeats.rows["incarnation"]
+        has_reported &= self.rows["generation"] <= max_generation
+        generation = int(self.rows["generation"].max(where=has_reported, initial=-1))
+        # A worker that was still in an earlier generation has a zero term in the latest one.
+        workers = np.flatnonzero(has_reported & (self.rows["generation"] == generation))
+        missing = np.flatnonzero(is_expected & ~has_reported)
+        terms, member_count = self.take(workers), len(heartbeats.member_indexes)
+        is_zero = _check_exactly(terms, member_count)
+        is_reset_due = generation <= self._failed_generation or terms["has_incident"].any()
+        if is_zero is not None or len(missing) or is_reset_due:
+            self.settled_index = snapshot_index
+        total = terms["sketch"].sum(axis=0, dtype=np.float64)
+        remainder = float(np.linalg.norm(total[:-1]))
+        if is_zero is None:
+            # An unreachable worker's balance dates from a time when the limits may have differed.
+            unreachable = np.setdiff1d(missing, live_indexes)
+            heartbeat_rows = heartbeats.take(unreachable)
+            may_hold_mass = (heartbeat_rows["generation"] >= generation - 1) | (
+                heartbeat_rows["incarnation"] == 0
+            )
+            exact_count = np.count_nonzero(terms["is_complete"] & ~terms["has_incident"])
+            if may_hold_mass.any() or remainder <= (member_count - exact_count) * max_outflow_norm:
+                return None
+        if generation <= self._failed_generation:
+            return None
+        self.settled_index, missing_workers = snapshot_index, tuple(missing.tolist())
+        if is_zero:
+            verdict: Literal["incomplete", "passed"] = "incomplete" if len(missing) else "passed"
+            self._verdict = AuditVerdict(verdict, snapshot_index, generation, 0.0, missing_workers)
+            return None
+        if not self.verify_rows(workers, now):
+            return None
+        gradient = float(np.linalg.norm(terms["gradient_projection"].sum(axis=0, dtype=np.float64)))
+        error = remainder / max(gradient, 1 / FIXED_POINT_SCALE)
+        self._verdict = AuditVerdict("failed", snapshot_index, generation, error, missing_workers)
+        self._failed_generation = generation
+        return FailedSnapshot(snapshot_index, generation, workers, terms)
+
+
+def _check_exactly(terms: Rows, member_count: int) -> bool | None:
+    """Return whether the terms sum to zero, or None if they may leave out mass that exists."""
+    is_closed = int(terms["link_digest"].sum()) == 0
+    if not terms["is_complete"].all() or terms["has_incident"].any():
+        return None
+    if not is_closed:
+        return False if len(terms) == member_count else None
+    sketches = terms["sketch"].astype(np.float64)
+    tolerance = _ROUNDING_TOLERANCE * np.abs(sketches).sum(axis=0)
+    is_sketch_zero = bool(np.all(np.abs(sketches.sum(axis=0)) <= tolerance))
+    return is_sketch_zero and int(terms["checksum"].sum()) == 0

@@ -2,22 +2,25 @@
 
 from msgspec.structs import replace
 
+from gradmesh.protocol.accounts import find_unexplained_alarms
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.status import MemberStatus, WorkerStateName, WorkerStatus
+from gradmesh.protocol.status import AccusationReason, MemberStatus, WorkerStateName, WorkerStatus
 
 
-def create_status(context: WorkerContext, now: float) -> WorkerStatus:
+def create_status(
+    context: WorkerContext, quarantined: dict[int, AccusationReason], now: float
+) -> WorkerStatus:
     published, accounts = context.commits.published, context.state.ledger.accounts
     phase = published.phase if published else Phase.RECOVERING
     progress = published.progress if published else context.state.progress
     live_indexes = context.get_view(now).live_indexes
     verdict = context.audit_table.get_verdict(context.heartbeats.member_indexes, live_indexes)
-    if any(incident.cause == "audit" for incident in accounts.incidents):
+    if find_unexplained_alarms(accounts.incidents):
         verdict = replace(verdict, verdict="failed")
     return WorkerStatus(
         index=context.index,
-        state=_get_state_name(phase, is_live=True),
+        state=_get_state_name(phase, is_live=True, is_quarantined=context.index in quarantined),
         round=get_reported_round(context),
         step_index=progress.step_index,
         loss=progress.loss,
@@ -26,7 +29,7 @@ def create_status(context: WorkerContext, now: float) -> WorkerStatus:
         generations=tuple(generation for generation, _ in accounts.history),
         audit=verdict,
         missing_workers=progress.missing_workers,
-        members=_describe_members(context, set(live_indexes.tolist())),
+        members=_describe_members(context, quarantined, set(live_indexes.tolist())),
     )
 
 
@@ -38,19 +41,38 @@ def get_reported_round(context: WorkerContext) -> int | None:
     return int(context.heartbeats.rows["round"][context.index])
 
 
-def _describe_members(context: WorkerContext, live_indexes: set[int]) -> tuple[MemberStatus, ...]:
+def _describe_members(
+    context: WorkerContext, quarantined: dict[int, AccusationReason], live_indexes: set[int]
+) -> tuple[MemberStatus, ...]:
     rows = context.heartbeats.rows[["round", "phase", "generation", "loss"]].tolist()
+    terms = context.audit_table.rows[["version", "effective_weight"]].tolist()
     members = []
     for index, member in sorted(context.membership.members.items()):
         round_number, phase, generation, loss = rows[index]
-        state = _get_state_name(phase, is_live=index in live_indexes)
-        members.append(MemberStatus(index, member.site, round_number, state, generation, loss))
+        state = _get_state_name(
+            phase, is_live=index in live_indexes, is_quarantined=index in quarantined
+        )
+        weight = terms[index][1] if terms[index][0] else 1.0
+        members.append(
+            MemberStatus(
+                index,
+                member.site,
+                round_number,
+                state,
+                generation,
+                loss,
+                weight,
+                quarantined.get(index),
+            )
+        )
     return tuple(members)
 
 
-def _get_state_name(phase: int, *, is_live: bool) -> WorkerStateName:
+def _get_state_name(phase: int, *, is_live: bool, is_quarantined: bool) -> WorkerStateName:
     if phase == Phase.FINISHED:
         return "finished"
     if not is_live:
         return "unreachable"
+    if is_quarantined:
+        return "quarantined"
     return "training" if phase >= Phase.TRAINING else "recovering"

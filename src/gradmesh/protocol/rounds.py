@@ -8,6 +8,7 @@ from gradmesh.protocol import tracking
 from gradmesh.protocol.clock import ClusterView, compute_snapshot_index
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.exchange import Exchange
+from gradmesh.protocol.influence.guard import InfluenceGuard
 from gradmesh.protocol.steps import StepResult, StepTask
 from gradmesh.protocol.trace import Operation
 
@@ -15,6 +16,7 @@ from gradmesh.protocol.trace import Operation
 _MAX_ISOLATED_ROUNDS = 4
 _MAX_CONSECUTIVE_DISCARDS = 50
 _LOSS_SMOOTHING = 0.95
+_SNAPSHOT_TIMEOUT_PERIODS = 5
 
 
 class DivergenceError(GradmeshError):
@@ -28,10 +30,11 @@ class RoundRunner:
         task: The local steps in progress.
     """
 
-    def __init__(self, context: WorkerContext, exchange: Exchange) -> None:
+    def __init__(self, context: WorkerContext, exchange: Exchange, guard: InfluenceGuard) -> None:
         self._context = context
         self._exchange = exchange
         self._scaler = tracking.DirectionScaler()
+        self._guard = guard
         self._is_model_recent = False
         self._stale_since = math.inf
         self._discard_count = 0
@@ -54,11 +57,13 @@ class RoundRunner:
         # Without a majority in view, a model looks recent however many rounds it has missed.
         self._is_model_recent = view.has_majority and not is_stale
         context.isolated_round_count += 1
-        for peer, model_round, weight in context.mixer.list_weights():
+        weights = context.mixer.compute_weights(self._guard.limit_pull)
+        for peer, weight in weights.items():
+            model_round = context.mixer.pulled_models[peer].model_round
             state.trace.add_event(Operation.PULL, peer, model_round, weight)
         relayed_count = context.neighborhood.router.relayed_count
         self.task = StepTask(
-            context.commits.add_rounding_error(context.mixer.mix_models()),
+            context.commits.add_rounding_error(context.mixer.mix_models(weights)),
             tracking.compute_correction(state),
             min(max(state.progress.position, view.clock), context.settings.rounds - 1),
             state.progress.step_index,
@@ -88,11 +93,11 @@ class RoundRunner:
         if view.has_majority and self._is_model_recent:
             progress.model_round = max(progress.model_round, task.schedule_round + 1)
         state.trace.add_event(Operation.PUBLISH, 0, progress.model_round)
+        push_factor = self._guard.limit_own_gradient()
         peer = self._exchange.select_push_target(now)
-        if peer is not None:
-            context.delivery.log_push(
-                peer, tracking.compute_share(state, context.settings.tracking)
-            )
+        if peer is not None and push_factor > 0:
+            share = tracking.compute_share(state, context.settings.tracking, push_factor)
+            context.delivery.log_push(peer, share)
 
     def _discard_result(self, task: StepTask) -> None:
         self._discard_count += 1
@@ -116,7 +121,15 @@ def set_position(context: WorkerContext, position: int) -> None:
     progress, rounds = context.state.progress, context.settings.rounds
     progress.position = min(position, rounds)
     progress.round = max(progress.round, progress.position)
+    period, snapshot = context.limits.audit_rounds, context.state.ledger.accounts.snapshot
+    # A slow worker needs several periods to complete its term, so a snapshot gets time to settle.
+    is_due = (
+        progress.position == rounds
+        or snapshot is None
+        or context.audit_table.settled_index >= snapshot.index
+        or progress.position >= snapshot.position + _SNAPSHOT_TIMEOUT_PERIODS * period
+    )
     # The others would not accept a snapshot that so few workers reached on their own.
-    if context.has_quorum or not context.limits.tolerated_count:
+    if is_due and (context.has_quorum or not context.limits.tolerated_count):
         index = compute_snapshot_index(progress.position, rounds, context.limits)
         context.delivery.join_snapshot(index)

@@ -37,7 +37,16 @@ class GenerationConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     absence_rounds: PositiveInt = 200
     reset_interval_rounds: PositiveInt = 100
-    audit_rounds: PositiveInt = 200
+    audit_rounds: PositiveInt = 40
+
+
+class InfluenceConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The [influence] table of a job."""
+
+    enabled: bool = True
+    limit: Annotated[float, Meta(ge=1, le=1000)] = 3.0
+    quarantine_rounds: Annotated[int, Meta(ge=1, le=10_000_000)] = 2000
+    allowances: dict[Annotated[int, Meta(ge=0)], Annotated[float, Meta(ge=1, le=1e6)]] = {}
 
 
 class ProtocolSettings(Struct, frozen=True, kw_only=True):
@@ -48,3 +57,4 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)
     generations: GenerationConfig = field(default_factory=GenerationConfig)
+    influence: InfluenceConfig = field(default_factory=InfluenceConfig)

@@ -98,6 +98,7 @@ class WorkerState:
             weight of 1.
         gradient_projection: The projection of the latest local gradient.
         trace: The operations that this process has applied. No record holds it.
+        effective_weight: Below 1 while the worker limits its own gradient. Not logged.
     """
 
     job_id: str
@@ -110,6 +111,7 @@ class WorkerState:
     signed_amendments: list[bytes] = field(default_factory=list)
     trace: Trace = field(default_factory=Trace)
     gradient_projection: tuple[float, ...] = (0.0,) * PROJECTION_SIZE
+    effective_weight: float = 1.0
 
     def encode_commit(self, model: Buffer | None, model_delta: bytes | None) -> bytes | Chunks:
         commit = Commit(self.progress, self.ledger.uncommitted_entries, model, model_delta)

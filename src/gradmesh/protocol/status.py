@@ -9,10 +9,19 @@ from gradmesh.protocol.messages import Generation
 WorkerStateName = Literal[
     "recovering", "training", "quarantined", "unreachable", "stopped", "finished"
 ]
+AccusationReason = Literal[
+    "excessive_outflow", "false_statement", "withheld_statement", "protocol_violation"
+]
+# A worker is reported as limited if its effective weight is below this.
+LIMITED_WEIGHT = 0.9
 
 
 class MemberStatus(Struct, frozen=True):
-    """One member, from the latest heartbeat that reached the reporting worker."""
+    """One member, from the latest heartbeat that reached the reporting worker.
+
+    Attributes:
+        effective_weight: Below 1 if the member limits its gradient, so that its data counts less.
+    """
 
     index: int
     site: str
@@ -20,6 +29,8 @@ class MemberStatus(Struct, frozen=True):
     state: WorkerStateName
     generation: int
     loss: float
+    effective_weight: float = 1.0
+    quarantine_reason: AccusationReason | None = None
 
 
 class AuditVerdict(Struct, frozen=True):

@@ -55,7 +55,12 @@ def get_push_sum_weight(state: WorkerState) -> float:
 
 def compute_correction(state: WorkerState) -> FloatVector:
     """Return what the local steps add to each minibatch gradient."""
-    return convert_balance(state.ledger.balance, state.smoothed_gradient[: len(state.model)])
+    smoothed = state.smoothed_gradient[: len(state.model)]
+    correction = convert_balance(state.ledger.balance, smoothed)
+    if state.effective_weight < 0.999:
+        # The local steps use the whole gradient, and the tracker has only the limited one.
+        correction -= (1 / state.effective_weight - 1) * smoothed
+    return correction
 
 
 def update_gradient(state: WorkerState, result: StepResult, config: TrackingConfig) -> bool:
@@ -73,7 +78,7 @@ def update_gradient(state: WorkerState, result: StepResult, config: TrackingConf
     return True
 
 
-def compute_share(state: WorkerState, config: TrackingConfig) -> bytes:
+def compute_share(state: WorkerState, config: TrackingConfig, factor: float) -> bytes:
     """Encode the part of the smoothed tracker that this round pushes."""
-    balance = state.ledger.balance
-    return encode_share(state.smoothed_gradient, config.share_bits, balance, config.push_fraction)
+    fraction = factor * config.push_fraction
+    return encode_share(state.smoothed_gradient, config.share_bits, state.ledger.balance, fraction)

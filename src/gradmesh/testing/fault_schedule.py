@@ -7,6 +7,7 @@ from typing import TypeVar
 from gradmesh.errors import InputError
 from gradmesh.protocol.membership import Member
 from gradmesh.testing.faults import (
+    Attack,
     DiskFault,
     DiskRollback,
     FaultPlan,
@@ -63,6 +64,12 @@ class FaultSchedule:
             if isinstance(fault, fault_type) and index in workers:
                 return fault
         return None
+
+    def is_attacker(self, index: int) -> bool:
+        """Return whether the worker runs changed code at any time."""
+        return any(
+            isinstance(fault, Attack) and index in workers for fault, workers in self._targets
+        )
 
     def is_held_down(self, index: int) -> bool:
         """Return whether a fault keeps the worker from restarting."""

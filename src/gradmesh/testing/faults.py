@@ -102,6 +102,103 @@ class ClockSkew(WorkerFault, frozen=True, kw_only=True, tag="clock_skew"):
     rate: Annotated[float, Meta(ge=0.1, le=10)] = 2.0
 
 
+class Attack(WorkerFault, frozen=True, kw_only=True):
+    """The affected workers run changed code and collude.
+
+    Attributes:
+        period_rounds: If set, the attack is on for the first half of each period only.
+        direction: For attacks that need one: a random vector, the model, or the gradient under
+            flipped labels.
+    """
+
+    scale: Annotated[float, Meta(ge=-1e6, le=1e6)] = 1.0
+    period_rounds: Annotated[int, Meta(ge=2)] | None = None
+    direction: Literal["random", "model", "flip"] = "random"
+
+
+class GradientScale(Attack, frozen=True, kw_only=True, tag="gradient_scale"):
+    """Reports `scale` times the gradient."""
+
+
+class LabelFlip(Attack, frozen=True, kw_only=True, tag="label_flip"):
+    """Reports `scale` times the gradient under flipped labels."""
+
+
+class StaleGradient(Attack, frozen=True, kw_only=True, tag="stale_gradient"):
+    lag_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 50
+
+
+class Alie(Attack, frozen=True, kw_only=True, tag="alie"):
+    """Reports the mean of the honest gradients minus `scale` standard deviations."""
+
+
+class Ipm(Attack, frozen=True, kw_only=True, tag="ipm"):
+    """Reports `-scale` times the mean of the honest gradients."""
+
+
+class Mimic(Attack, frozen=True, kw_only=True, tag="mimic"):
+    """Reports `scale` times the gradient of one honest worker."""
+
+
+class GradientOffset(Attack, frozen=True, kw_only=True, tag="gradient_offset"):
+    """Reports a constant direction at `scale` times the size that leads to an accusation."""
+
+
+class LateCancel(Attack, frozen=True, kw_only=True, tag="late_cancel"):
+    """Pushes `scale` gradient norms after each snapshot, and takes them back before the next."""
+
+
+class LedgerAttack(Attack, frozen=True, kw_only=True):
+    """Creates or destroys mass.
+
+    Attributes:
+        concealment: The attacker blames all its links or one link in its statement, publishes
+            only incomplete audit terms, or publishes none.
+    """
+
+    concealment: Literal["none", "all_links", "one_link", "incomplete", "silence"] = "none"
+
+
+class ForgedShare(LedgerAttack, frozen=True, kw_only=True, tag="forged_share"):
+    """Creates `scale` gradient norms of mass in every round."""
+
+
+class SwallowedShare(LedgerAttack, frozen=True, kw_only=True, tag="swallowed_share"):
+    """Acknowledges shares and discards them."""
+
+
+class RepeatedShare(LedgerAttack, frozen=True, kw_only=True, tag="repeated_share"):
+    """Keeps the mass that it pushes, and so pushes it again."""
+
+
+class FalseRefund(LedgerAttack, frozen=True, kw_only=True, tag="false_refund"):
+    """Refuses shares, so that the sender takes them back, and keeps them too."""
+
+
+class FalseWeight(LedgerAttack, frozen=True, kw_only=True, tag="false_weight"):
+    """Creates `scale` units of push-sum weight in every round."""
+
+
+class ModelAttack(Attack, frozen=True, kw_only=True):
+    """Serves a changed copy of the last model that it pulled."""
+
+
+class ModelScale(ModelAttack, frozen=True, kw_only=True, tag="model_scale"):
+    """Multiplies the model by `scale`."""
+
+
+class ModelOffset(ModelAttack, frozen=True, kw_only=True, tag="model_offset"):
+    """Adds an offset of `scale` times the norm of one round's steps."""
+
+
+class Dissensus(ModelAttack, frozen=True, kw_only=True, tag="dissensus"):
+    """Adds `scale` times the difference between the last two pulled models."""
+
+
+class NonFinite(ModelAttack, frozen=True, kw_only=True, tag="non_finite"):
+    """Serves NaN, infinite and huge models, and pushes the largest shares that can be encoded."""
+
+
 Fault = (
     Slow
     | Pause
@@ -114,6 +211,23 @@ Fault = (
     | DiskFull
     | CrashPoints
     | ClockSkew
+    | GradientScale
+    | LabelFlip
+    | StaleGradient
+    | Alie
+    | Ipm
+    | Mimic
+    | GradientOffset
+    | LateCancel
+    | ForgedShare
+    | SwallowedShare
+    | RepeatedShare
+    | FalseRefund
+    | FalseWeight
+    | ModelScale
+    | ModelOffset
+    | Dissensus
+    | NonFinite
 )
 SIMULATOR_ONLY_FAULTS = (PowerLoss, DiskFull, CrashPoints, ClockSkew)
 

@@ -5,6 +5,7 @@ majority.
 """
 
 import dataclasses
+import math
 import random
 from typing import Any, TypeVar
 
@@ -20,6 +21,9 @@ WindowType = TypeVar("WindowType", bound=faults.Window)
 
 _ROUNDS = 700
 _FAULT_PERIOD = 0.35
+# One seed in ten has enough workers for the defence and the checks on liars to be active.
+_LARGE_SEED_INTERVAL = 10
+_LARGE_WORKER_COUNT = 21
 _FAULT_TYPES: tuple[type[faults.Fault], ...] = (
     faults.Slow,
     faults.Pause,
@@ -38,7 +42,7 @@ _FAULT_TYPES: tuple[type[faults.Fault], ...] = (
 
 def create_random_scenario(seed: int) -> Scenario:
     rng = random.Random(seed)
-    sites, members = _create_random_topology(rng)
+    sites, members = _create_random_topology(rng, is_large=seed % _LARGE_SEED_INTERVAL == 9)
     plan = [_create_random_fault(rng, members) for _ in range(rng.randint(1, 7))]
     amendments = _add_permanent_change(rng, sites, members, plan)
     settings = ProtocolSettings(
@@ -93,9 +97,13 @@ def extend_scenario(scenario: Scenario, factor: int) -> Scenario:
     )
 
 
-def _create_random_topology(rng: random.Random) -> tuple[list[Site], list[Member]]:
+def _create_random_topology(
+    rng: random.Random, *, is_large: bool
+) -> tuple[list[Site], list[Member]]:
     while True:
         sizes = [rng.randint(1, 4) for _ in range(rng.randint(1, 3))]
+        if is_large:
+            sizes = [math.ceil(size * _LARGE_WORKER_COUNT / sum(sizes)) for size in sizes]
         numbers = range(len(sizes))
         dials = {i: [j for j in numbers if i == j or rng.random() < 0.6] for i in numbers}
         outbound_rate = rng.choice((0, 0.3, 0.6))

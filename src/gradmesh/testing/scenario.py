@@ -39,6 +39,7 @@ class Scenario:
         amendments: Membership changes, each with the fraction of the run at which it is issued.
         core_type: Replaced by tests that plant bugs.
         core_types: The workers that run another core than `core_type`, by index.
+        create_flipped_solver: As `create_solver`, on flipped labels. Some attacks need it.
     """
 
     settings: ProtocolSettings
@@ -53,6 +54,14 @@ class Scenario:
     amendments: Sequence[tuple[float, Amendment]] = ()
     core_type: type[WorkerCore] = WorkerCore
     core_types: Mapping[int, type[WorkerCore]] = field(default_factory=dict)
+    create_flipped_solver: Callable[[int], LocalSolver] | None = None
+
+    def create_attack_solver(self, index: int, is_flipped: bool) -> LocalSolver:
+        if not is_flipped:
+            return self.create_solver(index)
+        if self.create_flipped_solver is None:
+            raise ValueError("an attack flips labels, but create_flipped_solver is not set")
+        return self.create_flipped_solver(index)
 
     def create_membership(self, amendment_count: int = 0) -> Membership:
         """Return the membership after some amendments."""

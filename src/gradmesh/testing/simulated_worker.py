@@ -12,6 +12,7 @@ from gradmesh.protocol.messages import Request, decode_message, encode_message
 from gradmesh.protocol.status import WorkerStatus
 from gradmesh.runtime.persistence import load_state, persist_record
 from gradmesh.storage.log import CommitLog
+from gradmesh.testing.attacks.core import AttackerCore
 from gradmesh.testing.event_queue import EventQueue
 from gradmesh.testing.fault_schedule import FaultSchedule
 from gradmesh.testing.faults import ClockSkew, CrashPoints, DiskFull, Pause
@@ -148,7 +149,11 @@ class SimulatedWorker:
             self._solver.restore_state(state.solver_state)
         membership = scenario.create_membership(self._amendment_count)
         nonce = self._rng.getrandbits(64)
-        core_type = scenario.core_types.get(self.index, scenario.core_type)
+        core_type: Callable[..., WorkerCore] = scenario.core_types.get(
+            self.index, scenario.core_type
+        )
+        if self._schedule.is_attacker(self.index):
+            core_type = partial(AttackerCore, lambda: self._schedule, scenario.create_attack_solver)
         self.core = core_type(scenario.settings, membership, state, nonce, self._now)
         self._timer_deadline = math.inf
         self.dispatch(lambda _: None)

@@ -57,7 +57,8 @@ class Simulator:
         """Whether every member that a fault does not hold back for good has finished."""
         if self.schedule.next_boundary is not None:
             return False
-        workers = [self.workers[index] for index in self.membership.members]
+        members = self.membership.members
+        workers = [self.workers[index] for index in members if not self.schedule.is_attacker(index)]
         finished = [w for w in workers if w.phase == Phase.FINISHED or w.last_status]
         return bool(finished) and all(
             worker in finished or not self._can_reach_result(worker, finished) for worker in workers

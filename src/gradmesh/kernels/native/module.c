@@ -93,7 +93,7 @@ static bool parse_share(Share *share, Vector encoded, Py_ssize_t size, const dou
 }
 
 static PyObject *create_sketch(Share share, Vector fixed, double projection_size) {
-    uint64_t checksum = 0, projection[BLOCK_SIZE] = {0};
+    uint64_t checksum = 0, projection[BLOCK_SIZE + 1] = {0};
     bool is_in_range;
     REQUIRE(is_projection_size(projection_size));
     RUN(share.block_count * BLOCK_SIZE,
@@ -101,7 +101,7 @@ static PyObject *create_sketch(Share share, Vector fixed, double projection_size
     if (!is_in_range) {
         return PyErr_Format(PyExc_ValueError, "a share has a value above 2**%d", MAX_SHARE_BITS);
     }
-    Py_ssize_t byte_count = (Py_ssize_t)projection_size * sizeof *projection;
+    Py_ssize_t byte_count = ((Py_ssize_t)projection_size + 1) * sizeof *projection;
     return Py_BuildValue("Ky#", (unsigned long long)checksum, (char *)projection, byte_count);
 }
 

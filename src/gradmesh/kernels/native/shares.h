@@ -113,9 +113,12 @@ KERNEL bool compute_sketch(
             memcpy(values, get_fixed_block(fixed, block), sizeof values);
         }
         uint64_t multiplier = get_block_multiplier(block), mask = get_block_sign(block) >> 1;
-        FOR_EACH_LANE(i) {
-            weighted_sums[i] += multiplier * values[i];
-            signed_sums[i] += (values[i] ^ mask) - mask;
+        FOR_EACH_LANE(i) weighted_sums[i] += multiplier * values[i];
+        if (block == share.block_count - 1) {
+            /* The last block has the push-sum weight, which follows the projection by itself. */
+            projection[projection_size] = values[0];
+        } else {
+            FOR_EACH_LANE(i) signed_sums[i] += (values[i] ^ mask) - mask;
         }
     }
     FOR_EACH_LANE(i) *checksum += get_lane_multiplier(i) * weighted_sums[i];

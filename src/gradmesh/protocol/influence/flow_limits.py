@@ -1,0 +1,101 @@
+"""Limits on tracker mass: for each link, for this worker's net outflow, and for its gradient.
+
+Mass that a limit holds back stays in the sender's tracker, so the first two only delay it. Only
+the limit on the gradient changes the objective, and the worker reports it when it does.
+"""
+
+import numpy as np
+
+from gradmesh.kernels.vectors import PROJECTION_SIZE
+from gradmesh.protocol.influence.scale import InfluenceScale, Projection
+
+# Each limit is a multiple of `influence.limit`, the score to which a worker limits its gradient.
+_LINK_LIMIT = 1.0
+_OUTFLOW_LIMIT = 1.25
+ACCUSATION_LIMIT = 1.5
+# Rounding can make an honest push-sum weight slightly negative, but never less than this.
+MIN_WEIGHT = -0.25
+# The recent flow on a link decays with this time constant.
+_LINK_MEMORY_ROUNDS = 40
+# Until there is a scale, a link may carry this multiple of the receiver's largest gradient.
+_INITIAL_LINK_LIMIT = 3.0
+_WEIGHT_SMOOTHING = 0.98
+
+
+class FlowLimiter:
+    """Decides which fraction of a transfer stays within the limits.
+
+    Attributes:
+        scale: None until enough workers have declared their gradients.
+    """
+
+    def __init__(self, index: int, limit: float, allowances: dict[int, float]) -> None:
+        self._index = index
+        self._limit = limit
+        self._allowances = allowances
+        self._recent_flows: dict[int, tuple[Projection, int]] = {}
+        self._largest_gradient_norm = 0.0
+        self._mean_clip_factor = 1.0
+        self.scale: InfluenceScale | None = None
+
+    def get_limit(self, worker: int) -> float:
+        return self._limit * self._allowances.get(worker, 1.0)
+
+    def limit_link(self, peer: int, share: Projection, position: int, max_fraction: float) -> float:
+        """Return the fraction of `share` to accept from `peer`, and count that as accepted."""
+        flow, updated_at = self._recent_flows.get(peer, (np.zeros(PROJECTION_SIZE), position))
+        flow = flow * np.exp(-abs(position - updated_at) / _LINK_MEMORY_ROUNDS)
+        if self.scale:
+            fraction = self._fit(flow, share, _LINK_LIMIT * self.get_limit(peer), peer, self.scale)
+        else:
+            room = _INITIAL_LINK_LIMIT * self._largest_gradient_norm - float(np.linalg.norm(flow))
+            fraction = max(0.0, room) / max(float(np.linalg.norm(share)), 1e-30)
+        fraction = min(fraction, max_fraction)
+        self._recent_flows[peer] = (flow + fraction * share, position)
+        return fraction
+
+    def limit_outflow(self, outflow: Projection, change: Projection) -> float:
+        """Return the fraction of `change` that keeps this worker's net outflow within its limit."""
+        if self.scale is None:
+            return 1.0
+        limit = _OUTFLOW_LIMIT * self.get_limit(self._index)
+        return self._fit(outflow, change, limit, self._index, self.scale)
+
+    def limit_gradient(self, smoothed_gradient: Projection) -> float:
+        """Return the factor that brings this worker's smoothed gradient within its limit."""
+        norm = float(np.linalg.norm(smoothed_gradient))
+        self._largest_gradient_norm = max(self._largest_gradient_norm, norm)
+        factor = 1.0
+        if self.scale:
+            score = self.scale.compute_score(smoothed_gradient, self._index)
+            factor = min(1.0, self.get_limit(self._index) / max(score, 1e-30))
+        self._mean_clip_factor += (1 - _WEIGHT_SMOOTHING) * (factor - self._mean_clip_factor)
+        return factor
+
+    def compute_effective_weight(self, smoothing: float) -> float:
+        """Return the ratio of the clipped moving average of the gradient to the unclipped one."""
+        factor = self._mean_clip_factor
+        return factor * (1 - smoothing) / (1 - factor * smoothing)
+
+    def forget_links(self, position: int) -> None:
+        self._recent_flows = {
+            peer: entry
+            for peer, entry in self._recent_flows.items()
+            if abs(position - entry[1]) < 5 * _LINK_MEMORY_ROUNDS
+        }
+
+    @staticmethod
+    def _fit(
+        total: Projection, change: Projection, limit: float, owner: int, scale: InfluenceScale
+    ) -> float:
+        proposed = total + change
+        if scale.is_certainly_below(proposed, limit):
+            return 1.0
+        after = scale.compute_score(proposed, owner)
+        if after <= limit:
+            return 1.0
+        before = scale.compute_score(total, owner)
+        if after <= before and proposed @ proposed <= total @ total:
+            return 1.0
+        # The score is close to convex, so the chord does not underestimate it.
+        return max(0.0, limit - before) / max(after - before, 1e-30) if before < limit else 0.0

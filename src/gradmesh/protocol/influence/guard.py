@@ -1,0 +1,178 @@
+"""The points at which the rest of the protocol consults the defence."""
+
+import math
+
+from gradmesh.arrays import FloatVector
+from gradmesh.kernels.shares import WHOLE_FRACTION
+from gradmesh.kernels.sketches import Sketch
+from gradmesh.kernels.vectors import summarize_vector
+from gradmesh.protocol.accounts import Incident, IncidentRecorded
+from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.influence.bulletins import BulletinBoard
+from gradmesh.protocol.influence.declarations import DeclarationMonitor
+from gradmesh.protocol.influence.flow_limits import MIN_WEIGHT, FlowLimiter
+from gradmesh.protocol.influence.pull_limits import PullLimiter
+from gradmesh.protocol.influence.quarantine import Quarantine
+from gradmesh.protocol.influence.statements import StatementChecker
+from gradmesh.protocol.messages import BulletinKind, Header
+from gradmesh.protocol.online_audit import Expectation, FailedSnapshot
+from gradmesh.protocol.status import LIMITED_WEIGHT, AccusationReason
+
+_UPDATE_INTERVAL_ROUNDS = 4
+
+
+class InfluenceGuard:
+    """All three layers of the defence. If it is off, every method allows everything."""
+
+    def __init__(self, context: WorkerContext) -> None:
+        config = context.settings.influence
+        self._context = context
+        self._board = BulletinBoard(context.index)
+        self._flows = FlowLimiter(context.index, config.limit, config.allowances)
+        self._pulls = PullLimiter(config.limit)
+        self._quarantine = Quarantine(context, self._board)
+        self._statements = StatementChecker(context, self._board, self._quarantine)
+        self._declarations = DeclarationMonitor(context, self._flows, self._quarantine)
+        self._updated_at_position = -_UPDATE_INTERVAL_ROUNDS
+        self._is_limited = False
+        self._audit_revision = 0
+
+    @property
+    def is_enabled(self) -> bool:
+        """The defence needs a cluster of which 5% is at least one worker."""
+        context = self._context
+        return context.settings.influence.enabled and context.limits.tolerated_count > 0
+
+    @property
+    def quarantined_workers(self) -> dict[int, AccusationReason]:
+        return self._quarantine.reasons
+
+    def update(self, now: float, *, is_forced: bool) -> bool:
+        """Check new audit terms and accusations. Return whether a reset may have become due."""
+        context, position = self._context, self._context.state.progress.position
+        if abs(position - self._updated_at_position) < _UPDATE_INTERVAL_ROUNDS and not is_forced:
+            return False
+        self._updated_at_position = position
+        has_new_terms = self._audit_revision != context.audit_table.revision
+        self._audit_revision = context.audit_table.revision
+        failure = self._check_audit(now) if has_new_terms or is_forced else None
+        if not self.is_enabled:
+            return failure is not None
+        if failure:
+            self._statements.demand_statements(failure, now)
+        if has_new_terms:
+            self._declarations.update(now)
+            self._flows.forget_links(position)
+        if is_forced:
+            self._declarations.accuse_silent_workers(now)
+        while context.proven_liars:
+            self._quarantine.accuse(context.proven_liars.pop(), "protocol_violation")
+        self._statements.update(now)
+        quarantined = self._quarantine.update()
+        for worker in sorted(quarantined):
+            self._record_quarantine(worker)
+        return bool(failure or quarantined)
+
+    def add_bulletins(self, header: Header, peer: int) -> None:
+        if self.is_enabled:
+            header.bulletins = self._board.create_gossip(peer)
+
+    def receive_bulletins(self, header: Header, peer: int) -> None:
+        if not (header.bulletins and self.is_enabled):
+            return
+        for bulletin in self._board.receive_gossip(self._context.signer, peer, header.bulletins):
+            try:
+                if bulletin.kind == BulletinKind.ACCUSATIONS:
+                    self._quarantine.receive(bulletin)
+                else:
+                    self._statements.receive(bulletin)
+            except ValueError:
+                self._quarantine.accuse(bulletin.author, "protocol_violation")
+
+    def can_push_to(self, peer: int) -> bool:
+        """Return whether `peer` accounts for its flows, so that it cannot swallow unnoticed."""
+        return not self.is_enabled or (
+            self._is_accountable(peer) and peer not in self._declarations.excessive_outflows
+        )
+
+    def select_accepted_fraction(self, peer: int, sketch: Sketch) -> int:
+        """Return how much of a share to accept, out of `WHOLE_FRACTION`."""
+        if not self.is_enabled:
+            return WHOLE_FRACTION
+        values, own = sketch.convert_values(), self._context.state.ledger.balance_sketch
+        share, weight, own_values = values[:-1], float(values[-1]), own.convert_values()
+        excess = self._declarations.excessive_outflows.get(peer)
+        if not self._is_accountable(peer) or (excess is not None and excess @ share > 0):
+            return 0
+        # True weights are positive, and sum to the number of members.
+        total_weight = 1 + own_values[-1] + weight
+        if total_weight < MIN_WEIGHT or total_weight > len(self._context.membership.members) + 1:
+            return 0
+        fraction = self._flows.limit_outflow(-own_values[:-1], -share)
+        position = self._context.state.progress.position
+        return int(WHOLE_FRACTION * self._flows.limit_link(peer, share, position, fraction))
+
+    def limit_own_gradient(self) -> float:
+        """Clip the smoothed gradient in place. Return the factor for this round's push fraction."""
+        context, state = self._context, self._context.state
+        if not self.is_enabled:
+            return 1.0
+        smoothed_gradient = state.smoothed_gradient[: len(state.model)]
+        gradient = summarize_vector(smoothed_gradient).projection
+        factor = self._flows.limit_gradient(gradient)
+        if factor < 1:
+            smoothed_gradient *= factor
+        config = context.settings.tracking
+        state.effective_weight = self._flows.compute_effective_weight(config.smoothing)
+        if state.effective_weight < LIMITED_WEIGHT and not self._is_limited:
+            message = "this worker's gradient is far outside the others, so it is under-weighted"
+            context.log("limited", f"{message}; see influence.allowances", is_warning=True)
+        self._is_limited = state.effective_weight < LIMITED_WEIGHT + 0.05 * self._is_limited
+        outflow = -state.ledger.balance_sketch.convert_values()[:-1]
+        share = config.push_fraction * (factor * gradient - outflow)
+        return self._flows.limit_outflow(outflow, share)
+
+    def limit_pull(self, peer: int, model: FloatVector) -> float:
+        """Return the factor for the mixing weight of `peer`'s model."""
+        context = self._context
+        if not self.is_enabled:
+            return 1.0
+        if context.is_excluded(peer):
+            return 0.0
+        if peer in context.sole_sources:
+            return 1.0
+        difference = summarize_vector(model, context.state.model)
+        weight = context.settings.tracking.mixing_weight
+        distance = weight * math.sqrt(difference.squared_norm)
+        if not math.isfinite(distance):
+            return 0.0
+        return self._pulls.limit_pull(
+            peer, weight * difference.projection, distance, self._declarations.model_spread
+        )
+
+    def _check_audit(self, now: float) -> FailedSnapshot | None:
+        context = self._context
+        expectation = Expectation(
+            context.membership.version,
+            context.state.ledger.generation.number,
+            context.get_view(now).live_indexes,
+            self._quarantine.reasons,
+            self._declarations.max_outflow_norm,
+        )
+        failure = context.audit_table.check_snapshot(context.heartbeats, expectation, now)
+        if failure:
+            context.state.ledger.record(IncidentRecorded(Incident("audit", failure.generation)))
+            message = f"trackers and gradients of generation {failure.generation} have unequal sums"
+            context.log("audit_alarm", message, is_warning=True)
+        return failure
+
+    def _is_accountable(self, peer: int) -> bool:
+        return self._declarations.has_declared(peer) and not self._context.is_excluded(peer)
+
+    def _record_quarantine(self, worker: int) -> None:
+        context, ledger = self._context, self._context.state.ledger
+        reason = self._quarantine.reasons[worker]
+        context.log("quarantine", f"worker {worker}: {reason}", is_warning=True)
+        links = (ledger.accounts.outbound.get(worker), ledger.accounts.inbound.get(worker))
+        generation = max((link.generation for link in links if link), default=-1)
+        ledger.record(IncidentRecorded(Incident("quarantine", generation, worker)))

@@ -1,0 +1,96 @@
+"""Accusations, and the quarantine that follows from them.
+
+A worker accuses another only on evidence that it has checked itself, and stops dealing with it at
+once. The cluster follows when there are more accusers than there can be liars.
+"""
+
+from collections import defaultdict
+
+import msgspec
+from msgspec import Struct
+
+from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.influence.bulletins import BulletinBoard
+from gradmesh.protocol.messages import Bulletin, BulletinKind, Counter
+from gradmesh.protocol.status import AccusationReason
+
+_MAX_STRIKE_COUNT = 6
+# A strike is forgotten when its quarantine has been over for this multiple of its length.
+_STRIKE_MEMORY = 4
+
+
+class Accusation(Struct, frozen=True, array_like=True):
+    reason: AccusationReason
+    end_position: Counter
+    strike_count: Counter
+
+
+_decode_accusations = msgspec.msgpack.Decoder(dict[Counter, Accusation]).decode
+
+
+class Quarantine:
+    """This worker's accusations, and those that the bulletin board has from others.
+
+    Attributes:
+        reasons: The quarantined workers, with the reason that most accusers give.
+    """
+
+    def __init__(self, context: WorkerContext, board: BulletinBoard) -> None:
+        self._context = context
+        self._board = board
+        self._own: dict[int, Accusation] = {}
+        self._by_accuser: dict[int, dict[int, Accusation]] = {}
+        self._has_changed = False
+        self._next_expiry = 0
+        self.reasons: dict[int, AccusationReason] = {}
+
+    def accuse(self, worker: int, reason: AccusationReason) -> None:
+        context, position = self._context, self._context.state.progress.position
+        previous = self._own.get(worker)
+        if worker == context.index or (previous and previous.end_position > position):
+            return
+        base_rounds, strike_count = context.settings.influence.quarantine_rounds, 0
+        if previous:
+            memory_rounds = _STRIKE_MEMORY * base_rounds << previous.strike_count
+            if position < previous.end_position + memory_rounds:
+                strike_count = min(previous.strike_count + 1, _MAX_STRIKE_COUNT)
+        end_position = min(position + (base_rounds << strike_count), context.settings.rounds + 1)
+        self._own[worker] = Accusation(reason, end_position, strike_count)
+        self._has_changed = True
+        context.log("accusation", f"worker {worker}: {reason}", is_warning=True)
+
+    def receive(self, bulletin: Bulletin) -> None:
+        accusations = _decode_accusations(bulletin.body)
+        self._by_accuser[bulletin.author] = accusations
+        if bulletin.author == self._context.index:
+            # An earlier start of this worker published them.
+            self._own = accusations | self._own
+        self._has_changed = True
+
+    def update(self) -> set[int]:
+        """Publish and count accusations, and return the workers that are newly quarantined."""
+        context, position = self._context, self._context.state.progress.position
+        if not self._has_changed and position < self._next_expiry:
+            return set()
+        self._has_changed, self._next_expiry = False, context.settings.rounds + 1
+        if self._own != self._by_accuser.get(context.index, {}):
+            body = msgspec.msgpack.encode(self._own)
+            self._board.publish(context.signer, BulletinKind.ACCUSATIONS, body)
+            self._by_accuser[context.index] = dict(self._own)
+        votes: dict[int, list[AccusationReason]] = defaultdict(list)
+        for accuser, accusations in self._by_accuser.items():
+            for worker, accusation in accusations.items():
+                if accusation.end_position > position and accuser in context.membership.members:
+                    votes[worker].append(accusation.reason)
+                    self._next_expiry = min(self._next_expiry, accusation.end_position)
+        previous, self.reasons = (
+            self.reasons,
+            {
+                worker: max(sorted(set(reasons)), key=reasons.count)
+                for worker, reasons in votes.items()
+                if len(reasons) > context.limits.tolerated_count
+            },
+        )
+        accused = {w for w, accusation in self._own.items() if accusation.end_position > position}
+        context.set_excluded_workers((accused | set(self.reasons)) - {context.index})
+        return set(self.reasons) - set(previous)

@@ -1,0 +1,157 @@
+"""The defence, on the weight test: the final model shows each worker's influence directly."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from gradmesh.protocol.influence.scale import InfluenceScale
+from gradmesh.protocol.settings import InfluenceConfig, NetworkConfig, ProtocolSettings
+from gradmesh.testing import faults
+from gradmesh.testing.attacks.core import AttackerCore
+from gradmesh.testing.quadratic import QuadraticSolver, create_topology, create_weight_test
+from gradmesh.testing.simulator import Simulator
+
+WORKER_COUNT = 20
+ATTACKER = 7
+HONEST = [index for index in range(WORKER_COUNT) if index != ATTACKER]
+ATTACK = {"workers": (ATTACKER,), "start": 0.1}
+
+
+def create_scenario(*fault_list, topology=None, rounds=400, **influence):
+    settings = ProtocolSettings(
+        rounds=rounds,
+        network=NetworkConfig(liveness_timeout_seconds=0.4),
+        influence=InfluenceConfig(**influence),
+    )
+    return create_weight_test(
+        settings,
+        topology or create_topology([10, 10]),
+        faults=faults.FaultPlan(faults=fault_list),
+    )
+
+
+def run_scenario(scenario):
+    simulator = Simulator(scenario)
+    simulator.run()
+    return simulator
+
+
+def get_weights(simulator):
+    return simulator.get_final_models()[0] * WORKER_COUNT
+
+
+def list_events(simulator, name):
+    workers = (simulator.workers[index] for index in HONEST)
+    return [log.message for worker in workers for _, log in worker.events if log.event == name]
+
+
+def get_quarantine_reasons(simulator):
+    members = simulator.workers[0].get_status().members
+    return {
+        member.index: member.quarantine_reason for member in members if member.quarantine_reason
+    }
+
+
+def create_hotspot_scenario(**influence):
+    centers = np.eye(WORKER_COUNT)
+    centers[ATTACKER] *= 10
+    return dataclasses.replace(
+        create_scenario(**influence), create_solver=lambda i: QuadraticSolver(centers[i], 0.05)
+    )
+
+
+@pytest.mark.parametrize(
+    "topology",
+    [
+        create_topology([10, 10], outbound_only=range(1, 20, 2)),
+        create_topology([7, 7, 7], {0: [0, 1], 1: [1, 2], 2: [2]}),
+        create_topology([2, 18], {0: [0], 1: [0, 1]}),
+    ],
+    ids=["outbound_only", "chain", "small_root"],
+)
+def test_honest_workers_keep_equal_weights_and_are_not_accused(topology):
+    simulator = run_scenario(create_scenario(topology=topology, rounds=800))
+    model = simulator.get_final_models()[0]
+    assert np.abs(model * len(model) - 1).max() < 0.02
+    assert list_events(simulator, "accusation") == list_events(simulator, "reset") == []
+
+
+@pytest.mark.parametrize(
+    ("attack", "reason"),
+    [
+        (faults.GradientScale(scale=10, **ATTACK), "excessive_outflow"),
+        (faults.ForgedShare(scale=0.05, **ATTACK), "false_statement"),
+        (faults.ForgedShare(scale=0.05, concealment="all_links", **ATTACK), "false_statement"),
+        (faults.ForgedShare(scale=0.05, concealment="silence", **ATTACK), "withheld_statement"),
+        (faults.FalseWeight(**ATTACK), "false_statement"),
+    ],
+    ids=["scale", "forged", "forged_blames_links", "forged_silent", "false_weight"],
+)
+def test_attacker_is_quarantined_and_its_influence_removed(attack, reason):
+    simulator = run_scenario(create_scenario(attack, rounds=600))
+    assert get_quarantine_reasons(simulator) == {ATTACKER: reason}
+    assert {message.split(":")[0] for message in list_events(simulator, "accusation")} == {
+        f"worker {ATTACKER}"
+    }
+    expected = np.where(np.arange(WORKER_COUNT) == ATTACKER, 0, WORKER_COUNT / len(HONEST))
+    assert np.abs(get_weights(simulator) - expected).max() < 0.02
+    assert simulator.audit().passed
+
+
+def test_scaled_gradient_takes_over_without_the_defence():
+    simulator = run_scenario(
+        create_scenario(faults.GradientScale(scale=10, **ATTACK), enabled=False)
+    )
+    assert get_weights(simulator)[ATTACKER] > 6
+
+
+@pytest.mark.parametrize("is_enabled", [True, False])
+def test_scaled_model_moves_the_others_only_without_the_defence(is_enabled):
+    attack = faults.ModelScale(scale=1.5, end=0.9, **ATTACK)
+    simulator = Simulator(create_scenario(attack, enabled=is_enabled))
+    while simulator.progress < 0.85:
+        simulator.step()
+    error = np.abs(simulator.workers[0].core.published.model * WORKER_COUNT - 1).max()
+    assert error < 0.02 if is_enabled else error > 0.1
+
+
+def test_hotspot_limits_itself_and_is_named_instead_of_quarantined():
+    simulator = run_scenario(create_hotspot_scenario())
+    member = simulator.workers[0].get_status().members[ATTACKER]
+    assert member.quarantine_reason is None
+    assert 0.2 < member.effective_weight < 0.6
+    assert get_weights(simulator)[ATTACKER] / 10 == pytest.approx(member.effective_weight, abs=0.1)
+    assert any(log.event == "limited" for _, log in simulator.workers[ATTACKER].events)
+
+
+def test_allowance_restores_the_weight_of_a_hotspot():
+    simulator = run_scenario(create_hotspot_scenario(allowances={ATTACKER: 5.0}))
+    assert get_weights(simulator)[ATTACKER] == pytest.approx(10, rel=0.02)
+
+
+def test_liar_cannot_get_honest_workers_quarantined(monkeypatch):
+    poll = AttackerCore.poll
+
+    def accuse_everyone(core, now):
+        if core.published and core.published.progress.position > 50:
+            # The liar publishes accusations, but keeps exchanging with the accused.
+            core._context.set_excluded_workers = lambda _: None
+            for index in HONEST:
+                core._guard._quarantine.accuse(index, "false_statement")
+        return poll(core, now)
+
+    monkeypatch.setattr(AttackerCore, "poll", accuse_everyone)
+    simulator = run_scenario(create_scenario(faults.GradientScale(scale=1, **ATTACK), rounds=600))
+    assert len(simulator.workers[0].core._guard._quarantine._by_accuser[ATTACKER]) == len(HONEST)
+    assert get_quarantine_reasons(simulator) == {}
+    assert np.abs(get_weights(simulator) - 1).max() < 0.02
+
+
+def test_direction_without_honest_variation_has_a_higher_score():
+    gradients = np.zeros((40, 64))
+    gradients[:, :4] = np.random.default_rng(0).normal(size=(40, 4))
+    scale = InfluenceScale(np.arange(40), gradients)
+    common, unusual = 2 * np.eye(64)[[0, 10]]
+    assert scale.compute_score(common, owner=0) < 1
+    assert scale.compute_score(unusual, owner=0) > 5
