@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from gradmesh.protocol.clock import compute_snapshot_index
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.generations import is_reset_allowed
+from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Generation, ProtocolViolationError, Push, Receipt
 
 _SIGNATURE_DOMAIN = "generation"
@@ -26,6 +27,7 @@ class GenerationGate:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
         self._joined_at = -math.inf
+        self._ended_at = math.inf
 
     def start_generation(self, generation: Generation, now: float) -> None:
         """Start this worker's proposal, unless peers would not follow or its cause is forged."""
@@ -60,11 +62,13 @@ class GenerationGate:
         self._join(generation, now)
         return True
 
-    def admit_transfer(self, body: Push | Receipt, now: float) -> bool:
-        """Return whether `body` may be applied now. Otherwise its sender repeats it later."""
-        if isinstance(body, Push) and not self.admit_generation(body.generation, now):
-            return False
+    def admit_transfer(self, peer: int, body: Push | Receipt, now: float) -> bool:
+        """Return whether `body` may be applied now. Otherwise `peer` repeats it later."""
         context, index = self._context, body.snapshot_index
+        if isinstance(body, Push) and (
+            not self.admit_generation(body.generation, now) or peer in context.suspended_peers
+        ):
+            return False
         if index <= context.state.ledger.snapshot_index:
             return True
         rounds = context.settings.rounds
@@ -85,7 +89,11 @@ class GenerationGate:
             return False
         if context.state.progress.position < context.settings.rounds:
             return is_reset_allowed(context.settings, context.state, proposer, is_proposer=True)
-        # A reset after the last round does not affect the model.
+        # A reset does not affect the model once all workers have computed their last round.
+        self._ended_at = min(self._ended_at, now)
+        phases = context.heartbeats.rows["phase"][context.get_view(now).live_indexes]
+        if Phase.TRAINING in phases and now - self._ended_at < context.limits.liveness_seconds:
+            return False
         return now - self._joined_at >= context.limits.tick_seconds / 2
 
     def _is_history_complete(self) -> bool:
@@ -96,4 +104,5 @@ class GenerationGate:
 
     def _join(self, generation: Generation, now: float) -> None:
         self._context.delivery.join_generation(generation)
+        self._context.update_exclusions()
         self._joined_at = now

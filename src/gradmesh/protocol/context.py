@@ -8,6 +8,7 @@ from gradmesh.protocol.actions import Action, Log
 from gradmesh.protocol.clock import ClusterView, ViewVerifier, compute_limits, compute_view
 from gradmesh.protocol.commits import CommitWriter
 from gradmesh.protocol.delivery import Delivery
+from gradmesh.protocol.generations import find_suspended_workers
 from gradmesh.protocol.heartbeats import HeartbeatTable, Phase
 from gradmesh.protocol.ledger import Ledger
 from gradmesh.protocol.links import Neighborhood
@@ -36,6 +37,7 @@ class WorkerContext:
         sole_sources: The workers that all models come from, if liars could outnumber the honest
             ones among them. Their models are not limited, because there is nothing to compare with.
         has_quorum: `ClusterView.has_quorum` of the latest view.
+        suspended_peers: The result of `find_suspended_workers`. They count as excluded.
     """
 
     def __init__(
@@ -57,6 +59,7 @@ class WorkerContext:
         self.proven_liars: set[int] = set()
         self.excluded_workers: set[int] = set()
         self.has_quorum = False
+        self.suspended_peers: set[int] = set()
         self.delivery = Delivery(state, self.tagger)
         self.commits = CommitWriter(state, settings.tracking.large_model_parameters)
         self.mixer = Mixer(state)
@@ -88,10 +91,8 @@ class WorkerContext:
 
     def set_excluded_workers(self, workers: set[int]) -> None:
         if workers != self.excluded_workers:
-            self.excluded_workers, self._view = workers, None
-            self.heartbeats.is_excluded[:] = np.isin(
-                range(len(self.heartbeats.rows)), list(workers)
-            )
+            self.excluded_workers = workers
+            self.update_exclusions()
 
     def get_view(self, now: float) -> ClusterView:
         """Return the view as of the latest change to the heartbeat table."""
@@ -130,12 +131,19 @@ class WorkerContext:
         return self.find_confirmed_value(column, claim, now) == claim
 
     def check_tables(self, now: float) -> None:
-        """Verify random rows and those of workers that went silent."""
+        """Update the exclusions, and verify random rows and those of workers that went silent."""
         table, limits = self.heartbeats, self.limits
+        self.update_exclusions()
         silent_indexes = np.flatnonzero(table.updated_at < now - limits.liveness_seconds)
         table.verify_rows(silent_indexes, now)
         table.check_random_row(now)
         self.audit_table.check_random_row(now)
+
+    def update_exclusions(self) -> None:
+        if self.limits.tolerated_count:
+            self.suspended_peers = find_suspended_workers(self.settings, self.state)
+        excluded = list(self.excluded_workers | self.suspended_peers)
+        self.heartbeats.is_excluded[:] = np.isin(range(len(self.heartbeats.rows)), excluded)
         self._view = None
 
     def publish_heartbeat(self, now: float) -> None:

@@ -57,6 +57,7 @@ class Exchange:
                 and not context.delivery.has_pending_push(peer)
                 and self._guard.can_push_to(peer)
                 and self._push_budget.is_available(peer, now)
+                and peer not in context.suspended_peers
             ):
                 return peer
         return None
@@ -120,8 +121,12 @@ class Exchange:
             peer, header, now, is_two_way=request.is_established
         )
         replacements, gate = self._control.replacements, self._control.generation_gate
-        if request.push and is_valid and gate.admit_transfer(request.push, now):
+        deferred_sequence = 0
+        if request.push and is_valid and gate.admit_transfer(peer, request.push, now):
             context.delivery.receive_push(peer, request.push, self._guard.select_accepted_fraction)
+        elif request.push and is_valid:
+            # The sender repeats the push after its next request, instead of at once.
+            deferred_sequence = request.push.sequence
         if request.model and replacements.is_model_requested(peer, header):
             context.mixer.add_model(peer, header, request.model)
         reply = Reply(self._control.create_header(peer), request.request_id)
@@ -132,7 +137,9 @@ class Exchange:
             is_complete=header.incarnation == 0 and reply.header.incarnation != 0,
         )
         if published := context.commits.published:
-            reply.received_sequence = context.delivery.get_receipt(peer).sequence
+            reply.received_sequence = (
+                deferred_sequence or context.delivery.get_receipt(peer).sequence
+            )
             reply.receipt = context.delivery.durable.receipts.get(peer)
             reply.needs_model = replacements.request_model(peer, header, now)
             if request.is_pull:
@@ -149,7 +156,7 @@ class Exchange:
         is_valid = self._control.receive_header(peer, header, now, is_two_way=True)
         link.peer_generation = header.generation.number if is_valid else -1
         gate = self._control.generation_gate
-        if reply.receipt and is_valid and gate.admit_transfer(reply.receipt, now):
+        if reply.receipt and is_valid and gate.admit_transfer(peer, reply.receipt, now):
             context.delivery.receive_receipt(peer, reply.receipt)
         if reply.model and context.phase != Phase.FINISHED:
             self._pull_budget.charge_bytes(peer, len(reply.model), now)

@@ -11,6 +11,7 @@ from gradmesh.protocol.state import WorkerState
 from gradmesh.protocol.tags import INCARNATION_NONCE_BITS
 
 _MAX_BACKOFF_EXPONENT = 5
+_MIN_SUSPENSION_BACKOFF = 4
 # Resets older than this many absence periods no longer count toward a worker's back-off.
 _BACKOFF_MEMORY_PERIODS = 100
 
@@ -62,6 +63,23 @@ def is_reset_allowed(
     age_rounds = abs(state.progress.position - start_position)
     backoff = _compute_backoff(settings, state, worker, is_proposer=is_proposer)
     return current.number == 0 or age_rounds >= settings.generations.reset_interval_rounds * backoff
+
+
+def find_suspended_workers(settings: ProtocolSettings, state: WorkerState) -> set[int]:
+    """Return the workers that lose their disks so often that a further reset would have to wait.
+
+    Nobody exchanges mass with them meanwhile, so no loss goes unrepaired for a whole back-off.
+    """
+    position, suspended = state.progress.position, set()
+    history = state.ledger.accounts.history if position < settings.rounds else []
+    for worker, start in {
+        g.worker: start for g, start in history if g.cause == "lost_disk"
+    }.items():
+        backoff = _compute_backoff(settings, state, worker)
+        is_waiting = abs(position - start) < settings.generations.reset_interval_rounds * backoff
+        if worker is not None and is_waiting and backoff >= _MIN_SUSPENSION_BACKOFF:
+            suspended.add(worker)
+    return suspended
 
 
 def _compute_backoff(

@@ -55,7 +55,7 @@ class HeartbeatTable(GossipTable):
     """Heartbeats, with the detection of a worker that restarted from an old copy of its disk.
 
     Attributes:
-        is_excluded: `WorkerContext.is_excluded` of each worker.
+        is_excluded: Whether each worker is excluded or suspended.
         known_round: The highest round in any authentic row of this worker that peers have shown it.
     """
 

@@ -106,7 +106,7 @@ class StrandedPushResolver:
         delivery.identify_peer(origin, notice.origin_incarnation)
         if notice.origin_incarnation != delivery.get_incarnation(origin):
             return
-        if not self._generation_gate.admit_transfer(body, now):
+        if not self._generation_gate.admit_transfer(origin, body, now):
             return
         if isinstance(body, Receipt):
             delivery.receive_receipt(origin, body)

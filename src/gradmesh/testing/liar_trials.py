@@ -11,7 +11,7 @@ import numpy as np
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.settings import GenerationConfig, NetworkConfig, ProtocolSettings
 from gradmesh.testing import liars
-from gradmesh.testing.faults import Fault, FaultPlan, Partition, Pause
+from gradmesh.testing.faults import DiskLoss, Fault, FaultPlan, Partition, Pause
 from gradmesh.testing.history import History, check_history
 from gradmesh.testing.quadratic import create_topology, create_weight_test
 from gradmesh.testing.simulated_worker import SimulatedWorker
@@ -96,8 +96,10 @@ def _create_faults(liar_type: type[liars.Liar], worker_count: int) -> tuple[Faul
     indexes = tuple(range(worker_count))
     if liar_type is liars.ReplacementPoisoner:
         return (
-            Pause(workers=indexes[worker_count // 20 : worker_count * 2 // 5], start=0.1, end=0.6),
+            Pause(workers=indexes[worker_count // 20 : worker_count * 2 // 5], start=0.1, end=0.4),
         )
+    if liar_type is liars.GenerationJumper:
+        return (DiskLoss(workers=indexes[-1:], start=0.2),)
     if liar_type in (liars.RefusalForger, liars.RelayFlooder):
         first, second = indexes[worker_count // 4 :: 2], indexes[worker_count // 4 + 1 :: 2]
         return (Partition(workers=first, peers=second, start=0.2, end=0.5),)

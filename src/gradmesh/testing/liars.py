@@ -138,6 +138,7 @@ class NeverConverger(Liar):
     """Never reports convergence."""
 
     def alter_message(self, peer: int, message: Message) -> None:
+        message.header.is_final = False
         self._alter_heartbeat(message.header, phase=min(self._context.phase, Phase.AVERAGING))
 
 
