@@ -36,8 +36,8 @@ def create_scenario(*faults, settings=None, topology=None, messages=NO_MESSAGE_F
 class IndexedCore(WorkerCore):
     """The base of test cores that need their own index or state."""
 
-    def __init__(self, settings, membership, state, nonce, now):
-        super().__init__(settings, membership, state, nonce, now)
+    def __init__(self, settings, membership, state, *arguments):
+        super().__init__(settings, membership, state, *arguments)
         self.state, self.index = state, state.ledger.index
 
 

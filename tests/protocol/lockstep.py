@@ -7,6 +7,7 @@ from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import decode_message, encode_message
 from gradmesh.protocol.state import create_state
+from gradmesh.testing.signer import KeyedHashSigner
 
 ROUND_SECONDS = 0.01
 # The consensus phase pulls again after every reply, so without a limit time would stand still.
@@ -32,6 +33,7 @@ class LockstepCluster:
                 scenario.settings,
                 scenario.create_membership(),
                 create_state("lockstep", member.index, scenario.initial_model),
+                KeyedHashSigner(member.index),
                 nonce=(member.index + 1) << 40,
                 now=self.now,
             )

@@ -18,7 +18,7 @@ from gradmesh.protocol.mixing import Mixer
 from gradmesh.protocol.online_audit import AuditTable
 from gradmesh.protocol.routing import Router
 from gradmesh.protocol.settings import ProtocolSettings
-from gradmesh.protocol.signatures import KeyedHashSigner, Signer
+from gradmesh.protocol.signatures import Signer
 from gradmesh.protocol.state import WorkerState
 from gradmesh.protocol.tags import Tagger, TagKind
 from gradmesh.protocol.verification import RowVerifier
@@ -41,14 +41,19 @@ class WorkerContext:
     """
 
     def __init__(
-        self, settings: ProtocolSettings, membership: Membership, state: WorkerState, nonce: int
+        self,
+        settings: ProtocolSettings,
+        membership: Membership,
+        state: WorkerState,
+        signer: Signer,
+        nonce: int,
     ) -> None:
         self.settings = settings
         self.membership = membership
         self.state = state
         self.index = state.ledger.index
         self.nonce = nonce
-        self.signer: Signer = KeyedHashSigner(self.index)
+        self.signer = signer
         self.tagger = Tagger(self.signer)
         seed = self.tagger.create_tag(TagKind.SEED, nonce)
         self.verifier = RowVerifier(self.signer, seed, self.report_liar)

@@ -27,6 +27,7 @@ from gradmesh.protocol.messages import Message
 from gradmesh.protocol.reporting import create_status, get_reported_round
 from gradmesh.protocol.rounds import RoundRunner, is_model_stale, set_position
 from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol.signatures import Signer
 from gradmesh.protocol.state import WorkerState
 from gradmesh.protocol.status import WorkerStatus
 from gradmesh.protocol.steps import StepResult, StepTask
@@ -52,10 +53,11 @@ class WorkerCore:
         settings: ProtocolSettings,
         membership: Membership,
         state: WorkerState,
+        signer: Signer,
         nonce: int,
         now: float,
     ) -> None:
-        self._context = WorkerContext(settings, membership, state, nonce)
+        self._context = WorkerContext(settings, membership, state, signer, nonce)
         self._guard = self.guard_type(self._context)
         self._control = ControlPlane(self._context, self._guard)
         self._exchange = Exchange(self._context, self._control, self._guard)

@@ -16,12 +16,13 @@ class Site(Struct, frozen=True):
 
 
 class Member(Struct, frozen=True):
-    """One worker. The protocol passes `address` through to the transport."""
+    """One worker. The protocol passes `address` and `public_key` through to the runtime."""
 
     index: int
     site: str
     is_dialable: bool = True
     address: str | None = None
+    public_key: bytes = b""
 
 
 class Amendment(Struct, frozen=True):

@@ -11,7 +11,7 @@ from gradmesh.errors import InputError
 from gradmesh.protocol.membership import Amendment, Membership
 from gradmesh.runtime.manifest import AmendmentRecord, Manifest, verify_document
 from gradmesh.storage.files import write_atomically
-from gradmesh.transport.certificates import Credentials, get_identity
+from gradmesh.transport.certificates import Credentials, get_identity, load_private_key
 
 MANIFEST_FILE_NAME = "manifest.json"
 AUTHORITY_FILE_NAME = "authority.pem"
@@ -102,6 +102,7 @@ def load_kit(directory: Path) -> Kit:
         index = get_identity(credentials.certificate_pem).index
         kit = Kit(index, credentials, manifest, signed_manifest, read_amendments(directory))
         kit.create_membership()
+        load_private_key(credentials)
     except ValueError as error:
         raise InputError(f"{directory}: the kit is damaged: {error}; copy it again") from None
     return kit

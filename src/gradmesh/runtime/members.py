@@ -12,6 +12,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
 
+from msgspec.structs import replace
+
 from gradmesh.config_file import suggest_name
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError, InputError
@@ -32,7 +34,7 @@ from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.statistics_file import read_statistics
 from gradmesh.runtime.topology import check_connectivity, parse_address
 from gradmesh.storage.files import create_directory, sync_directory
-from gradmesh.transport.certificates import Authority, issue_certificate
+from gradmesh.transport.certificates import Authority, get_public_key, issue_certificate
 
 _CONFIRMATION_TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.1
@@ -55,9 +57,10 @@ def add_member(
     with _open_authority(path) as (cluster, authority):
         member = _create_member(cluster, site, address)
         row_count = _count_rows(cluster, data_path, statistics_path)
+        credentials = issue_certificate(authority, member.index)
+        member = replace(member, public_key=get_public_key(credentials))
         kit = _amend_kit(cluster, authority, "add", member, row_count)
         directory = get_worker_kit_directory(cluster.kit_directory, member.index)
-        credentials = issue_certificate(authority, member.index)
         write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
         if cluster.run is not None and data_path is not None:
             _link_shard(cluster.run.added_shards_directory / str(member.index), data_path)

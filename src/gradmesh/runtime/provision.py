@@ -3,6 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from gradmesh.errors import InputError
 from gradmesh.runtime.kit import (
     AUTHORITY_KEY_FILE_NAME,
@@ -14,7 +16,7 @@ from gradmesh.runtime.kit import (
 from gradmesh.runtime.manifest import Manifest, sign_document
 from gradmesh.runtime.preflight import JobPlan, check_job
 from gradmesh.storage.files import write_atomically
-from gradmesh.transport.certificates import create_authority, issue_certificate
+from gradmesh.transport.certificates import create_authority, get_public_key, issue_certificate
 
 # Concurrent syncs share journal commits.
 _WRITER_THREAD_COUNT = 8
@@ -37,15 +39,19 @@ def provision_job(
 def write_kits(manifest: Manifest, kits_directory: Path) -> None:
     """Write the operator's kit last, so that all kits are complete if that one is."""
     authority = create_authority()
+    indexes = [member.index for member in manifest.members]
+    credentials = {index: issue_certificate(authority, index) for index in (*indexes, None)}
+    members = [
+        replace(m, public_key=get_public_key(credentials[m.index])) for m in manifest.members
+    ]
+    manifest = replace(manifest, members=tuple(members))
     signed_manifest = sign_document(authority, manifest)
 
     def issue_kit(index: int | None, directory: Path) -> None:
-        kit = Kit(index, issue_certificate(authority, index), manifest, signed_manifest)
-        write_kit(directory, kit)
+        write_kit(directory, Kit(index, credentials[index], manifest, signed_manifest))
 
     key_path = kits_directory / AUTHORITY_KEY_FILE_NAME
     write_atomically(key_path, authority.private_key_pem, PRIVATE_MODE)
-    indexes = [member.index for member in manifest.members]
     directories = [get_worker_kit_directory(kits_directory, index) for index in indexes]
     with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
         list(executor.map(issue_kit, indexes, directories))

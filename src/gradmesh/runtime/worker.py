@@ -38,6 +38,7 @@ from gradmesh.runtime.pacing import StepPlanner
 from gradmesh.runtime.persistence import load_state
 from gradmesh.runtime.run_directory import MODEL_FILE_NAME
 from gradmesh.runtime.traces import TraceWriter
+from gradmesh.runtime.signer import CertificateSigner
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.log import CommitLog
 from gradmesh.training.factory import create_trainer
@@ -99,7 +100,9 @@ def run_worker(
                 solver.restore_state(state.solver_state)
             host.wait_for_start()
             settings, membership = manifest.job.create_protocol_settings(), kit.create_membership()
-            core = WorkerCore(settings, membership, state, secrets.randbits(64), time.monotonic())
+            signer = CertificateSigner(manifest.job_id, kit.credentials, membership)
+            nonce = secrets.randbits(64)
+            core = WorkerCore(settings, membership, state, signer, nonce, time.monotonic())
             components = WorkerComponents(
                 index=index,
                 kit=kit,

@@ -111,7 +111,7 @@ def _has_finished(worker: SimulatedWorker) -> bool:
 
 
 def main() -> None:
-    liar_types = {liar_type.__name__: liar_type for liar_type in [liars.Liar, *liars.LIAR_TYPES]}
+    liar_types = {t.__name__: t for t in liars.LIAR_TYPES} | {"Honest": liars.Liar}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("worker_count", type=int)
     parser.add_argument("--liars", nargs="+", choices=liar_types, default=list(liar_types))

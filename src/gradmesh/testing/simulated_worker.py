@@ -17,6 +17,7 @@ from gradmesh.testing.event_queue import EventQueue
 from gradmesh.testing.fault_schedule import FaultSchedule
 from gradmesh.testing.faults import ClockSkew, CrashPoints, DiskFull, Pause
 from gradmesh.testing.scenario import Scenario
+from gradmesh.testing.signer import KeyedHashSigner
 from gradmesh.testing.simulated_disk import SimulatedCrash, SimulatedDisk
 
 JOB_ID = "simulation"
@@ -154,7 +155,8 @@ class SimulatedWorker:
         )
         if self._schedule.is_attacker(self.index):
             core_type = partial(AttackerCore, lambda: self._schedule, scenario.create_attack_solver)
-        self.core = core_type(scenario.settings, membership, state, nonce, self._now)
+        signer = KeyedHashSigner(self.index)
+        self.core = core_type(scenario.settings, membership, state, signer, nonce, self._now)
         self._timer_deadline = math.inf
         self.dispatch(lambda _: None)
 

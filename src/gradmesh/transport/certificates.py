@@ -100,6 +100,18 @@ def get_identity(certificate_pem: bytes) -> Identity:
     return Identity(index, certificate.serial_number)
 
 
+def load_private_key(credentials: Credentials) -> Ed25519PrivateKey:
+    """Raise ValueError if the key is not from `issue_certificate`."""
+    key = load_pem_private_key(credentials.private_key_pem, password=None)
+    if not isinstance(key, Ed25519PrivateKey):
+        raise ValueError("the private key is not an Ed25519 key")
+    return key
+
+
+def get_public_key(credentials: Credentials) -> bytes:
+    return load_private_key(credentials).public_key().public_bytes_raw()
+
+
 def find_certificate_problem(certificate_pem: bytes, authority_pem: bytes) -> str | None:
     """Explain a wrong issuer or validity period. TLS, not this function, decides on trust."""
     certificate = x509.load_pem_x509_certificate(certificate_pem)
@@ -126,7 +138,7 @@ def find_certificate_problem(certificate_pem: bytes, authority_pem: bytes) -> st
 
 def sign_bytes(authority: Authority, domain: str, data: bytes) -> bytes:
     """Return a signature that is valid only for `domain`, such as "manifest" or "amendment"."""
-    return _load_authority_key(authority).sign(_add_domain(domain, data))
+    return _load_authority_key(authority).sign(add_domain(domain, data))
 
 
 def verify_signature(authority_pem: bytes, domain: str, data: bytes, signature: bytes) -> bool:
@@ -134,7 +146,7 @@ def verify_signature(authority_pem: bytes, domain: str, data: bytes, signature: 
     if not isinstance(key, Ed25519PublicKey):
         return False
     try:
-        key.verify(signature, _add_domain(domain, data))
+        key.verify(signature, add_domain(domain, data))
     except InvalidSignature:
         return False
     return True
@@ -202,7 +214,7 @@ def _load_authority_key(authority: Authority) -> Ed25519PrivateKey:
     return key
 
 
-def _add_domain(domain: str, data: bytes) -> bytes:
+def add_domain(domain: str, data: bytes) -> bytes:
     # No DER structure starts with this prefix, so a signature cannot serve as a certificate's.
     encoded_domain = domain.encode()
     return b"gradmesh signature %d:%b%b" % (len(encoded_domain), encoded_domain, data)
