@@ -111,9 +111,7 @@ class Exchange:
             link = neighborhood.links[peer]
             if now - link.requested_at >= context.limits.tick_seconds / 2:
                 self._send_request(peer, now, is_pull=is_pull and self._can_pull(peer, now))
-        for peer in self._control.replacements.select_sources():
-            if self._can_pull(peer, now):
-                self._send_request(peer, now, is_pull=True)
+        self._pull_replacements(now)
 
     def _handle_request(self, peer: int, request: Request, now: float) -> None:
         context, header = self._context, request.header
@@ -161,6 +159,8 @@ class Exchange:
         if reply.model and context.phase != Phase.FINISHED:
             self._pull_budget.charge_bytes(peer, len(reply.model), now)
             self._pulls.receive_model(peer, reply)
+            if peer in context.mixer.superseding_models:
+                self._pull_replacements(now)
         if not context.neighborhood.neighbors:
             context.neighborhood.update_neighbors(
                 context.state.progress.position, now, is_forced=True
@@ -176,6 +176,14 @@ class Exchange:
         # A recovering peer waits for a request over an established link.
         if is_push_lost or has_model or (header.incarnation == 0 and not was_established):
             self._send_request(peer, now, has_push=is_push_lost, has_model=has_model)
+
+    def _pull_replacements(self, now: float) -> None:
+        tick_seconds = self._context.limits.tick_seconds
+        for peer in self._control.replacements.find_missing_sources(now):
+            link = self._context.neighborhood.links[peer]
+            # A request without a pull shows whether an outstanding pull was lost.
+            if self._can_pull(peer, now) or now - link.requested_at >= tick_seconds:
+                self._send_request(peer, now, is_pull=self._can_pull(peer, now))
 
     def _send_request(
         self,

@@ -2,6 +2,7 @@
 
 A replacement discards the own model, so no single peer may supply it where members may lie. The
 heartbeat table must confirm that such models exist, and the worker adopts the median of several.
+It picks their sources at random, because liars may be its neighbors and may answer first.
 """
 
 import math
@@ -12,9 +13,9 @@ from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Header
 from gradmesh.protocol.mixing import PulledModel, measure_distance
 
-_MAX_SOURCE_COUNT = 3
-# Training repairs a bad replacement, but nothing repairs a bad result.
-_MAX_FINAL_SOURCE_COUNT = 7
+_MIN_SOURCE_COUNT, _MAX_SOURCE_COUNT = 3, 7
+# Sources beyond the minimum must fit in this much memory.
+_MAX_SOURCE_BYTES = 2**29
 # After this many liveness timeouts, fewer sources suffice, because the topology may have no more.
 _FALLBACK_TIMEOUTS = 2
 # A final model within this part of the consensus tolerance needs no other source.
@@ -51,7 +52,7 @@ class ReplacementGate:
         context = self._context
         if not context.mixer.is_superseded_by(header) or peer in context.mixer.superseding_models:
             return False
-        if len(self.find_models()) >= self._count_required_sources(header.is_final):
+        if len(self._find_models()) >= self._count_required_sources():
             return False
         self._superseded_since = min(self._superseded_since, now)
         if now - self._superseded_since <= _PUSH_REQUEST_TICKS * context.limits.tick_seconds:
@@ -62,43 +63,26 @@ class ReplacementGate:
     def is_model_requested(self, peer: int, header: Header) -> bool:
         return peer in self._asked_peers and self._context.mixer.is_superseded_by(header)
 
-    def select_sources(self) -> list[int]:
-        """Return further peers to pull from. A liar cannot predict or influence their order."""
-        context, models = self._context, self.find_models()
-        if not models or not context.limits.tolerated_count:
-            return []
-        rows, mixer = context.heartbeats.rows, context.mixer
-        if models[0].is_final:
-            is_source = rows["phase"] >= Phase.FINISHED
-        else:
-            is_source = (
-                rows["model_round"] > context.state.progress.model_round + mixer.stale_rounds
-            )
-        is_source &= ~context.heartbeats.is_excluded
-        peers = [peer for peer in context.neighborhood.links if is_source[peer]]
-        peers.sort(key=lambda peer: hash((self._seed, peer)))
-        selected = peers[: self._count_required_sources(models[0].is_final) + 1]
-        return [peer for peer in selected if peer not in mixer.superseding_models]
-
-    def find_models(self) -> list[PulledModel]:
-        models = list(self._context.mixer.superseding_models.values())
-        if final_models := [model for model in models if model.is_final]:
-            return final_models
-        latest_round = max((model.model_round for model in models), default=0)
-        stale_rounds = self._context.limits.stale_rounds
-        return [model for model in models if model.model_round + stale_rounds >= latest_round]
+    def find_missing_sources(self, now: float) -> list[int]:
+        """Return the peers to pull from, besides the neighbors."""
+        received = self._context.mixer.superseding_models
+        return [peer for peer in self._select_sources(now) if peer not in received]
 
     def find_confirmed_models(self, now: float) -> list[PulledModel]:
         """Return the models whose median may replace the own model, or an empty list."""
         context = self._context
         if not context.mixer.superseding_models:
             return []
-        models = self.find_models()
+        models_by_peer, sources = self._find_models(), self._select_sources(now)
+        models = list(models_by_peer.values())
+        selected = [models_by_peer[peer] for peer in sources if peer in models_by_peer]
+        if len(selected) >= max(
+            _MIN_SOURCE_COUNT, min(len(sources), self._count_required_sources())
+        ):
+            return selected
         self._collecting_since = min(self._collecting_since, now)
-        is_overdue = (
-            now - self._collecting_since > _FALLBACK_TIMEOUTS * context.limits.liveness_seconds
-        )
-        if is_overdue or len(models) >= self._count_required_sources(models[0].is_final):
+        timeout = _FALLBACK_TIMEOUTS * context.limits.liveness_seconds
+        if not context.limits.tolerated_count or now - self._collecting_since > timeout:
             return models
         has_converged = context.phase == Phase.CONVERGED and context.get_view(now).has_majority
         if not (has_converged and models[0].is_final):
@@ -119,6 +103,35 @@ class ReplacementGate:
         context.mixer.pulled_models.clear()
         return models[0]
 
-    def _count_required_sources(self, is_final: bool) -> int:
-        limit = _MAX_FINAL_SOURCE_COUNT if is_final else _MAX_SOURCE_COUNT
-        return min(limit, 2 * self._context.limits.tolerated_count + 1)
+    def _find_models(self) -> dict[int, PulledModel]:
+        """Return the final models, or else the most recent ones, by peer."""
+        models = self._context.mixer.superseding_models
+        if final_models := {peer: model for peer, model in models.items() if model.is_final}:
+            return final_models
+        latest_round = max((model.model_round for model in models.values()), default=0)
+        oldest_round = latest_round - self._context.limits.stale_rounds
+        return {peer: model for peer, model in models.items() if model.model_round >= oldest_round}
+
+    def _select_sources(self, now: float) -> list[int]:
+        """Return one more peer than required, in an order that no liar can predict or change."""
+        context, models = self._context, self._find_models()
+        if not models or not context.limits.tolerated_count:
+            return []
+        live_indexes = context.get_view(now).live_indexes
+        rows = context.heartbeats.take(live_indexes)
+        if next(iter(models.values())).is_final:
+            is_source = rows["phase"] >= Phase.FINISHED
+        else:
+            own_round = context.state.progress.model_round
+            is_source = rows["model_round"] > own_round + context.limits.stale_rounds
+        peers = context.neighborhood.links.keys() & live_indexes[is_source].tolist()
+        ordered = sorted(peers, key=lambda peer: hash((self._seed, peer)))
+        return ordered[: self._count_required_sources() + 1]
+
+    def _count_required_sources(self) -> int:
+        affordable_count = max(
+            _MIN_SOURCE_COUNT, _MAX_SOURCE_BYTES // self._context.state.model.nbytes
+        )
+        return min(
+            _MAX_SOURCE_COUNT, affordable_count, 2 * self._context.limits.tolerated_count + 1
+        )

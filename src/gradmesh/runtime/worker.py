@@ -37,8 +37,8 @@ from gradmesh.runtime.observer import Observer
 from gradmesh.runtime.pacing import StepPlanner
 from gradmesh.runtime.persistence import load_state
 from gradmesh.runtime.run_directory import MODEL_FILE_NAME
-from gradmesh.runtime.traces import TraceWriter
 from gradmesh.runtime.signer import CertificateSigner
+from gradmesh.runtime.traces import TraceWriter
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.log import CommitLog
 from gradmesh.training.factory import create_trainer

@@ -8,11 +8,14 @@ from functools import partial
 
 import numpy as np
 
+from gradmesh.arrays import Buffer
 from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.messages import decode_message, encode_message
 from gradmesh.protocol.settings import GenerationConfig, NetworkConfig, ProtocolSettings
 from gradmesh.testing import liars
 from gradmesh.testing.faults import DiskLoss, Fault, FaultPlan, Partition, Pause
 from gradmesh.testing.history import History, check_history
+from gradmesh.testing.history.recorder import Recorder
 from gradmesh.testing.quadratic import create_topology, create_weight_test
 from gradmesh.testing.simulated_worker import SimulatedWorker
 from gradmesh.testing.simulator import Simulator
@@ -45,6 +48,23 @@ class Trial:
     violations: list[str]
 
 
+class _HonestRecorder(Recorder):
+    """The checker verifies no signature, so it must not take forged notices for arrivals."""
+
+    def __init__(
+        self, index: int, history: History, liar_type: type[liars.Liar], liar_indexes: range
+    ) -> None:
+        super().__init__(index, history.events.setdefault(index, []).append)
+        self._forgers = liar_indexes if liar_type is liars.RefusalForger else ()
+
+    def observe_receive(self, peer: int, payload: Buffer) -> None:
+        if peer in self._forgers:
+            message = decode_message(payload)
+            message.header.notices = []
+            payload = bytes(encode_message(message))
+        super().observe_receive(peer, payload)
+
+
 def run_trial(liar_type: type[liars.Liar], worker_count: int, rounds: int, seed: int = 0) -> Trial:
     """Run a trial in which the first workers of the first site are of `liar_type`."""
     liar_indexes, history = range(worker_count // 20), History()
@@ -60,7 +80,9 @@ def run_trial(liar_type: type[liars.Liar], worker_count: int, rounds: int, seed:
         learning_rate=0.1,
         seed=seed,
         faults=FaultPlan(faults=_create_faults(liar_type, worker_count)),
-        create_observer=history.create_observer,
+        create_observer=partial(
+            _HonestRecorder, history=history, liar_type=liar_type, liar_indexes=liar_indexes
+        ),
         core_types=dict.fromkeys(liar_indexes, liar_type),
     )
     simulator = Simulator(scenario)
@@ -77,7 +99,8 @@ def run_trial(liar_type: type[liars.Liar], worker_count: int, rounds: int, seed:
     seconds = simulator.queue.now if simulator.queue.now < deadline else None
     disks = [state for index, state in simulator.read_states().items() if index not in liar_indexes]
     weights = np.array([state.model[len(liar_indexes) :] for state in disks])
-    report = check_history(history, liars=liar_indexes)
+    damaged_disks = [index for _, index in simulator.schedule.iterate_targets(DiskLoss)]
+    report = check_history(history, damaged_disks=damaged_disks, liars=liar_indexes)
     logs = [log for worker in honest for _, log in worker.events if log.event == "liar"]
     return Trial(
         seconds,

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from gradmesh.arrays import view_bytes
 from gradmesh.protocol.actions import Action, Send
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.gossip import Rows
@@ -162,7 +163,7 @@ class ReplacementPoisoner(Liar):
 
     def alter_message(self, peer: int, message: Message) -> None:
         if message.model and self._is_peer_stale:
-            message.model = (self._context.state.model + 100).tobytes()
+            message.model = view_bytes(self._context.state.model + 100)
 
 
 class GenerationLiar(Liar):
