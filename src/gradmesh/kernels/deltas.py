@@ -4,16 +4,18 @@ Encoding: for each block of 64 values, an exponent byte and 64 signed mantissas.
 not change keeps its bits.
 """
 
-import numpy as np
-
 from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.buffers import allocate_bytes, allocate_like
 from gradmesh.kernels import _native
+from gradmesh.kernels.shares import BLOCK_SIZE
 
 
-def encode_delta(target: FloatVector, base: FloatVector) -> tuple[bytes, FloatVector]:
+def encode_delta(target: FloatVector, base: FloatVector) -> tuple[Buffer, FloatVector]:
     """Return the delta from `base` toward `target`, and the exact result of applying it."""
-    rounded = np.empty_like(base)
-    return _native.encode_delta(rounded, target, base), rounded
+    delta = allocate_bytes(-(-len(base) // BLOCK_SIZE) * (BLOCK_SIZE + 1))
+    rounded = allocate_like(base)
+    _native.encode_delta(delta, rounded, target, base)
+    return delta, rounded
 
 
 def apply_delta(values: FloatVector, delta: Buffer) -> None:

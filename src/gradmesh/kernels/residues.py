@@ -15,7 +15,9 @@ from typing import NamedTuple
 import numpy as np
 
 from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.buffers import allocate_bytes, allocate_like
 from gradmesh.kernels import _native
+from gradmesh.kernels.shares import BLOCK_SIZE
 
 GROUP_SIZE = 4096
 EXPONENT_BIAS = 128
@@ -42,21 +44,29 @@ class DecodedModel(NamedTuple):
 
 
 def create_initial_exponents(parameter_count: int) -> bytes:
-    return bytes([_INITIAL_EXPONENT]) * -(-parameter_count // GROUP_SIZE)
+    return bytes([_INITIAL_EXPONENT]) * _count_groups(parameter_count)
 
 
-def encode_residues(model: FloatVector, exponents: Buffer) -> bytes:
+def encode_residues(model: FloatVector, exponents: Buffer) -> Buffer:
     """Encode `model`. An exponent is raised if its step is below the precision of the values."""
-    return _native.encode_residues(model, exponents)
+    block_count = -(-len(model) // BLOCK_SIZE)
+    residues = allocate_bytes(_count_groups(len(model)) + block_count * (BLOCK_SIZE + 3))
+    _native.encode_residues(residues, model, exponents)
+    return residues
 
 
 def decode_residues(residues: Buffer, own_model: FloatVector) -> DecodedModel:
     """Raise ValueError if `residues` has the wrong length for `own_model`."""
-    parameters = np.empty_like(own_model)
-    distances = np.frombuffer(_native.decode_residues(parameters, residues, own_model), np.uint8)
+    parameters = allocate_like(own_model)
+    distances = np.empty(_count_groups(len(own_model)), np.uint8)
+    _native.decode_residues(parameters, distances.data, residues, own_model)
     exponents = np.frombuffer(residues, np.uint8, len(distances)).astype(np.int64)
     next_exponents = (exponents + _EXPONENT_CHANGES[distances]).clip(0, 255).astype(np.uint8)
     mean_squared_step = np.ldexp(1.0, 2 * (exponents - EXPONENT_BIAS)).mean()
     has_failed = distances.max() == _FAILED_DISTANCE
     squared_error = np.inf if has_failed else float(mean_squared_step) * len(own_model) / 6
     return DecodedModel(parameters, next_exponents.tobytes(), squared_error)
+
+
+def _count_groups(parameter_count: int) -> int:
+    return -(-parameter_count // GROUP_SIZE)

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gradmesh.arrays import Buffer, FixedVector, FloatVector
+from gradmesh.buffers import MIN_POOLED_BYTES, allocate_bytes, allocate_like
 from gradmesh.kernels import _native
 
 FIXED_POINT_SCALE = 2.0**36
@@ -45,12 +46,14 @@ def get_refunded_part(fraction: int) -> Part:
 
 def encode_share(
     values: FloatVector, mantissa_bits: int, balance: FixedVector | None = None, scale: float = 1.0
-) -> bytes:
+) -> Buffer:
     """Encode `scale * (values + balance)`, rounding to nearest and clipping to `MAX_SHARE_VALUE`.
 
     `values` must be finite, and its length a multiple of `BLOCK_SIZE`.
     """
-    return _native.encode_share(values, balance, scale, mantissa_bits)
+    share = allocate_bytes(_count_share_bytes(len(values), mantissa_bits))
+    _native.encode_share(share, values, balance, scale, mantissa_bits)
+    return share if len(share) >= MIN_POOLED_BYTES else bytes(share)
 
 
 def add_share(balance: FixedVector, share: Buffer, part: Part) -> int:
@@ -65,7 +68,7 @@ def decode_share(share: Buffer, size: int) -> FixedVector:
     """
     block_count = size // BLOCK_SIZE
     mantissa_bits = share[0] if share else 0
-    expected_length = 1 + block_count + size * mantissa_bits // 8
+    expected_length = _count_share_bytes(size, mantissa_bits)
     if mantissa_bits not in _MANTISSA_TYPES or len(share) != expected_length:
         raise ValueError(f"a share of {len(share)} bytes does not encode {size} values")
     exponents = np.frombuffer(share, np.uint8, block_count, offset=1)
@@ -80,6 +83,10 @@ def decode_share(share: Buffer, size: int) -> FixedVector:
     return values.reshape(size)
 
 
+def _count_share_bytes(size: int, mantissa_bits: int) -> int:
+    return 1 + size // BLOCK_SIZE + size * mantissa_bits // 8
+
+
 def take_fraction(values: FixedVector, fraction: int) -> FixedVector:
     """Return `fraction / WHOLE_FRACTION` of `values`, rounded the same way at both link ends."""
     return values if fraction == WHOLE_FRACTION else values // WHOLE_FRACTION * fraction
@@ -89,7 +96,7 @@ def convert_balance(
     balance: FixedVector, gradient: FloatVector, shrinkage: float = 0.0
 ) -> FloatVector:
     """Return `balance - shrinkage * (gradient + balance)`, in the type and size of `gradient`."""
-    output = np.empty_like(gradient)
+    output = allocate_like(gradient)
     _native.convert_balance(output, balance, gradient, shrinkage)
     return output
 

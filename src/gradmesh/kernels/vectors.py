@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.arrays import FloatVector
+from gradmesh.buffers import allocate_like
 from gradmesh.kernels import _native
 
 _MEDIAN_SLICE_SIZE = 2**16
@@ -44,14 +45,14 @@ def add_difference(
 
     Where `target` equals `origin` and `weight` is positive, the result has the bits of `start`.
     """
-    output = np.empty_like(start) if output is None else output
+    output = allocate_like(start) if output is None else output
     _native.add_difference(output, start, target, origin, weight)
     return output
 
 
 def compute_median(vectors: Sequence[FloatVector]) -> FloatVector:
     """Return the median of each coordinate, in bounded memory."""
-    median = np.empty_like(vectors[0])
+    median = allocate_like(vectors[0])
     for start in range(0, len(median), _MEDIAN_SLICE_SIZE):
         rows = [vector[start : start + _MEDIAN_SLICE_SIZE] for vector in vectors]
         # An odd-even transposition sort of whole rows is several times faster than np.median.

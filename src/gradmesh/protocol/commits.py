@@ -6,7 +6,8 @@ Messages and status reports are built from `CommitWriter.published`, never from 
 import copy
 from dataclasses import dataclass
 
-from gradmesh.arrays import FloatVector, view_bytes
+from gradmesh.arrays import Buffer, FloatVector, view_bytes
+from gradmesh.buffers import release_free_blocks
 from gradmesh.chunks import Chunks
 from gradmesh.kernels.deltas import encode_delta
 from gradmesh.kernels.vectors import add_difference
@@ -48,7 +49,7 @@ class CommitWriter:
         self._state = state
         self.is_compressed = len(state.model) >= large_model_parameters
         self._ratio = _COMPRESSED_COMPACTION_RATIO if self.is_compressed else _COMPACTION_RATIO
-        self._delta: bytes | None = None
+        self._delta: Buffer | None = None
         self._rounded_model: FloatVector | None = None
         self._exact_model: FloatVector | None = None
         self._is_final_commit_required = False
@@ -138,6 +139,7 @@ class CommitWriter:
         return self.published
 
     def _encode_checkpoint(self) -> bytes | Chunks:
+        release_free_blocks()
         record = self._state.encode_checkpoint(gradient_bits=8 if self.is_compressed else 64)
         self._checkpoint_bytes, self._commit_bytes = len(record), 0
         if self.is_compressed:

@@ -7,6 +7,7 @@ holds both back until their commit is durable, and applies each at most once.
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
+from gradmesh.arrays import Buffer
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import WHOLE_FRACTION
 from gradmesh.kernels.sketches import Sketch
@@ -96,7 +97,7 @@ class Delivery:
             )
             self._ledger.record(SnapshotTaken(snapshot_index, state.progress.position, declaration))
 
-    def log_push(self, peer: int, share: bytes) -> None:
+    def log_push(self, peer: int, share: Buffer) -> None:
         """Move `share` from the balance to the link to `peer`, which has no pending push."""
         link = self._accounts.outbound.get(peer) or OutboundLink()
         sketch = self._ledger.sketch_share(share)

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from gradmesh.arrays import Buffer, FloatVector, view_bytes
+from gradmesh.buffers import release_free_blocks
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks, encode_payload
 from gradmesh.errors import GradmeshError
 from gradmesh.kernels.deltas import apply_delta
@@ -113,7 +114,7 @@ class WorkerState:
     gradient_projection: tuple[float, ...] = (0.0,) * PROJECTION_SIZE
     effective_weight: float = 1.0
 
-    def encode_commit(self, model: Buffer | None, model_delta: bytes | None) -> bytes | Chunks:
+    def encode_commit(self, model: Buffer | None, model_delta: Buffer | None) -> bytes | Chunks:
         commit = Commit(self.progress, self.ledger.uncommitted_entries, model, model_delta)
         return encode_payload(commit, is_large=len(self.model) >= MIN_CHUNK_BYTES)
 
@@ -151,6 +152,7 @@ def create_state(job_id: str, index: int, initial_model: FloatVector) -> WorkerS
 def recover_state(records: Sequence[Buffer]) -> WorkerState:
     """Replay a checkpoint and the commits that follow it. One record is in memory at a time."""
     state = _restore_checkpoint(records[0])
+    release_free_blocks()
     for index in range(1, len(records)):
         commit = decode_commit(records[index])
         state.progress = commit.progress
@@ -161,6 +163,7 @@ def recover_state(records: Sequence[Buffer]) -> WorkerState:
         for entry in commit.entries:
             state.ledger.apply(entry)
     _copy_pending_shares(state.ledger.accounts)
+    release_free_blocks()
     return state
 
 

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.kernels.shares import (
     FIXED_POINT_SCALE,
     MAX_SHARE_VALUE,
@@ -78,7 +78,7 @@ def update_gradient(state: WorkerState, result: StepResult, config: TrackingConf
     return True
 
 
-def compute_share(state: WorkerState, config: TrackingConfig, factor: float) -> bytes:
+def compute_share(state: WorkerState, config: TrackingConfig, factor: float) -> Buffer:
     """Encode the part of the smoothed tracker that this round pushes."""
     fraction = factor * config.push_fraction
     return encode_share(state.smoothed_gradient, config.share_bits, state.ledger.balance, fraction)

@@ -4,9 +4,8 @@ import os
 from pathlib import Path
 from typing import Protocol
 
-import numpy as np
-
 from gradmesh.arrays import Buffer
+from gradmesh.buffers import allocate_bytes
 from gradmesh.storage.files import create_directory, sync_directory
 from gradmesh.storage.lock import DirectoryLock
 
@@ -63,8 +62,7 @@ class DirectoryReader:
             return b""
 
     def read_large(self, name: str, offset: int, size: int) -> Buffer:
-        # NumPy allocates huge pages, which take a quarter of the time to fill.
-        buffer = np.empty(size, np.uint8).data
+        buffer = allocate_bytes(size)
         with open(self.path / name, "rb") as file:
             file.seek(offset)
             return buffer[: file.readinto(buffer)]

@@ -9,9 +9,8 @@ import struct
 from collections import deque
 from collections.abc import Iterator
 
-import numpy as np
-
 from gradmesh.arrays import Buffer
+from gradmesh.buffers import allocate_bytes
 from gradmesh.chunks import Chunks
 from gradmesh.transport.errors import LinkError
 
@@ -95,8 +94,7 @@ class FrameParser:
     def _start_bulk_frame(self) -> bool:
         if (prefix := self._read_exactly(_LENGTH.size)) is None:
             return False
-        # NumPy allocates huge pages, and the kernel provides them only as they are written.
-        self._bulk = np.empty(self._check_length(_LENGTH.unpack(prefix)[0]), np.uint8).data
+        self._bulk = allocate_bytes(self._check_length(_LENGTH.unpack(prefix)[0]))
         self._bulk_offset = 0
         return True
 

@@ -1,7 +1,6 @@
 /* The Python bindings. Every length is checked here, so no argument can make a kernel overrun. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <sys/mman.h>
 
 #include "deltas.h"
 #include "residues.h"
@@ -9,7 +8,6 @@
 #include "vectors.h"
 
 #define MAX_BUFFER_COUNT 4
-#define HUGE_PAGE_BYTES (1 << 21)
 /* Below this size, taking the GIL back from a busy thread would cost more than the kernel. */
 #define MIN_RELEASE_SIZE (1 << 18)
 
@@ -64,20 +62,6 @@ static PyObject *call_function(
     }                                                                                        \
     static PyObject *run_##name(const Vector *vectors, const double *numbers)
 
-/* Huge pages make the first write to a large buffer several times faster. */
-static PyObject *allocate_bytes(Py_ssize_t size, uint8_t **data) {
-    PyObject *bytes = PyBytes_FromStringAndSize(NULL, size);
-    if (!bytes) return NULL;
-    *data = (uint8_t *)PyBytes_AsString(bytes);
-#ifdef MADV_HUGEPAGE
-    if (size >= 2 * HUGE_PAGE_BYTES) {
-        uintptr_t padding = -(uintptr_t)*data % HUGE_PAGE_BYTES;
-        madvise(*data + padding, size - padding, MADV_HUGEPAGE);
-    }
-#endif
-    return bytes;
-}
-
 static bool is_mantissa_width(double bits) { return bits == 8 || bits == 16 || bits == 64; }
 
 static bool is_projection_size(double size) { return size >= 1 && size <= BLOCK_SIZE; }
@@ -125,15 +109,14 @@ BIND(add_share, "Ibnn") {
     return PyLong_FromUnsignedLongLong(bound);
 }
 
-BIND(encode_share, "finn") {
-    Vector values = vectors[0], balance = vectors[1];
+BIND(encode_share, "Bfinn") {
+    Vector share = vectors[0], values = vectors[1], balance = vectors[2];
     double bits = numbers[1];
-    uint8_t *data;
     REQUIRE(is_mantissa_width(bits) && values.size % BLOCK_SIZE == 0);
     REQUIRE(!balance.data || balance.size == values.size);
-    PyObject *share = allocate_bytes(count_share_bytes(values.size / BLOCK_SIZE, bits), &data);
-    if (share) RUN(values.size, encode_share(data, values, balance, numbers[0], bits));
-    return share;
+    REQUIRE(share.size == count_share_bytes(values.size / BLOCK_SIZE, bits));
+    RUN(values.size, encode_share((uint8_t *)share.data, values, balance, numbers[0], bits));
+    Py_RETURN_NONE;
 }
 
 BIND(convert_balance, "Fifn") {
@@ -161,13 +144,12 @@ BIND(add_difference, "Ffffn") {
     Py_RETURN_NONE;
 }
 
-BIND(encode_delta, "Fff") {
-    Vector output = vectors[0], target = vectors[1], base = vectors[2];
-    uint8_t *data;
+BIND(encode_delta, "BFff") {
+    Vector delta = vectors[0], output = vectors[1], target = vectors[2], base = vectors[3];
     REQUIRE(target.size == output.size && base.size == output.size);
-    PyObject *delta = allocate_bytes(count_delta_bytes(output.size), &data);
-    if (delta) RUN(output.size, encode_delta(data, output, target, base));
-    return delta;
+    REQUIRE(delta.size == count_delta_bytes(output.size));
+    RUN(output.size, encode_delta((uint8_t *)delta.data, output, target, base));
+    Py_RETURN_NONE;
 }
 
 BIND(apply_delta, "Fb") {
@@ -177,22 +159,20 @@ BIND(apply_delta, "Fb") {
     Py_RETURN_NONE;
 }
 
-BIND(encode_residues, "fb") {
-    Vector model = vectors[0], exponents = vectors[1];
-    uint8_t *data;
+BIND(encode_residues, "Bfb") {
+    Vector residues = vectors[0], model = vectors[1], exponents = vectors[2];
     REQUIRE(exponents.size == count_groups(model.size));
-    PyObject *residues = allocate_bytes(count_residue_bytes(model.size), &data);
-    if (residues) RUN(model.size, encode_residues(data, model, (uint8_t *)exponents.data));
-    return residues;
+    REQUIRE(residues.size == count_residue_bytes(model.size));
+    RUN(model.size, encode_residues((uint8_t *)residues.data, model, (uint8_t *)exponents.data));
+    Py_RETURN_NONE;
 }
 
-BIND(decode_residues, "Fbf") {
-    Vector output = vectors[0], residues = vectors[1], own = vectors[2];
-    uint8_t *data;
+BIND(decode_residues, "FBbf") {
+    Vector output = vectors[0], distances = vectors[1], residues = vectors[2], own = vectors[3];
     REQUIRE(output.size == own.size && residues.size == count_residue_bytes(own.size));
-    PyObject *distances = allocate_bytes(count_groups(own.size), &data);
-    if (distances) RUN(own.size, decode_residues(output, data, (uint8_t *)residues.data, own));
-    return distances;
+    REQUIRE(distances.size == count_groups(own.size));
+    RUN(own.size, decode_residues(output, (uint8_t *)distances.data, (uint8_t *)residues.data, own));
+    Py_RETURN_NONE;
 }
 
 #define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}

@@ -1,0 +1,54 @@
+"""Reuses the memory of large arrays.
+
+The kernel clears each fresh page, and a hypervisor may first have to map it. That can cost more
+than all the arithmetic of a round: see journal/large-model-path.md.
+"""
+
+import weakref
+from collections import defaultdict, deque
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+MIN_POOLED_BYTES = 2**22
+_MAX_FREE_COUNT = 3
+# Capacities are rounded up to this many significant bits, so that a share, a delta and the residues
+# of one model usually have the same. Unwritten pages occupy no memory.
+_CLASS_BITS = 3
+
+_free_blocks: defaultdict[int, deque[NDArray[np.uint8]]] = defaultdict(
+    lambda: deque(maxlen=_MAX_FREE_COUNT)
+)
+
+
+def allocate_array(size: int, dtype: np.dtype[Any]) -> NDArray[Any]:
+    """Return an uninitialized vector. Its memory is reused once no view of it is left."""
+    byte_count = size * dtype.itemsize
+    if byte_count < MIN_POOLED_BYTES:
+        return np.empty(size, dtype)
+    shift = byte_count.bit_length() - _CLASS_BITS
+    capacity = ((byte_count >> shift) + 1) << shift
+    free_blocks = _free_blocks[capacity]
+    try:
+        block = free_blocks.pop()
+    except IndexError:
+        block = np.empty(capacity, np.uint8)
+    # Views of an array that wraps a memoryview refer to that array, and not to `block`.
+    array = np.frombuffer(block.data, dtype, size)
+    weakref.finalize(array, free_blocks.append, block).atexit = False
+    return array
+
+
+def allocate_like(vector: NDArray[Any]) -> NDArray[Any]:
+    return allocate_array(len(vector), vector.dtype)
+
+
+def allocate_bytes(byte_count: int) -> memoryview:
+    return allocate_array(byte_count, np.dtype(np.uint8)).data
+
+
+def release_free_blocks() -> None:
+    """Return unused memory to the kernel, before an allocation that sets the process's peak."""
+    for free_blocks in _free_blocks.values():
+        free_blocks.clear()

@@ -1,0 +1,28 @@
+"""The pool must never hand out memory that a view still uses."""
+
+import numpy as np
+import pytest
+
+from gradmesh.arrays import view_bytes
+from gradmesh.buffers import MIN_POOLED_BYTES, allocate_array, release_free_blocks
+
+VIEWS = [
+    lambda array: array[5:][1:].reshape(-1, 1),
+    lambda array: view_bytes(array)[8:].toreadonly(),
+    lambda array: np.frombuffer(view_bytes(array)[8:], np.float32)[1:],
+]
+
+
+@pytest.mark.parametrize("create_view", VIEWS)
+def test_memory_is_reused_only_after_its_last_view(create_view):
+    def allocate():
+        return allocate_array(MIN_POOLED_BYTES, np.dtype(np.float32))
+
+    release_free_blocks()
+    array = allocate()
+    address, view = array.ctypes.data, create_view(array)
+    del array
+    other = allocate()
+    assert other.ctypes.data != address
+    del view
+    assert allocate().ctypes.data == address
