@@ -12,7 +12,6 @@ from gradmesh.kernels.shares import (
     MAX_SHARE_BITS,
     MAX_SHARE_VALUE,
     WHOLE_FRACTION,
-    convert_to_float,
     decode_share,
     encode_share,
     take_fraction,
@@ -40,7 +39,7 @@ def assert_round_trip(values, mantissa_bits):
     decoded = decode_share(encode_share(values, mantissa_bits), SIZE)
     assert np.array_equal(values, original)
     clipped = values.astype(np.float64).clip(-MAX_SHARE_VALUE, MAX_SHARE_VALUE)
-    errors = np.abs(convert_to_float(decoded, np.dtype(np.float64)) - clipped)
+    errors = np.abs(decoded / FIXED_POINT_SCALE - clipped)
     block_maxima = np.abs(clipped).reshape(-1, BLOCK_SIZE).max(axis=1).repeat(BLOCK_SIZE)
     bounds = np.maximum(block_maxima / (2.0 ** (mantissa_bits - 1) - 1), 0.5 / FIXED_POINT_SCALE)
     assert (errors <= 1.000001 * bounds).all()

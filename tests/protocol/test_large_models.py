@@ -151,10 +151,10 @@ def test_deltas_restore_the_published_model_and_accumulate_small_steps(size):
         state.ledger.balance += 1
         records.append(bytes(record))
         published = writer.finish()
-        writer.update_model(writer.add_rounding_error(state.model.copy()) + step)
+        writer.update_model((writer.take_exact_model() if records[1:] else state.model) + step)
     recovered = recover_state(records)
     assert recovered.model.tobytes() == published.model.tobytes()
     assert recovered.solver_state == b"moments"
     assert not recovered.ledger.balance.any()
     assert len(records[-1]) < 1.02 * size + 200
-    assert writer.add_rounding_error(state.model.copy()) == pytest.approx(6 * step, rel=1e-5)
+    assert writer.take_exact_model() == pytest.approx(6 * step, rel=1e-5)

@@ -99,8 +99,3 @@ def convert_balance(
     output = allocate_like(gradient)
     _native.convert_balance(output, balance, gradient, shrinkage)
     return output
-
-
-def convert_to_float(values: FixedVector, dtype: np.dtype[np.floating]) -> FloatVector:
-    """Convert fixed-point `values` to gradient units."""
-    return convert_balance(values, np.empty(len(values), dtype))

@@ -10,7 +10,6 @@ from gradmesh.arrays import Buffer, FloatVector, view_bytes
 from gradmesh.buffers import release_free_blocks
 from gradmesh.chunks import Chunks
 from gradmesh.kernels.deltas import encode_delta
-from gradmesh.kernels.vectors import add_difference
 from gradmesh.protocol.actions import Persist
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Generation
@@ -95,12 +94,10 @@ class CommitWriter:
             model, self._exact_model = self._rounded_model, model
         state.model = model
 
-    def add_rounding_error(self, model: FloatVector) -> FloatVector:
-        """Add what `update_model` rounded away to `model`, so that small steps accumulate."""
+    def take_exact_model(self) -> FloatVector | None:
+        """Hand over the model before its rounding. Training from it lets small steps accumulate."""
         exact_model, self._exact_model = self._exact_model, None
-        if exact_model is not None and self._rounded_model is self._state.model:
-            add_difference(model, exact_model, self._state.model, 1.0, output=model)
-        return model
+        return exact_model if self._rounded_model is self._state.model else None
 
     def withdraw(self) -> None:
         """Stop publishing the previous incarnation, including a commit in flight."""

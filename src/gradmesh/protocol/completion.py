@@ -55,7 +55,9 @@ class Completion:
         )
         self._swept_peers.update(models)
         weights = context.mixer.compute_weights(guard.limit_pull)
-        context.commits.update_model(context.mixer.mix_models(weights))
+        context.commits.update_model(
+            context.mixer.mix_models(weights, context.commits.take_exact_model())
+        )
         # A count of -1 excludes the sweep in progress.
         if distance > context.settings.tracking.consensus_tolerance / _PATH_LENGTH_ALLOWANCE:
             self._close_sweep_count = self._confirming_sweep_count = -1

@@ -71,10 +71,12 @@ class Mixer:
             for peer, model in models.items()
         }
 
-    def mix_models(self, weights: dict[int, float]) -> FloatVector:
-        """Return a new array with the mixed model."""
+    def mix_models(
+        self, weights: dict[int, float], mixed: FloatVector | None = None
+    ) -> FloatVector:
+        """Return the mixed model in a new array, or in `mixed`, the own model before rounding."""
         models, self.pulled_models = self.pulled_models, {}
-        own_model, mixed = self._state.model, None
+        own_model = self._state.model
         for peer, weight in weights.items():
             if weight:
                 # Mixing differences leaves equal models bit-identical, as frozen parameters need.

@@ -63,7 +63,7 @@ class RoundRunner:
             state.trace.add_event(Operation.PULL, peer, model_round, weight)
         relayed_count = context.neighborhood.router.relayed_count
         self.task = StepTask(
-            context.commits.add_rounding_error(context.mixer.mix_models(weights)),
+            context.mixer.mix_models(weights, context.commits.take_exact_model()),
             tracking.compute_correction(state),
             min(max(state.progress.position, view.clock), context.settings.rounds - 1),
             state.progress.step_index,
