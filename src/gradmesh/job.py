@@ -62,7 +62,10 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 def load_job(path: Path) -> Job:
     """Read and validate a job file. It opens no shard."""
     document = read_toml(path)
-    job = convert_document(path, document, Job)
+    model_table = document.get("model")
+    is_external = isinstance(model_table, dict) and model_table.get("kind") == "external"
+    defaults: dict[str, Any] = {"data": {"shards": []}} if is_external else {}
+    job = convert_document(path, defaults | document, Job)
     for message, is_violated in _list_contradictions(job, document).items():
         if is_violated:
             raise InputError(f"{path}: {message}")
@@ -87,6 +90,12 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
     for key in ("hidden_sizes", "embedding_size"):
         message = f'model.{key} has no effect; remove it, or set model.kind = "mlp"'
         rules[message] = is_logistic and key in model_keys
+    if job.model.kind == "external":
+        used_keys = {"data": (), "model": ("kind",), "training": ("rounds", "local_steps", "seed")}
+        for table, keys in used_keys.items():
+            for key in document.get(table, {}):
+                message = f'{table}.{key} has no effect with model.kind = "external"; remove it'
+                rules[message] = key not in keys
     for key in ("start_timeout_seconds", "linger_seconds"):
         message = (
             f"network.{key} = {getattr(network, key):g} would expire before a worker is known to "

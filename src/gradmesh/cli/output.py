@@ -70,6 +70,10 @@ def print_report(report: "JobReport") -> None:
 
 def print_plan(plan: "JobPlan") -> None:
     manifest = plan.manifest
+    if manifest.job.model.kind == "external":
+        rows = [[m.index, m.site, m.address or "no"] for m in manifest.members]
+        print_table([["worker", "site", "listens"], *rows])
+        return
     rows = [
         [m.index, m.site, m.address or ("yes" if m.is_dialable else "no"), s.row_count, s.path]
         for m, s in zip(manifest.members, plan.shards, strict=True)

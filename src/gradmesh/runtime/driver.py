@@ -65,6 +65,8 @@ class WorkerDriver:
     Any exception on the loop ends `run`, because the core may then be ahead of its log.
     """
 
+    max_inline_round_seconds = MAX_INLINE_ROUND_SECONDS
+
     def __init__(self, components: WorkerComponents) -> None:
         self.components = components
         self._core = components.core
@@ -72,7 +74,7 @@ class WorkerDriver:
         self._loop = asyncio.get_running_loop()
         self._outcome: asyncio.Future[None] = self._loop.create_future()
         self._endpoint = self.create_endpoint()
-        self._rounds = AdaptiveExecutor("rounds", MAX_INLINE_ROUND_SECONDS)
+        self._rounds = AdaptiveExecutor("rounds", self.max_inline_round_seconds)
         self._commits = AdaptiveExecutor("commits", MAX_INLINE_COMMIT_SECONDS)
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf

@@ -8,17 +8,18 @@ from pathlib import Path
 from typing import NoReturn
 
 from gradmesh.audit.schedule_report import ScheduleReport, analyze_schedule, check_mixing
+from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
 from gradmesh.data.statistics import ShardStatistics, compute_statistics, merge_statistics
 from gradmesh.errors import InputError
-from gradmesh.job import load_job
-from gradmesh.protocol.membership import Membership
+from gradmesh.job import Job, load_job
+from gradmesh.protocol.membership import Member, Membership, Site
 from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.statistics_file import find_statistics_files, read_statistics
 from gradmesh.runtime.topology import assign_addresses, check_connectivity, create_topology
-from gradmesh.training.factory import create_trainer
+from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_trainer
 
 
 @dataclass(frozen=True)
@@ -47,14 +48,13 @@ def check_job(
     job = load_job(job_path)
     allow_factory_import(job.model.factory, job_path.parent)
     with prefix_errors(job_path):
+        if job.model.kind == "external":
+            return _check_external_job(job, needs_addresses=needs_addresses)
         if statistics_directory is None:
             paths = find_shards(job.data, job_path.parent)
         else:
             paths = find_statistics_files(statistics_directory)
-        sites, members = create_topology(job, len(paths))
-        check_connectivity(Membership(sites, members, _refuse_amendment))
-        if needs_addresses:
-            members = assign_addresses(job, members)
+        sites, members = _check_topology(job, len(paths), needs_addresses=needs_addresses)
         if statistics_directory is None:
             shards = [compute_statistics(path, job.data) for path in paths]
         else:
@@ -91,6 +91,32 @@ def prefix_errors(source: Path | str) -> Iterator[None]:
         yield
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
+
+
+def _check_topology(
+    job: Job, worker_count: int, *, needs_addresses: bool
+) -> tuple[tuple[Site, ...], tuple[Member, ...]]:
+    sites, members = create_topology(job, worker_count)
+    check_connectivity(Membership(sites, members, _refuse_amendment))
+    return sites, assign_addresses(job, members) if needs_addresses else members
+
+
+def _check_external_job(job: Job, *, needs_addresses: bool) -> JobPlan:
+    """The manifest has no encoding and no layout. Workers compare layouts in their handshakes."""
+    if not needs_addresses:
+        raise InputError(f"{EXTERNAL_MODEL_MESSAGE}; it needs sites.addresses")
+    worker_count = sum(site.workers for site in job.sites)
+    sites, members = _check_topology(job, max(worker_count, 1), needs_addresses=True)
+    manifest = Manifest(
+        job_id=secrets.token_hex(8),
+        job=job,
+        sites=sites,
+        members=members,
+        row_counts=(0,) * worker_count,
+        encoding=FeatureEncoding(label="", positive_rate=0.0),
+        model_layout="",
+    )
+    return JobPlan(manifest, [], 0)
 
 
 def _check_holdout(path: Path, manifest: Manifest) -> None:

@@ -14,6 +14,7 @@ from pathlib import Path
 import uvloop
 from threadpoolctl import ThreadpoolController
 
+from gradmesh.arrays import FloatVector
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import InputError
 from gradmesh.job import Job
@@ -76,11 +77,49 @@ def run_worker(
     Returns:
         The last durable state, or None if the worker never heard from a peer.
     """
-    if (index := kit.index) is None:
-        raise InputError("this is the operator's kit; name one of its worker-INDEX directories")
-    manifest, host = kit.manifest, host or WorkerHost()
+    index, manifest = get_worker_index(kit), kit.manifest
     trainer = create_checked_trainer(manifest)
     limit_threads(thread_count)
+
+    def open_solver(step_index: int) -> LocalSolver:
+        sampler = create_sampler(
+            manifest, index, data_path, state_directory / _CACHE_DIRECTORY_NAME
+        )
+        # A shard that does not fit the encoding must fail before the worker joins.
+        sampler.read_batch(step_index)
+        return create_worker_solver(manifest, trainer, sampler, kit.get_row_count(index))
+
+    return run_solver(
+        kit,
+        state_directory,
+        partial(trainer.create_parameters, manifest.job.training.seed),
+        open_solver,
+        partial(_save_result, state_directory, manifest),
+        host=host,
+        create_observer=create_observer,
+        create_driver=create_driver,
+    )
+
+
+def get_worker_index(kit: Kit) -> int:
+    if kit.index is None:
+        raise InputError("this is the operator's kit; name one of its worker-INDEX directories")
+    return kit.index
+
+
+def run_solver(
+    kit: Kit,
+    state_directory: Path,
+    create_initial_model: Callable[[], FloatVector],
+    open_solver: Callable[[int], LocalSolver],
+    save_result: Callable[[Publication], None],
+    *,
+    host: WorkerHost | None = None,
+    create_observer: ObserverFactory = create_null_observer,
+    create_driver: DriverFactory = WorkerDriver,
+) -> Publication | None:
+    """As `run_worker`, for any solver. `open_solver` receives the recovered data position."""
+    index, manifest, host = get_worker_index(kit), kit.manifest, host or WorkerHost()
     _check_state_directory(state_directory, manifest)
     with (
         closing(CommitLog(DirectoryDisk(state_directory))) as commit_log,
@@ -88,14 +127,9 @@ def run_worker(
     ):
         try:
             observer = create_observer(index)
-            create_model = partial(trainer.create_parameters, manifest.job.training.seed)
-            state = load_state(commit_log, manifest.job_id, index, create_model, observer)
+            state = load_state(commit_log, manifest.job_id, index, create_initial_model, observer)
             write_manifest(state_directory, kit)
-            cache_directory = state_directory / _CACHE_DIRECTORY_NAME
-            sampler = create_sampler(manifest, index, data_path, cache_directory)
-            # A shard that does not fit the encoding must fail before the worker joins.
-            sampler.read_batch(state.progress.step_index)
-            solver = create_worker_solver(manifest, trainer, sampler, kit.get_row_count(index))
+            solver = open_solver(state.progress.step_index)
             if state.solver_state is not None:
                 solver.restore_state(state.solver_state)
             host.wait_for_start()
@@ -114,11 +148,13 @@ def run_worker(
                 observer=observer,
                 host=host,
                 max_message_bytes=compute_max_message_bytes(len(state.model)),
-                save_result=partial(_save_result, state_directory, manifest),
+                save_result=save_result,
                 trace_writer=TraceWriter(state_directory, core),
                 step_planner=_create_step_planner(manifest.job, len(state.model)),
             )
-            event_log.write_event("start", f"{sampler.row_count} rows, job {manifest.job_id}")
+            event_log.write_event(
+                "start", f"step {state.progress.step_index}, job {manifest.job_id}"
+            )
             uvloop.run(_drive_core(components, create_driver))
         except Exception as error:
             event_log.write_event("error", f"{type(error).__name__}: {error}", logging.ERROR)

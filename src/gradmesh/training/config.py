@@ -26,7 +26,8 @@ class ModelConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """The model and its regularizer.
 
     Attributes:
-        kind: The built-in model. Not used if `factory` is set.
+        kind: The built-in model. Not used if `factory` is set. With "external", the user's own
+            training loop has the model and the data.
         hidden_sizes: The width of each hidden layer of the MLP.
         embedding_size: The width of the MLP's embedding of one categorical value.
         factory: "module:function", called with this config and the encoding to create a `Trainer`.
@@ -34,7 +35,7 @@ class ModelConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             the default of `kind`; read the value with `compute_l2`.
     """
 
-    kind: Literal["logistic", "mlp"] = "logistic"
+    kind: Literal["logistic", "mlp", "external"] = "logistic"
     hidden_sizes: Annotated[tuple[_PositiveInt, ...], Meta(min_length=1)] = (32,)
     embedding_size: _PositiveInt = 4
     factory: _FactoryName | None = None

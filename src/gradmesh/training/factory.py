@@ -10,11 +10,18 @@ from gradmesh.training.logistic import LogisticTrainer
 from gradmesh.training.mlp import MlpTrainer
 from gradmesh.training.trainer import Trainer
 
+EXTERNAL_MODEL_MESSAGE = (
+    'model.kind = "external" leaves the model and the data to your own program; run `gradmesh '
+    "provision`, then that program with each kit, and save the model there"
+)
+
 
 def create_trainer(model_config: ModelConfig, encoding: FeatureEncoding) -> Trainer:
     """Create the trainer. This imports `model_config.factory`, so the config must be trusted."""
     if model_config.factory is not None:
         return _call_factory(model_config.factory, model_config, encoding)
+    if model_config.kind == "external":
+        raise InputError(EXTERNAL_MODEL_MESSAGE)
     if model_config.kind == "mlp":
         return MlpTrainer(model_config, encoding)
     return LogisticTrainer(model_config, encoding)

@@ -38,7 +38,7 @@ class Hello(msgspec.Struct, frozen=True):
 _REMEDIES = {
     "protocol_version": "Install compatible gradmesh releases on both machines.",
     "job": SAME_JOB_REMEDY,
-    "model_layout": "Use the same [model] table and model code on both machines.",
+    "model_layout": "Use the same [model] table, model code and seed on both machines.",
     "feature_schema": SAME_JOB_REMEDY,
 }
 
@@ -49,10 +49,11 @@ class _Greeting(msgspec.Struct, frozen=True):
     is_peer_authorized: bool = True
 
 
-def check_hello(local: Hello, remote: Hello) -> None:
+def check_hello(local: Hello, remote: Hello, *, is_control: bool = False) -> None:
+    """A control connection carries no model, and the operator may not know an external one."""
     for field, remedy in _REMEDIES.items():
         local_value, remote_value = getattr(local, field), getattr(remote, field)
-        if local_value != remote_value:
+        if local_value != remote_value and not (is_control and field == "model_layout"):
             raise RefusedError(
                 f"The {field.replace('_', ' ')} differs: {local_value!r} here and "
                 f"{remote_value!r} at the peer. {remedy}"
@@ -103,7 +104,7 @@ class Handshake:
             if isinstance(error.__cause__, ssl.SSLError):
                 raise await self._explain_tls_error(error.__cause__, address) from None
             raise
-        check_hello(self._hello, greeting.hello)
+        check_hello(self._hello, greeting.hello, is_control=is_control)
         if not greeting.is_peer_authorized:
             local_identity = get_identity(self._credentials.certificate_pem)
             raise _create_revocation_error(local_identity, str(identity))
@@ -116,7 +117,7 @@ class Handshake:
         )
         answer = _Greeting(self._hello, is_peer_authorized=is_permitted)
         connection.send_handshake_frame(msgspec.json.encode(answer))
-        check_hello(self._hello, greeting.hello)
+        check_hello(self._hello, greeting.hello, is_control=greeting.is_control)
         if not is_permitted:
             raise _create_revocation_error(identity, "this worker")
         return greeting.is_control

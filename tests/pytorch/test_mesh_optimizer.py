@@ -1,0 +1,171 @@
+import socket
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from itertools import islice
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+from torch.utils.data import DataLoader
+
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.pytorch import MeshOptimizer
+from gradmesh.runtime.provision import provision_job
+from gradmesh.runtime.simulation import simulate_job
+from gradmesh.runtime.status import get_job_status
+
+EXAMPLE = Path(__file__).parents[2] / "examples/own_loop.py"
+
+
+def provision_kits(directory, worker_count, training):
+    with ExitStack() as stack:
+        sockets = [stack.enter_context(socket.socket()) for _ in range(worker_count)]
+        for listener in sockets:
+            listener.bind(("127.0.0.1", 0))
+        addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in sockets]
+    (directory / "job.toml").write_text(
+        f'[model]\nkind = "external"\n[training]\n{training}\n'
+        f'[[sites]]\nname = "local"\nworkers = {worker_count}\naddresses = {addresses}\n'
+    )
+    provision_job(directory / "job.toml", directory / "kits")
+
+
+def create_model(seed=0, device="cpu"):
+    generator = torch.Generator().manual_seed(seed)
+    tensors = {name: torch.randn(4, generator=generator) for name in ("shared", "private")}
+    return nn.ParameterDict(tensors).to(device)
+
+
+def start_worker(directory, index, model):
+    sgd = torch.optim.SGD(model.parameters(), lr=0.15)
+    scheduler = torch.optim.lr_scheduler.LambdaLR(sgd, lambda round_index: 0.995**round_index)
+    kit, state_directory = directory / f"kits/worker-{index}", directory / f"state-{index}"
+    return MeshOptimizer(model, sgd, kit, state_directory, scheduler)
+
+
+def test_workers_reach_the_common_optimum_although_one_restarts(tmp_path, device):
+    provision_kits(tmp_path, 3, "rounds = 400\nlocal_steps = 2")
+    has_restarted = threading.Event()
+
+    def run_worker(index, last_round=400):
+        model = create_model(device=device)
+        with start_worker(tmp_path, index, model) as optimizer:
+            if index == 1 and last_round == 400:
+                has_restarted.set()
+            while optimizer.round < last_round:
+                # Rounds are so short that the job would otherwise end before the restart.
+                if index != 1 and optimizer.round > 70:
+                    assert has_restarted.wait(timeout=300)
+                assert optimizer.param_groups[0]["lr"] == 0.15 * 0.995**optimizer.round
+                loss = (model["shared"] - 3 * index).square().sum() / 2
+                if index == 0:
+                    loss += (model["private"] - 7).square().sum()
+                loss.backward()
+                optimizer.step(loss)
+        return model if optimizer.is_finished else run_worker(index)
+
+    with ThreadPoolExecutor(3) as executor:
+        models = list(executor.map(run_worker, range(3), (400, 50, 400)))
+    for model in models:
+        assert model["shared"].tolist() == pytest.approx([3] * 4, abs=0.05)
+        assert model["private"].tolist() == pytest.approx([7] * 4, abs=0.05)
+
+
+def test_restart_resumes_the_order_of_batches(tmp_path):
+    def read_batches(directory, count):
+        with start_worker(directory, 0, create_model()) as optimizer:
+            loader, batches = DataLoader(range(10), batch_size=2, shuffle=True), {}
+            for batch in islice(optimizer.iterate_batches(loader), count):
+                batches[optimizer.step_index] = batch.tolist()
+                optimizer.step()
+            return batches
+
+    for name in ("uninterrupted", "restarted"):
+        (tmp_path / name).mkdir()
+        provision_kits(tmp_path / name, 1, "rounds = 10\nlocal_steps = 3")
+    expected = read_batches(tmp_path / "uninterrupted", None)
+    before, after = (read_batches(tmp_path / "restarted", count) for count in (14, None))
+    assert 0 < min(after) <= 12
+    assert before | after == expected
+    assert [expected[i] for i in range(5)] != [expected[i] for i in range(5, 10)]
+
+
+def test_worker_answers_status_queries_while_the_loop_is_between_steps(tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 100\nlocal_steps = 2")
+    with start_worker(tmp_path, 0, create_model()) as optimizer:
+        for _ in range(41):
+            optimizer.step()
+        assert get_job_status(tmp_path / "kits").workers[0].state == "training"
+
+
+def test_finished_job_gives_its_model_to_a_later_start(tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 5")
+    trained, loaded = create_model(), create_model()
+    optimizer = start_worker(tmp_path, 0, trained)
+    while not optimizer.is_finished:
+        trained["shared"].sum().backward()
+        optimizer.step()
+    assert start_worker(tmp_path, 0, loaded).is_finished
+    assert torch.equal(loaded["shared"], trained["shared"])
+    assert not torch.equal(loaded["shared"], create_model()["shared"])
+    with pytest.raises(GradmeshError, match="has exited"):
+        optimizer.step()
+
+
+def test_empty_loader_takes_part_until_the_job_ends(tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 5")
+    optimizer = start_worker(tmp_path, 0, create_model())
+    assert list(optimizer.iterate_batches(DataLoader([]))) == []
+    assert optimizer.is_finished
+
+
+def test_other_initial_model_is_refused_at_a_restart(tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 5")
+    start_worker(tmp_path, 0, create_model(seed=0)).close()
+    with pytest.raises(InputError, match=r"same torch\.manual_seed"):
+        start_worker(tmp_path, 0, create_model(seed=1))
+
+
+def test_divergence_is_raised_by_step(tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 100\nlocal_steps = 1")
+    model = create_model()
+    optimizer = start_worker(tmp_path, 0, model)
+    with pytest.raises(GradmeshError, match="non-finite"):
+        while not optimizer.is_finished:
+            (model["shared"] * torch.inf).sum().backward()
+            optimizer.step()
+
+
+def test_external_job_is_refused_where_it_cannot_work(tmp_path):
+    with pytest.raises(InputError, match="learning_rate has no effect"):
+        provision_kits(tmp_path, 1, "learning_rate = 0.1")
+    provision_kits(tmp_path, 1, "rounds = 5")
+    with pytest.raises(InputError, match="your own program"):
+        simulate_job(tmp_path / "job.toml")
+
+
+def test_exception_in_mid_round_ends_the_process(tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 100")
+    program = (
+        "import sys, torch; from gradmesh.pytorch import MeshOptimizer; m = torch.nn.Linear(1, 1)\n"
+        "MeshOptimizer(m, torch.optim.SGD(m.parameters()), *sys.argv[1:]).step(); 1 / 0"
+    )
+    command = [sys.executable, "-c", program, tmp_path / "kits/worker-0", tmp_path / "state"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 1
+    assert "ZeroDivisionError" in result.stderr
+
+
+def test_example_learns_the_classes_of_other_workers(tmp_path):
+    provision_kits(tmp_path, 3, "rounds = 200\nlocal_steps = 4")
+    commands = [
+        [sys.executable, EXAMPLE, tmp_path / f"kits/worker-{index}", tmp_path / f"state-{index}"]
+        for index in range(3)
+    ]
+    processes = [subprocess.Popen(c, stdout=subprocess.PIPE, text=True) for c in commands]
+    for output in [process.communicate()[0] for process in processes]:
+        assert float(output.removeprefix("accuracy: ")) > 0.97

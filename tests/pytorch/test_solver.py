@@ -1,0 +1,203 @@
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.optim import lr_scheduler
+
+from gradmesh.errors import InputError
+from gradmesh.protocol.steps import StepTask
+from gradmesh.pytorch import TorchTrainer
+from gradmesh.pytorch.schedule import ClockSchedule
+from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.logistic import LogisticTrainer
+from gradmesh.training.solver import create_solver
+from tests.pytorch import models
+from tests.training.problems import FullBatchSource, create_batch, create_encoding
+
+ENCODING = create_encoding()
+SOURCE = FullBatchSource(create_batch(ENCODING, 64))
+CONFIG = TrainingConfig(rounds=20, local_steps=3, learning_rate=0.01)
+
+
+class Logistic(nn.Module):
+    """The tensors of `LogisticTrainer`, in the same order."""
+
+    def __init__(self, is_sparse=False):
+        super().__init__()
+        self.numeric = nn.Linear(ENCODING.numeric_count, 1, bias=False)
+        self.table = nn.Embedding(ENCODING.bucket_count, 1, sparse=is_sparse)
+        self.offset = nn.ParameterList([torch.zeros(1)])
+
+    def forward(self, numeric, categorical):
+        return self.numeric(numeric) + self.table(categorical).sum(dim=1) + self.offset[0]
+
+
+def run_round(solver, model, schedule_round=0, correction=None, include_state=False):
+    correction = np.zeros_like(model) if correction is None else correction
+    step_index = schedule_round * CONFIG.local_steps
+    task = StepTask(model.copy(), correction, schedule_round, step_index, include_state)
+    return solver.run_steps(task)
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "is_sparse", "local_steps"),
+    [("sgd", False, 3), ("adam", False, 3), ("adamw", False, 3), ("adam", True, 1)],
+)
+def test_rounds_equal_those_of_the_numpy_solver(optimizer, is_sparse, local_steps, device):
+    model_config = ModelConfig(l2=0.1)
+    config = TrainingConfig(rounds=10, local_steps=local_steps, optimizer=optimizer)
+    trainer = TorchTrainer(model_config, lambda: Logistic(is_sparse).to(device))
+    reference = LogisticTrainer(model_config, ENCODING)
+    solvers = [create_solver(t, SOURCE, config, 1.5) for t in (trainer, reference)]
+    model = trainer.create_parameters(1)
+    correction = 0.1 * trainer.create_parameters(2)
+    original_correction = correction.copy()
+    for schedule_round in range(4):
+        actual, expected = (run_round(s, model, schedule_round, correction) for s in solvers)
+        np.testing.assert_allclose(actual.model, expected.model, atol=1e-5)
+        np.testing.assert_allclose(actual.gradient, expected.gradient, atol=1e-5)
+        model = actual.model
+    np.testing.assert_array_equal(correction, original_correction)
+    actual, expected = (t.compute_gradient(model, SOURCE.batch) for t in (trainer, reference))
+    assert actual[0] == pytest.approx(expected[0], rel=1e-5)
+    np.testing.assert_allclose(actual[1], expected[1], atol=1e-5)
+    actual, expected = (t.predict(model, SOURCE.batch) for t in (trainer, reference))
+    np.testing.assert_allclose(actual, expected, atol=1e-5)
+
+
+def test_sparse_table_takes_one_step_with_its_mean_gradient_and_the_correction(device):
+    trainer = TorchTrainer(ModelConfig(), lambda: Logistic(is_sparse=True).to(device))
+    config = TrainingConfig(local_steps=3, optimizer="sgd", learning_rate=0.5, schedule="constant")
+    model, correction = trainer.create_parameters(1), trainer.create_parameters(2)
+    source = FullBatchSource(create_batch(ENCODING, 1))
+    result = run_round(create_solver(trainer, source, config), model, 0, correction)
+    before, after, gradient, shift = (
+        trainer.layout.split_vector(vector)["table.weight"]
+        for vector in (model, result.model, result.gradient, correction)
+    )
+    assert np.count_nonzero(gradient) == ENCODING.categorical_count
+    np.testing.assert_allclose(after, before - 0.5 * (gradient + shift), atol=1e-6)
+
+
+def test_parameter_without_gradient_counts_as_zero_and_follows_the_correction(device):
+    trainer = models.create_trainer(ModelConfig(), ENCODING, device)
+    model = trainer.create_parameters(0)
+    result = run_round(create_solver(trainer, SOURCE, CONFIG), model, 5, np.ones_like(model))
+    before, after, gradient = map(
+        trainer.layout.split_vector, (model, result.model, result.gradient)
+    )
+    assert not gradient["unused"].any()
+    assert (after["unused"] < before["unused"]).all()
+    assert after["frozen.weight"].tobytes() == before["frozen.weight"].tobytes()
+    assert not gradient["frozen.weight"].any()
+
+
+def test_floating_point_buffers_are_in_the_model_and_have_no_gradient(device):
+    trainer = models.create_trainer(ModelConfig(l2=0.1), ENCODING, device)
+    result = run_round(create_solver(trainer, SOURCE, CONFIG), trainer.create_parameters(0))
+    tensors, gradient = map(trainer.layout.split_vector, (result.model, result.gradient))
+    assert tensors["norm.running_mean"].all()
+    assert tensors["input_scale"] == pytest.approx(0.875 * np.square(SOURCE.batch.numeric).mean())
+    assert not gradient["norm.running_var"].any()
+    assert tensors.keys().isdisjoint({"norm.num_batches_tracked", "permutation", "second.weight"})
+
+
+@pytest.mark.parametrize("options", [{}, {"create_optimizer": models.create_sparse_optimizers}])
+def test_restored_solver_continues_like_an_uninterrupted_one(options, device):
+    trainer = models.create_trainer(ModelConfig(), ENCODING, device, **options)
+    original, restored, fresh = (create_solver(trainer, SOURCE, CONFIG) for _ in range(3))
+    saved = run_round(original, trainer.create_parameters(0), 4, include_state=True)
+    restored.restore_state(saved.solver_state)
+    expected, actual, other = (
+        run_round(solver, saved.model, 5, include_state=True)
+        for solver in (original, restored, fresh)
+    )
+    np.testing.assert_allclose(actual.model, expected.model, atol=0 if device == "cpu" else 1e-5)
+    assert np.abs(other.model - expected.model).max() > 1e-3
+    # The state includes BatchNorm's integer counter.
+    assert device == "cuda" or actual.solver_state == expected.solver_state
+
+
+def test_state_of_another_optimizer_is_refused():
+    trainer = models.create_trainer(ModelConfig(), ENCODING)
+    solver = create_solver(trainer, SOURCE, CONFIG)
+    state = run_round(solver, trainer.create_parameters(0), include_state=True).solver_state
+    with pytest.raises(InputError, match=r"AdamW.*SGD"):
+        create_solver(trainer, SOURCE, TrainingConfig(optimizer="sgd")).restore_state(state)
+
+
+def test_non_finite_round_leaves_the_optimizer_usable(device):
+    trainer = models.create_trainer(ModelConfig(), ENCODING, device)
+    solver, model = create_solver(trainer, SOURCE, CONFIG), trainer.create_parameters(0)
+    assert not np.isfinite(run_round(solver, np.full_like(model, np.nan)).gradient).all()
+    assert np.isfinite(run_round(solver, model).model).all()
+
+
+def test_empty_shard_contributes_no_gradient():
+    trainer = models.create_trainer(ModelConfig(), ENCODING)
+    solver = create_solver(trainer, FullBatchSource(create_batch(ENCODING, 0)), CONFIG)
+    result = run_round(solver, trainer.create_parameters(0))
+    assert (result.loss, result.gradient.any()) == (0, False)
+
+
+@pytest.mark.parametrize(
+    "create_scheduler",
+    [
+        lambda optimizer: lr_scheduler.StepLR(optimizer, 3, 0.5),
+        lambda optimizer: lr_scheduler.OneCycleLR(optimizer, 1.0, total_steps=20),
+        lambda optimizer: lr_scheduler.LambdaLR(optimizer, lambda index: 1 / (1 + index)),
+        lambda optimizer: lr_scheduler.SequentialLR(
+            optimizer,
+            [lr_scheduler.LinearLR(optimizer), lr_scheduler.CosineAnnealingLR(optimizer, 15)],
+            [5],
+        ),
+    ],
+)
+def test_hyperparameters_depend_only_on_the_round(create_scheduler):
+    reference, optimizer = (torch.optim.Adam([nn.Parameter(torch.ones(1))]) for _ in range(2))
+    scheduler, expected = create_scheduler(reference), []
+    for _ in range(19):
+        expected.append((reference.param_groups[0]["lr"], reference.param_groups[0]["betas"]))
+        reference.step()
+        scheduler.step()
+    schedule, group = ClockSchedule(create_scheduler(optimizer)), optimizer.param_groups[0]
+    # A late start, a repeated round, a skip, and a clock that falls.
+    for schedule_round in (7, 8, 8, 15, 2, 0, 18):
+        schedule.set_round(schedule_round)
+        assert (group["lr"], group["betas"]) == expected[schedule_round]
+
+
+def test_scheduler_that_depends_on_the_loss_is_refused():
+    optimizer = torch.optim.Adam([nn.Parameter(torch.ones(1))])
+    with pytest.raises(InputError, match="ReduceLROnPlateau"):
+        ClockSchedule(lr_scheduler.ReduceLROnPlateau(optimizer))
+
+
+def create_aliased_module():
+    module = nn.Sequential(nn.Linear(2, 3), nn.Linear(3, 2))
+    module[1].weight = nn.Parameter(module[0].weight.T)
+    return module
+
+
+@pytest.mark.parametrize(
+    ("create_module", "message"),
+    [
+        (create_aliased_module, "share memory"),
+        (lambda: nn.Linear(2, 1).double(), "'weight' is torch.float64"),
+        (lambda: nn.LazyLinear(1), "uninitialized"),
+        (nn.ReLU, "no floating-point parameter"),
+    ],
+)
+def test_unsupported_module_is_refused(create_module, message):
+    with pytest.raises(InputError, match=message):
+        TorchTrainer(ModelConfig(), create_module)
+
+
+def test_output_of_the_wrong_shape_is_refused():
+    class TwoLogits(Logistic):
+        def forward(self, numeric, categorical):
+            return super().forward(numeric, categorical).repeat(1, 2)
+
+    trainer = TorchTrainer(ModelConfig(), TwoLogits)
+    with pytest.raises(InputError, match=r"returned shape \(64, 2\)"):
+        trainer.predict(trainer.create_parameters(0), SOURCE.batch)
