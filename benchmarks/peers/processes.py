@@ -1,0 +1,48 @@
+"""Forked processes. A fork starts in milliseconds, so no system pays for importing PyTorch."""
+
+import multiprocessing
+import os
+import signal
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from multiprocessing.process import BaseProcess
+from typing import Any
+
+_context = multiprocessing.get_context("fork")
+
+
+def start_process(function: Callable[..., object], *arguments: object) -> BaseProcess:
+    """Start `function` in a process group of its own."""
+    process = _context.Process(target=_run_in_group, args=(function, arguments))
+    process.start()
+    return process
+
+
+def kill_process(process: BaseProcess) -> None:
+    """Send SIGKILL to `process` and to the processes that it started."""
+    with suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+    process.kill()
+
+
+def call_in_processes(function: Callable[[Any], Any], items: Sequence[Any]) -> list[Any]:
+    """Map `function` over `items`, each in a fork, so the caller never starts a thread pool."""
+    pipes = []
+    for item in items:
+        receiver, sender = _context.Pipe(duplex=False)
+        process = _context.Process(target=lambda s=sender, i=item: s.send(function(i)))
+        process.start()
+        sender.close()
+        pipes.append((process, receiver))
+    try:
+        return [receiver.recv() for _, receiver in pipes]
+    finally:
+        for process, _ in pipes:
+            process.join()
+
+
+def _run_in_group(function: Callable[..., object], arguments: Sequence[object]) -> None:
+    os.setpgrp()
+    function(*arguments)
+    # Some peers leave threads and processes that delay a normal exit.
+    os._exit(0)
