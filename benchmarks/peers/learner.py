@@ -22,6 +22,7 @@ class Learner:
 
     def __init__(self, dataset: Dataset, settings: Settings, shards: list[Path]) -> None:
         torch.set_num_threads(settings.threads)
+        torch.set_flush_denormal(True)
         self.settings = settings
         self._schedule = TrainingConfig(rounds=settings.steps)
         self.module = dataset.trainer.create_module(dataset.trainer.create_parameters(0)).train()

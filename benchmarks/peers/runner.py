@@ -2,6 +2,7 @@
 
 import math
 import os
+import shutil
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -65,6 +66,8 @@ class Supervisor:
             for process in (*self._workers.values(), *self._services):
                 kill_process(process)
                 process.join()
+            if path := os.environ.get("PEERS_LOG"):
+                shutil.copy(self._trial.directory / "stderr.txt", path)
 
     @property
     def _is_down(self) -> bool:

@@ -16,7 +16,7 @@ _POLL_SECONDS = 0.002
 
 
 class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The tuned values of one system. Every system uses Adam with a warm-up and a linear decay.
+    """The tuned values of one system. Every system uses Adam with a warm-up and a quadratic decay.
 
     Attributes:
         steps: The length of the schedule, in steps of one worker. For hivemind, whose workers have

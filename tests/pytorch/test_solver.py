@@ -32,10 +32,10 @@ class Logistic(nn.Module):
         return self.numeric(numeric) + self.table(categorical).sum(dim=1) + self.offset[0]
 
 
-def run_round(solver, model, schedule_round=0, correction=None, include_state=False):
+def run_round(solver, model, schedule_round=0, correction=None, include_state=False, scale=1.0):
     correction = np.zeros_like(model) if correction is None else correction
     step_index = schedule_round * CONFIG.local_steps
-    task = StepTask(model.copy(), correction, schedule_round, step_index, include_state)
+    task = StepTask(model.copy(), correction, schedule_round, step_index, include_state, scale)
     return solver.run_steps(task)
 
 
@@ -52,8 +52,9 @@ def test_rounds_equal_those_of_the_numpy_solver(optimizer, is_sparse, local_step
     model = trainer.create_parameters(1)
     correction = 0.1 * trainer.create_parameters(2)
     original_correction = correction.copy()
-    for schedule_round in range(4):
-        actual, expected = (run_round(s, model, schedule_round, correction) for s in solvers)
+    # As in a job, the first round has no correction.
+    for index, (values, scale) in enumerate([(None, 1), (correction, 1), (correction, 0.5)]):
+        actual, expected = (run_round(s, model, index, values, scale=scale) for s in solvers)
         np.testing.assert_allclose(actual.model, expected.model, atol=1e-5)
         np.testing.assert_allclose(actual.gradient, expected.gradient, atol=1e-5)
         model = actual.model

@@ -48,7 +48,9 @@ class _RecordingHost(WorkerHost):
         self._worker = worker
         self._recorded: Publication | None = None
 
-    def report_progress(self, published: Publication | None, now: float) -> None:
+    def report_progress(
+        self, published: Publication | None, round_number: int | None, now: float
+    ) -> None:
         if published is None or (self._recorded and self._recorded.progress.is_finished):
             return
         if published.progress.is_finished:

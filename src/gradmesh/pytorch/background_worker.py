@@ -8,11 +8,14 @@ from pathlib import Path
 from queue import SimpleQueue
 
 from gradmesh.arrays import FloatVector
-from gradmesh.errors import GradmeshError
-from gradmesh.protocol.steps import StepResult, StepTask
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
 from gradmesh.runtime.driver import WorkerComponents, WorkerDriver
 from gradmesh.runtime.kit import Kit
 from gradmesh.runtime.worker import run_solver
+from gradmesh.storage.files import write_atomically
+
+_LAYOUT_FILE_NAME = "model-layout.txt"
 
 
 class _ThreadedDriver(WorkerDriver):
@@ -78,12 +81,16 @@ class BackgroundWorker:
     def _run_worker(
         self, kit: Kit, state_directory: Path, create_initial_model: Callable[[], FloatVector]
     ) -> None:
+        def open_solver(_: int) -> LocalSolver:
+            _record_layout(state_directory / _LAYOUT_FILE_NAME, kit.manifest.model_layout)
+            return self
+
         try:
             published = run_solver(
                 kit,
                 state_directory,
                 create_initial_model,
-                open_solver=lambda _: self,
+                open_solver,
                 save_result=lambda _: None,
                 create_driver=self._create_driver,
             )
@@ -102,3 +109,13 @@ class BackgroundWorker:
         if self._is_closed:
             self._request_stop()
         return driver
+
+
+def _record_layout(path: Path, layout: str) -> None:
+    if not path.exists():
+        write_atomically(path, layout.encode())
+    elif (recorded := path.read_text()) != layout:
+        raise InputError(
+            f"{path}: the state has the model layout {recorded}, but the module has {layout}; "
+            "create the same module, after the same torch.manual_seed"
+        )

@@ -104,19 +104,25 @@ class LocalSteps:
         """Consume each parameter's `grad` and step the optimizers. A missing one counts as zero."""
         self._remaining_step_count -= 1
         squared_norm = torch.zeros((), device=self._flat_module.device)
+        changes: dict[Tensor, Tensor] = {}
         for slot in self._slots:
             is_table = slot.parameter in self._table_directions
             direction = self._accumulate_table(slot) if is_table else self._correct_gradient(slot)
             if direction is not None:
-                values = direction.mul_(self._direction_scale).reshape(-1)
+                change = slot.correction
+                if self._direction_scale != 1.0:
+                    change = change.add(direction, alpha=self._direction_scale - 1)
+                    direction *= self._direction_scale
+                changes[slot.parameter] = change
+                values = direction.reshape(-1)
                 squared_norm += values.dot(values)
                 if slot.parameter in self._sparse_only:
                     direction = direction.to_sparse(1)
             slot.parameter.grad = direction
         # The protocol discards a round with a non-finite gradient, but not the optimizer's moments.
-        is_finite = math.isfinite(squared_norm)
-        for optimizer in self._optimizers:
-            if is_finite:
+        if math.isfinite(squared_norm):
+            for optimizer in self._optimizers:
+                _add_to_second_moments(optimizer, changes)
                 optimizer.step()
         for slot in self._slots:
             slot.parameter.grad = None
@@ -158,6 +164,20 @@ class LocalSteps:
         if slot.l2:
             slot.mean_gradient.add_(parameter, alpha=slot.l2 * weight)
         return torch.add(slot.mean_gradient, slot.correction, out=self._table_directions[parameter])
+
+
+def _add_to_second_moments(optimizer: Optimizer, changes: dict[Tensor, Tensor]) -> None:
+    """Make the next term of an Adam variant's second moment include the squared correction.
+
+    `gradmesh.training.optimizer.Optimizer.apply_step` does the same, and gives the reason.
+    """
+    for group in optimizer.param_groups:
+        if "betas" not in group or not (beta2 := float(group["betas"][1])):
+            continue
+        for parameter in group["params"]:
+            moment = optimizer.state.get(parameter, {}).get("exp_avg_sq")
+            if moment is not None and (change := changes.get(parameter)) is not None:
+                moment.addcmul_(change, change, value=(1 - beta2) / beta2)
 
 
 def _collect_parameters(optimizers: Sequence[Optimizer]) -> set[Tensor]:

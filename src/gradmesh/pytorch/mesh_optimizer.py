@@ -15,7 +15,6 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader
 
-from gradmesh.arrays import FloatVector
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.protocol.steps import StepTask
 from gradmesh.pytorch.background_worker import BackgroundWorker
@@ -23,9 +22,7 @@ from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.local_steps import LocalSteps
 from gradmesh.runtime.kit import load_kit
 from gradmesh.runtime.worker import get_worker_index
-from gradmesh.storage.files import write_atomically
 
-_LAYOUT_FILE_NAME = "model-layout.txt"
 _SIGN_SAMPLE_SIZE = 256
 
 
@@ -71,22 +68,16 @@ class MeshOptimizer:
         schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
         self._flat_module = FlatModule(module)
         self._steps = LocalSteps(
-            self._flat_module, self._optimizers, schedulers, job.training.local_steps
+            self._flat_module, self._optimizers, schedulers, job.training.min_local_steps
         )
         self._task: StepTask | None = None
         self._losses: list[Tensor | float] = []
         layout = _compute_model_fingerprint(self._flat_module)
         manifest = msgspec.structs.replace(worker_kit.manifest, model_layout=layout)
-
-        def create_initial_model() -> FloatVector:
-            # The worker calls this once it holds the lock of the state directory.
-            _record_layout(state_path / _LAYOUT_FILE_NAME, layout)
-            return self._flat_module.create_vector()
-
         self._worker = BackgroundWorker(
             dataclasses.replace(worker_kit, manifest=manifest),
             state_path,
-            create_initial_model,
+            self._flat_module.create_vector,
             self._steps.restore_state,
         )
         self._start_round()
@@ -172,13 +163,3 @@ def _compute_model_fingerprint(flat_module: FlatModule) -> str:
     for tensor in flat_module.get_tensors():
         digest.update(np.packbits((tensor.flatten()[:_SIGN_SAMPLE_SIZE] > 0).cpu().numpy()).data)
     return f"{flat_module.layout.compute_fingerprint()} with initial values {digest.hexdigest()}"
-
-
-def _record_layout(path: Path, layout: str) -> None:
-    if not path.exists():
-        write_atomically(path, layout.encode())
-    elif (recorded := path.read_text()) != layout:
-        raise InputError(
-            f"{path}: the state has the model layout {recorded}, but the module has {layout}; "
-            "create the same module, after the same torch.manual_seed"
-        )
