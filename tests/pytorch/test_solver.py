@@ -45,7 +45,9 @@ def run_round(solver, model, schedule_round=0, correction=None, include_state=Fa
 )
 def test_rounds_equal_those_of_the_numpy_solver(optimizer, is_sparse, local_steps, device):
     model_config = ModelConfig(l2=0.1)
-    config = TrainingConfig(rounds=10, local_steps=local_steps, optimizer=optimizer)
+    config = TrainingConfig(
+        rounds=10, local_steps=local_steps, optimizer=optimizer, learning_rate=0.05
+    )
     trainer = TorchTrainer(model_config, lambda: Logistic(is_sparse).to(device))
     reference = LogisticTrainer(model_config, ENCODING)
     solvers = [create_solver(t, SOURCE, config, 1.5) for t in (trainer, reference)]
