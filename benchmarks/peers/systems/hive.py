@@ -12,8 +12,8 @@ from benchmarks.peers.learner import ShardLearner
 from benchmarks.peers.trial import Worker
 
 RESTARTS_ALL_WORKERS = False
-_MATCHMAKING_SECONDS = {"small": 0.3, "large": 2.0}
-_AVERAGING_TIMEOUT_SECONDS = {"small": 3.0, "large": 30.0}
+_MATCHMAKING_SECONDS = {"small": 1.5, "large": 3.0}
+_AVERAGING_TIMEOUT_SECONDS = {"small": 10.0, "large": 60.0}
 
 
 class _OptimizerGroup(torch.optim.Optimizer):
@@ -49,7 +49,7 @@ def run_worker(worker: Worker) -> None:
             "request_timeout": matchmaking_seconds / 2,
             "target_group_size": trial.worker_count,
         },
-        tracker_opts={"min_refresh_period": 0.1, "default_refresh_period": 0.2},
+        tracker_opts={"min_refresh_period": 0.3, "default_refresh_period": 0.5},
     )
     if worker.attempt:
         optimizer.load_state_from_peers()
