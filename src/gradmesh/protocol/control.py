@@ -104,8 +104,6 @@ class ControlPlane:
     ) -> None:
         context, table = self._context, self._context.heartbeats
         decoded = table.decode(peer, update, now)
-        if context.verifier.is_distrusted(peer, now):
-            return
         offset = table.find_earlier_own_row(decoded)
         if offset is not None and not table.check_received_row(decoded, offset, now):
             return
@@ -120,7 +118,7 @@ class ControlPlane:
             table.known_round = max(table.known_round, int(pair["round"].max()))
             if find_forked_incarnation(pair) == context.state.incarnation:
                 raise StaleStateError("two starts have published different histories")
-        if context.phase == Phase.RECOVERING:
+        if context.phase == Phase.RECOVERING and not context.verifier.is_distrusted(peer, now):
             context.leave_recovery()
 
     def _check_incarnation(

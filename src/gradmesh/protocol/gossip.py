@@ -85,7 +85,11 @@ class GossipTable:
         )
 
     def decode(self, peer: int, update: TableUpdate, now: float) -> DecodedUpdate:
-        """Drop rows of unknown workers. Raise ValueError if `update` is malformed."""
+        """Drop rows of unknown workers, and those that a distrusted peer relays.
+
+        Raises:
+            ValueError: `update` is malformed.
+        """
         indexes = np.frombuffer(update.indexes, "<u2").astype(np.intp)
         rows = np.frombuffer(update.rows, self.rows.dtype)
         ages = np.frombuffer(update.ages, "<f4")
@@ -95,9 +99,10 @@ class GossipTable:
             )
         if is_vouched := update.strict_seconds > 0:
             self._verifier.follow_strict_mode(update.strict_seconds, now)
-        if indexes.max() >= len(self.rows):
-            is_known = indexes < len(self.rows)
-            indexes, rows, ages = indexes[is_known], rows[is_known], ages[is_known]
+        is_distrusted = self._verifier.is_distrusted(peer, now)
+        if is_distrusted or indexes.max() >= len(self.rows):
+            is_kept = indexes == peer if is_distrusted else indexes < len(self.rows)
+            indexes, rows, ages = indexes[is_kept], rows[is_kept], ages[is_kept]
         return DecodedUpdate(peer, is_vouched, indexes, rows, ages)
 
     def take(self, indexes: Indexes) -> Rows:
@@ -111,7 +116,7 @@ class GossipTable:
         is_newer = (incarnations == known_incarnations) & (rows["version"] > known["version"])
         is_newer |= incarnations > known_incarnations
         offsets = is_newer.nonzero()[0]
-        if not len(offsets) or self._verifier.is_distrusted(update.peer, now):
+        if not len(offsets):
             return False
         is_own = indexes[offsets] == self._own_index
         if is_own.any():

@@ -40,7 +40,7 @@ class RowVerifier:
         return max(0.0, self._strict_until - now)
 
     def is_distrusted(self, peer: int, now: float) -> bool:
-        """Return whether `peer` sent a forged row so recently that its tables are ignored."""
+        """Return whether `peer` sent a forged row so recently that only its own rows count."""
         return now < self._distrusted_until.get(peer, -math.inf)
 
     def follow_strict_mode(self, peer_seconds: float, now: float) -> None:

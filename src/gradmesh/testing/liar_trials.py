@@ -101,7 +101,9 @@ def run_trial(liar_type: type[liars.Liar], worker_count: int, rounds: int, seed:
     weights = np.array([state.model[len(liar_indexes) :] for state in disks])
     damaged_disks = [index for _, index in simulator.schedule.iterate_targets(DiskLoss)]
     report = check_history(history, damaged_disks=damaged_disks, liars=liar_indexes)
-    logs = [log for worker in honest for _, log in worker.events if log.event == "liar"]
+    logs = [
+        log for worker in honest for _, log in worker.events if log.event in ("liar", "accusation")
+    ]
     return Trial(
         seconds,
         clock_lead,

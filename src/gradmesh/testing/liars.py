@@ -268,6 +268,17 @@ class AuditLiar(Liar):
         header.audit_reports = self._alter_own_row(header.audit_reports, rows, "audit term", values)
 
 
+class AuditForger(Liar):
+    """Relays terms in which the other workers admit a huge outflow, to get them quarantined."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        if update := message.header.audit_reports:
+            rows = np.frombuffer(update.rows, self._context.audit_table.rows.dtype).copy()
+            is_forged = np.frombuffer(update.indexes, "<u2") != self._context.index
+            rows["sketch"][is_forged] = 1e6
+            message.header.audit_reports = replace(update, rows=rows.tobytes(), strict_seconds=0.0)
+
+
 LIAR_TYPES: tuple[type[Liar], ...] = (
     ClockForger,
     GradualClockForger,
@@ -288,4 +299,5 @@ LIAR_TYPES: tuple[type[Liar], ...] = (
     RefusalForger,
     RelayFlooder,
     AuditLiar,
+    AuditForger,
 )

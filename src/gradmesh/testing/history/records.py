@@ -26,9 +26,10 @@ class RecordSummarizer:
         self._clear_links(incarnation=0)
 
     def note_arrival(self, peer: int, body: Push | Receipt) -> None:
-        is_receipt = isinstance(body, Receipt)
-        if isinstance(body, Receipt) or body.share:
-            self._arrivals.setdefault((peer, body.sequence, body.checksum, is_receipt), body)
+        key = (peer, body.sequence, body.checksum, isinstance(body, Receipt))
+        known = self._arrivals.get(key)
+        if known is None or _is_query(known):
+            self._arrivals[key] = body
 
     def fingerprint_push(self, peer: int, push: Push) -> int | None:
         pending, share = self._pending.get(peer, (None, 0))
@@ -90,8 +91,11 @@ class RecordSummarizer:
         for peer, (receipt, generation) in checkpoint.inbound.items():
             if receipt != self._receipts.get(peer):
                 push = self._find_arrival((peer, receipt.sequence, receipt.checksum, False))
-                share = push.share if isinstance(push, Push) else b""
-                push = Push(receipt.sequence, receipt.checksum, generation, share)
+                if not isinstance(push, Push):
+                    push = Push(receipt.sequence, receipt.checksum, generation, b"")
+                elif receipt.fraction:
+                    # A refusal leaves the link's generation unchanged, so only its arrival has it.
+                    push = push._replace(generation=generation)
                 entries.append(self._apply_push(peer, push, receipt.fraction))
         return entries
 
@@ -107,7 +111,10 @@ class RecordSummarizer:
         return entries
 
     def _find_arrival(self, key: _ArrivalKey) -> Push | Receipt | None:
-        return self._earlier_arrivals.get(key) or self._arrivals.get(key)
+        earlier = self._earlier_arrivals.get(key)
+        return (
+            self._arrivals.get(key, earlier) if earlier is None or _is_query(earlier) else earlier
+        )
 
     def _log_push(self, peer: int, push: Push) -> Logged:
         share = fingerprint_share(push.share)
@@ -135,3 +142,7 @@ class RecordSummarizer:
         for table in (self._pending, self._settled_sequences, self._receipts):
             table.pop(peer, None)
         return Identified(peer, incarnation)
+
+
+def _is_query(body: Push | Receipt) -> bool:
+    return isinstance(body, Push) and not body.share
