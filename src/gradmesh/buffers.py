@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 MIN_POOLED_BYTES = 2**22
-_MAX_FREE_COUNT = 3
+_MAX_FREE_COUNT = 2
 # Capacities are rounded up to this many significant bits, so that a share, a delta and the residues
 # of one model usually have the same. Unwritten pages occupy no memory.
 _CLASS_BITS = 3

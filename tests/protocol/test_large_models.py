@@ -7,9 +7,11 @@ import numpy as np
 import pytest
 
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks
+from gradmesh.kernels.shares import decode_share, encode_share
+from gradmesh.protocol.accounts import PushSent
 from gradmesh.protocol.commits import CommitWriter
 from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.messages import Request, decode_message
+from gradmesh.protocol.messages import Generation, Push, Request, decode_message
 from gradmesh.protocol.settings import TrackingConfig
 from gradmesh.protocol.state import create_state, recover_state
 from gradmesh.testing.faults import DiskLoss, Kill, MessageFaults, Partition
@@ -148,13 +150,28 @@ def test_deltas_restore_the_published_model_and_accumulate_small_steps(size):
     for _ in range(6):
         record = writer.begin(Phase.TRAINING, has_round=True).record
         assert isinstance(record, Chunks) == (size == MIN_CHUNK_BYTES)
-        state.ledger.balance += 1
         records.append(bytes(record))
         published = writer.finish()
         writer.update_model((writer.take_exact_model() if records[1:] else state.model) + step)
     recovered = recover_state(records)
     assert recovered.model.tobytes() == published.model.tobytes()
     assert recovered.solver_state == b"moments"
-    assert not recovered.ledger.balance.any()
     assert len(records[-1]) < 1.02 * size + 200
     assert writer.take_exact_model() == pytest.approx(6 * step, rel=1e-5)
+
+
+@pytest.mark.parametrize("push_count", [1, 9])
+@pytest.mark.parametrize("is_read_early", [False, True])
+def test_a_checkpoint_in_flight_does_not_see_later_shares(push_count, is_read_early):
+    state = create_state("job", 0, np.zeros(MIN_CHUNK_BYTES, np.float32))
+    ledger, size = state.ledger, len(state.smoothed_gradient)
+    share = encode_share(np.ones(size), 8)
+    expected = -push_count * decode_share(share, size)
+    record = state.encode_checkpoint(gradient_bits=8)
+    for peer in range(push_count):
+        ledger.record(PushSent(peer, Push(1, 0, Generation(), 0, share)))
+    if is_read_early:
+        assert np.array_equal(ledger.balance, expected)
+    assert not recover_state([bytes(record)]).ledger.balance.any()
+    del record
+    assert np.array_equal(ledger.balance, expected)

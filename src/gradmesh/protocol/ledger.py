@@ -9,11 +9,13 @@ one, so the weight is conserved, refunded and retired like any other coordinate.
 """
 
 import struct
+import weakref
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
-from gradmesh.arrays import FixedVector
+from gradmesh.arrays import Buffer, FixedVector
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import (
     BLOCK_SIZE,
@@ -45,6 +47,8 @@ from gradmesh.protocol.messages import Generation, Push, Receipt
 
 WEIGHT_INDEX = -BLOCK_SIZE
 _PAST_SNAPSHOT_COUNT = 3
+# So many shares wait for a checkpoint to be written, before the balance is copied instead.
+_MAX_DEFERRED_COUNT = 4
 
 
 def compute_ledger_size(parameter_count: int) -> int:
@@ -61,7 +65,9 @@ class Ledger:
 
     def __init__(self, index: int, balance: FixedVector, accounts: Accounts) -> None:
         self.index = index
-        self.balance = balance
+        self._balance = balance
+        self._loan: weakref.ref[NDArray[np.uint8]] | None = None
+        self._deferred_parts: list[tuple[Buffer, Part]] = []
         self.balance_bits = 0
         self.balance_sketch = compute_sketch(balance)
         self._last_sketch: tuple[object, Sketch] = (None, Sketch())
@@ -73,12 +79,25 @@ class Ledger:
         return cls(index, np.zeros(size, np.int64), Accounts([(generation, 0)]))
 
     @property
+    def balance(self) -> FixedVector:
+        if self._deferred_parts:
+            self._apply_deferred_parts()
+        return self._balance
+
+    @property
     def generation(self) -> Generation:
         return self.accounts.history[-1][0]
 
     @property
     def snapshot_index(self) -> int:
         return self.accounts.snapshot.index if self.accounts.snapshot else 0
+
+    def lend_balance(self) -> memoryview:
+        """Return the balance's bytes without a copy. They stay unchanged while they are in use."""
+        self._apply_deferred_parts()
+        view = self._balance.view(np.uint8)
+        self._loan = weakref.ref(view)
+        return view.data
 
     def find_incident(self, generation: int) -> Incident | None:
         """Return an incident that may have left a remainder in `generation`."""
@@ -89,10 +108,10 @@ class Ledger:
         if part == NEGATED_SHARE:
             return -self.sketch_share(share)
         if part != WHOLE_SHARE:
-            return sketch_share(share, len(self.balance), part)
+            return sketch_share(share, len(self._balance), part)
         # A share is sketched once to decide on it, and again when its entry is applied.
         if self._last_sketch[0] is not share:
-            self._last_sketch = (share, sketch_share(share, len(self.balance)))
+            self._last_sketch = (share, sketch_share(share, len(self._balance)))
         return self._last_sketch[1]
 
     def record(self, entry: Entry) -> None:
@@ -116,7 +135,7 @@ class Ledger:
                 self.accounts.retired[self.generation.number] = compute_sketch(self.balance)
                 self.accounts.history.append((generation, position))
                 self.accounts.link_digest, self.accounts.link_flows = 0, {}
-                self.balance.fill(0)
+                self._balance, self._loan = np.zeros(len(self._balance), np.int64), None
                 self.balance_bits, self.balance_sketch = 0, Sketch()
             case SnapshotTaken():
                 self._take_snapshot(entry)
@@ -212,12 +231,25 @@ class Ledger:
         if incident not in self.accounts.incidents:
             self.accounts.incidents.append(incident)
 
+    @property
+    def _is_lent(self) -> bool:
+        return self._loan is not None and self._loan() is not None
+
+    def _apply_deferred_parts(self) -> None:
+        if self._is_lent:
+            self._balance = self._balance.copy()
+        for share, part in self._deferred_parts:
+            self.balance_bits = add_share(self._balance, share, part)
+        self._loan, self._deferred_parts = None, []
+
     def _credit(self, peer: int, push: Push, part: Part) -> Sketch:
         """Add `part` of a share to the balance of its generation, and return the part's sketch."""
         generation, retired = push.generation.number, self.accounts.retired
         sketch = self.sketch_share(push.share, part)
         if generation == self.generation.number:
-            self.balance_bits = add_share(self.balance, push.share, part)
+            self._deferred_parts.append((push.share, part))
+            if not self._is_lent or len(self._deferred_parts) > _MAX_DEFERRED_COUNT:
+                self._apply_deferred_parts()
             self.balance_sketch += sketch
             self._add_link_flow(self.accounts.link_flows, peer, sketch)
         else:

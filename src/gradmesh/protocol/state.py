@@ -119,7 +119,7 @@ class WorkerState:
         return encode_payload(commit, is_large=len(self.model) >= MIN_CHUNK_BYTES)
 
     def encode_checkpoint(self, gradient_bits: int) -> bytes | Chunks:
-        """The result stays valid while the state changes: only the balance needs a copy."""
+        """The result stays valid while the state changes."""
         return encode_payload(
             Checkpoint(
                 STATE_FORMAT_VERSION,
@@ -131,7 +131,7 @@ class WorkerState:
                 self.signed_amendments,
                 self.model.dtype.str,
                 view_bytes(self.model),
-                view_bytes(self.ledger.balance.copy()),
+                self.ledger.lend_balance(),
                 self.gradient_projection,
                 encode_share(self.smoothed_gradient, gradient_bits),
                 self.solver_state,

@@ -184,7 +184,7 @@ class AttackerCore(WorkerCore):
             if isinstance(entry, PushSent | PushReceived) and entry.push.share:
                 sign = _MISBOOKINGS.get((type(attack), type(entry)), 0)
                 if sign and entry.push.generation == ledger.generation:
-                    ledger.balance += sign * decode_share(entry.push.share, len(ledger.balance))
+                    ledger.balance[:] += sign * decode_share(entry.push.share, len(ledger.balance))
         self._inspected_entry = next(reversed(ledger.uncommitted_entries), None)
 
     def _conceal(self, attack: faults.LedgerAttack) -> None:
