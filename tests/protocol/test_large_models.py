@@ -169,6 +169,7 @@ def test_a_checkpoint_in_flight_does_not_see_later_shares(push_count, is_read_ea
     expected = -push_count * decode_share(share, size)
     record = state.encode_checkpoint(gradient_bits=8)
     for peer in range(push_count):
+        ledger.accounts.incarnations[peer] = 1
         ledger.record(PushSent(peer, Push(1, 0, Generation(), 0, share)))
     if is_read_early:
         assert np.array_equal(ledger.balance, expected)
