@@ -1,3 +1,8 @@
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
 from gradmesh.arrays import Buffer, FixedVector, FloatVector
 
 def add_difference(
@@ -28,6 +33,21 @@ def encode_share(
     mantissa_bits: int,
     /,
 ) -> None: ...
+def gather_rows(
+    rows: NDArray[Any], updated_at: NDArray[np.float64], indexes: NDArray[np.intp], now: float, /
+) -> tuple[bytes, bytes, bytes]: ...
+def merge_routine_rows(
+    rows: NDArray[Any],
+    updated_at: NDArray[np.float64],
+    is_unverified: NDArray[np.bool_],
+    indexes: bytes,
+    new_rows: bytes,
+    ages: bytes,
+    own_index: int,
+    now: float,
+    max_age: float,
+    /,
+) -> int: ...
 def sketch_share(
     share: Buffer, size: int, whole: int, fraction: int, projection_size: int, /
 ) -> tuple[int, bytes]: ...

@@ -103,6 +103,10 @@ class ControlPlane:
         self, peer: int, update: TableUpdate, header: Header, now: float
     ) -> None:
         context, table = self._context, self._context.heartbeats
+        is_quiet = not header.contradictions and context.phase != Phase.RECOVERING
+        is_trusted = not context.verifier.is_distrusted(peer, now)
+        if is_quiet and is_trusted and table.merge_if_routine(update, now):
+            return
         decoded = table.decode(peer, update, now)
         offset = table.find_earlier_own_row(decoded)
         if offset is not None and not table.check_received_row(decoded, offset, now):

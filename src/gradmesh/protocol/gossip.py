@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from gradmesh.kernels.rows import gather_rows
 from gradmesh.protocol.messages import TableUpdate
 from gradmesh.protocol.signatures import SIGNATURE_SIZE
 from gradmesh.protocol.verification import RowVerifier
@@ -77,12 +78,8 @@ class GossipTable:
             self.revision += 1
 
     def encode(self, indexes: Indexes, now: float) -> TableUpdate:
-        return TableUpdate(
-            indexes.astype("<u2").tobytes(),
-            self.rows.view(self._opaque_type)[indexes].tobytes(),
-            (now - self.updated_at[indexes]).astype("<f4").tobytes(),
-            self._verifier.get_strict_seconds(now),
-        )
+        fields = gather_rows(self.rows, self.updated_at, indexes, now)
+        return TableUpdate(*fields, self._verifier.get_strict_seconds(now))
 
     def decode(self, peer: int, update: TableUpdate, now: float) -> DecodedUpdate:
         """Drop rows of unknown workers, and those that a distrusted peer relays.

@@ -9,9 +9,11 @@ from enum import IntEnum
 import numpy as np
 from numpy.typing import NDArray
 
+from gradmesh.kernels.rows import merge_routine_rows
 from gradmesh.protocol.delivery import StaleStateError
 from gradmesh.protocol.gossip import DecodedUpdate, GossipTable, Indexes
 from gradmesh.protocol.membership import Membership
+from gradmesh.protocol.messages import TableUpdate
 from gradmesh.protocol.state import Progress
 from gradmesh.protocol.verification import RowVerifier
 
@@ -23,6 +25,7 @@ _BEAT_BITS = 24
 _SIGNING_INTERVAL_SECONDS = 0.004
 _SIGNING_INTERVAL_ROUNDS = 4
 
+# kernels/native/rows.h reads the first four fields.
 _ROW_TYPE = np.dtype(
     [
         ("incarnation", "<u8"),
@@ -126,6 +129,19 @@ class HeartbeatTable(GossipTable):
         ranks = np.arange(self._window_cursor, self._window_cursor + row_count)
         rotating = self.member_indexes.take(ranks, mode="wrap")
         return np.concatenate((self.clock_sample, (self._own_index, peer), rotating))
+
+    def merge_if_routine(self, update: TableUpdate, now: float) -> bool:
+        """Do what `merge` would, if nothing in `update` needs a check. Return whether it did."""
+        verifier = self._verifier
+        if update.strict_seconds > 0 or verifier.get_strict_seconds(now):
+            return False
+        changed_count = merge_routine_rows(
+            *(self.rows, self.updated_at, self._is_unverified),
+            *(update.indexes, update.rows, update.ages),
+            *(self._own_index, now, verifier.timeout_seconds / 2),
+        )
+        self.revision += changed_count > 0
+        return changed_count >= 0
 
     def find_earlier_own_row(self, update: DecodedUpdate) -> int | None:
         """Return the offset of this worker's row in `update`, if it claims an earlier start."""

@@ -4,10 +4,11 @@
 
 #include "deltas.h"
 #include "residues.h"
+#include "rows.h"
 #include "shares.h"
 #include "vectors.h"
 
-#define MAX_BUFFER_COUNT 4
+#define MAX_BUFFER_COUNT 6
 /* Below this size, taking the GIL back from a busy thread would cost more than the kernel. */
 #define MIN_RELEASE_SIZE (1 << 18)
 
@@ -23,8 +24,8 @@
 /* Receives the buffer arguments as vectors, and the numeric ones as doubles. */
 typedef PyObject *(*Function)(const Vector *vectors, const double *numbers);
 
-/* `signature` has one letter for each argument: f floats, i int64 values, b bytes, n a number.
- * A capital letter is a writable buffer. None is allowed, as an empty vector. */
+/* `signature` has one letter for each argument: f floats, i 64-bit values, b bytes, r records,
+ * n a number. A capital letter is a writable buffer. None is an empty vector. */
 static PyObject *call_function(
     Function function, const char *signature, PyObject *const *arguments, Py_ssize_t count
 ) {
@@ -43,6 +44,7 @@ static PyObject *call_function(
             vector_count++;
         } else if (PyObject_GetBuffer(arguments[i], buffer, flags) == 0) {
             Py_ssize_t item_bytes = kind == 'b' ? 1 : kind == 'f' && buffer->itemsize == 4 ? 4 : 8;
+            if (kind == 'r') item_bytes = MAX(buffer->itemsize, 1);
             vectors[vector_count++] = (Vector){buffer->buf, buffer->len / item_bytes, item_bytes};
             buffer_count++;
             if (buffer->itemsize != item_bytes) {
@@ -175,13 +177,49 @@ BIND(decode_residues, "FBbf") {
     Py_RETURN_NONE;
 }
 
+BIND(gather_rows, "riin") {
+    Table table = {vectors[0], (double *)vectors[1].data};
+    Py_ssize_t count = vectors[2].size, rows_bytes = count * table.rows.item_bytes;
+    REQUIRE(vectors[1].size == table.rows.size);
+    char *data = PyMem_Malloc(rows_bytes + 6 * count);
+    if (!data) return PyErr_NoMemory();
+    Update update = {count, data + rows_bytes + 4 * count, data, data + rows_bytes};
+    PyObject *result =
+        gather_rows(update, table, (UnalignedInt64 *)vectors[2].data, numbers[0])
+            ? Py_BuildValue("y#y#y#", update.indexes, 2 * count, data, rows_bytes, update.ages, 4 * count)
+            : PyErr_Format(PyExc_IndexError, "expected indexes below %zd", table.rows.size);
+    PyMem_Free(data);
+    return result;
+}
+
+BIND(merge_routine_rows, "RIBbbbnnn") {
+    Table table = {vectors[0], (double *)vectors[1].data, (uint8_t *)vectors[2].data};
+    Update update = {vectors[3].size / 2, vectors[3].data, vectors[4].data, vectors[5].data};
+    REQUIRE(table.rows.item_bytes >= (Py_ssize_t)sizeof(RowPrefix));
+    REQUIRE(vectors[1].size == table.rows.size && vectors[2].size == table.rows.size);
+    bool is_valid = update.count && vectors[3].size == 2 * update.count &&
+                    vectors[4].size == table.rows.item_bytes * update.count &&
+                    vectors[5].size == 4 * update.count && is_routine(table, update, numbers[0]);
+    return PyLong_FromLong(is_valid ? merge_rows(table, update, numbers[1], numbers[2]) : -1);
+}
+
 #define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}
 
 static PyMethodDef methods[] = {
-    METHOD(add_difference),  METHOD(add_share),       METHOD(apply_delta),
-    METHOD(convert_balance), METHOD(decode_residues), METHOD(encode_delta),
-    METHOD(encode_residues), METHOD(encode_share),    METHOD(sketch_share),
-    METHOD(sketch_vector),   METHOD(summarize_vector), {NULL},
+    METHOD(add_difference),
+    METHOD(add_share),
+    METHOD(apply_delta),
+    METHOD(convert_balance),
+    METHOD(decode_residues),
+    METHOD(encode_delta),
+    METHOD(encode_residues),
+    METHOD(encode_share),
+    METHOD(gather_rows),
+    METHOD(merge_routine_rows),
+    METHOD(sketch_share),
+    METHOD(sketch_vector),
+    METHOD(summarize_vector),
+    {NULL},
 };
 
 static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_native", NULL, 0, methods};
