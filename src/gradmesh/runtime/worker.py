@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 import signal
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -193,6 +194,9 @@ def limit_threads(thread_count: int) -> None:
     for pool in ThreadpoolController().lib_controllers:
         if pool.num_threads != thread_count:
             pool.set_num_threads(thread_count)
+    # OpenMP's limit holds for the calling thread only. PyTorch applies its own to every new thread.
+    if torch := sys.modules.get("torch"):
+        torch.set_num_threads(thread_count)
 
 
 def _create_step_planner(job: Job, parameter_count: int) -> StepPlanner | None:
