@@ -23,6 +23,8 @@ class Member(Struct, frozen=True):
     is_dialable: bool = True
     address: str | None = None
     public_key: bytes = b""
+    # Multiplies the worker's influence limit, unless `influence.allowances` names the worker.
+    allowance: float = 1.0
 
 
 class Amendment(Struct, frozen=True):

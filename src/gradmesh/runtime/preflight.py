@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from gradmesh.audit.schedule_report import ScheduleReport, analyze_schedule, check_mixing
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import iterate_batches
@@ -15,6 +17,7 @@ from gradmesh.data.statistics import ShardStatistics, compute_statistics, merge_
 from gradmesh.errors import InputError
 from gradmesh.job import Job, load_job
 from gradmesh.protocol.membership import Member, Membership, Site
+from gradmesh.runtime.allowances import compute_allowances
 from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.statistics_file import find_statistics_files, read_statistics
@@ -69,6 +72,11 @@ def check_job(
         row_counts=tuple(shard.row_count for shard in shards),
         encoding=encoding,
         model_layout=layout.compute_fingerprint(),
+    )
+    weights = [manifest.compute_objective_weight(shard.row_count) for shard in shards]
+    allowances = compute_allowances(shards, weights, job.influence.limit)
+    manifest = replace(
+        manifest, members=tuple(replace(m, allowance=allowances[m.index]) for m in members)
     )
     if statistics_directory is None and job.data.holdout is not None:
         with prefix_errors(f"{job_path}: data.holdout"):

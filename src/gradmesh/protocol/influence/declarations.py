@@ -41,6 +41,7 @@ class DeclarationMonitor:
         self._quarantine = quarantine
         self._scales: deque[InfluenceScale] = deque(maxlen=_SCALE_HISTORY_LENGTH)
         self._scale_snapshot_index = 0
+        self._largest_limit = math.inf
         self._checked_snapshots = np.zeros(0, np.int64)
         self._offences: dict[int, tuple[int, float]] = {}
         self._admitted_norms: dict[int, float] = {}
@@ -52,9 +53,7 @@ class DeclarationMonitor:
     @property
     def max_outflow_norm(self) -> float:
         """The largest net outflow that an honest worker can have, or infinity if it is unknown."""
-        config = self._context.settings.influence
-        limit = ACCUSATION_LIMIT * config.limit * max([1.0, *config.allowances.values()])
-        return limit * max((scale.norm for scale in self._scales), default=math.inf)
+        return self._largest_limit * max((scale.norm for scale in self._scales), default=math.inf)
 
     def has_declared(self, worker: int) -> bool:
         """Return whether `worker` has published a term for every snapshot that is a period old."""
@@ -143,6 +142,7 @@ class DeclarationMonitor:
         gradients = np.nan_to_num(terms["gradient_projection"]).astype(np.float64)
         self._limiter.scale = InfluenceScale(reported, gradients)
         self._scales.append(self._limiter.scale)
+        self._largest_limit = ACCUSATION_LIMIT * max(map(self._limiter.get_limit, members.tolist()))
 
     def _update_model_spread(self) -> None:
         context, rows = self._context, self._context.audit_table.rows

@@ -8,6 +8,8 @@ import numpy as np
 
 from gradmesh.kernels.vectors import PROJECTION_SIZE
 from gradmesh.protocol.influence.scale import InfluenceScale, Projection
+from gradmesh.protocol.membership import Membership
+from gradmesh.protocol.settings import InfluenceConfig
 
 # Each limit is a multiple of `influence.limit`, the score to which a worker limits its gradient.
 _LINK_LIMIT = 1.0
@@ -29,17 +31,19 @@ class FlowLimiter:
         scale: None until enough workers have declared their gradients.
     """
 
-    def __init__(self, index: int, limit: float, allowances: dict[int, float]) -> None:
+    def __init__(self, index: int, config: InfluenceConfig, membership: Membership) -> None:
         self._index = index
-        self._limit = limit
-        self._allowances = allowances
+        self._config = config
+        self._membership = membership
         self._recent_flows: dict[int, tuple[Projection, int]] = {}
         self._largest_gradient_norm = 0.0
         self._mean_clip_factor = 1.0
         self.scale: InfluenceScale | None = None
 
     def get_limit(self, worker: int) -> float:
-        return self._limit * self._allowances.get(worker, 1.0)
+        member = self._membership.members.get(worker)
+        allowance = self._config.allowances.get(worker, member.allowance if member else 1.0)
+        return self._config.limit * allowance
 
     def limit_link(self, peer: int, share: Projection, position: int, max_fraction: float) -> float:
         """Return the fraction of `share` to accept from `peer`, and count that as accepted."""

@@ -19,6 +19,7 @@ from gradmesh.protocol.online_audit import Expectation, FailedSnapshot
 from gradmesh.protocol.status import LIMITED_WEIGHT, AccusationReason
 
 _UPDATE_INTERVAL_ROUNDS = 4
+_SUSTAINED_LIMIT_ROUNDS = 150
 
 
 class InfluenceGuard:
@@ -28,13 +29,13 @@ class InfluenceGuard:
         config = context.settings.influence
         self._context = context
         self._board = BulletinBoard(context.index)
-        self._flows = FlowLimiter(context.index, config.limit, config.allowances)
+        self._flows = FlowLimiter(context.index, config, context.membership)
         self._pulls = PullLimiter(config.limit)
         self._quarantine = Quarantine(context, self._board)
         self._statements = StatementChecker(context, self._board, self._quarantine)
         self._declarations = DeclarationMonitor(context, self._flows, self._quarantine)
         self._updated_at_position = -_UPDATE_INTERVAL_ROUNDS
-        self._is_limited = False
+        self._limited_round_count = 0
         self._audit_revision = 0
 
     @property
@@ -124,10 +125,11 @@ class InfluenceGuard:
             smoothed_gradient *= factor
         config = context.settings.tracking
         state.effective_weight = self._flows.compute_effective_weight(config.smoothing)
-        if state.effective_weight < LIMITED_WEIGHT and not self._is_limited:
-            message = "this worker's gradient is far outside the others, so it is under-weighted"
+        is_limited = state.effective_weight < LIMITED_WEIGHT
+        self._limited_round_count = self._limited_round_count + 1 if is_limited else 0
+        if self._limited_round_count == _SUSTAINED_LIMIT_ROUNDS:
+            message = f"this worker's data counts with weight {state.effective_weight:.2f}"
             context.log("limited", f"{message}; see influence.allowances", is_warning=True)
-        self._is_limited = state.effective_weight < LIMITED_WEIGHT + 0.05 * self._is_limited
         outflow = -state.ledger.balance_sketch.convert_values()[:-1]
         share = config.push_fraction * (factor * gradient - outflow)
         return self._flows.limit_outflow(outflow, share)

@@ -1,0 +1,30 @@
+from types import SimpleNamespace
+
+import numpy as np
+
+from gradmesh.runtime.allowances import compute_allowances
+
+
+def compute_for_rates(rates, weights=None):
+    shards = [SimpleNamespace(row_count=10_000, positive_count=rate * 10_000) for rate in rates]
+    return compute_allowances(shards, weights or [1.0] * len(rates), limit=3.0)
+
+
+def test_ordinary_shards_get_no_allowance():
+    assert compute_for_rates([0.02] * 20) == [1.0] * 20
+    assert compute_for_rates(np.geomspace(0.01, 0.05, 20)) == [1.0] * 20
+
+
+def test_only_the_hotspot_gets_an_allowance_that_covers_its_gradient():
+    *others, hotspot = compute_for_rates([0.015] * 19 + [0.15])
+    assert others == [1.0] * 19
+    # The hotspot's gradient balances those of the 19 others.
+    assert 3.0 * hotspot > 19
+
+
+def test_claimed_statistics_cannot_buy_an_unbounded_allowance():
+    assert max(compute_for_rates([0.001] * 99 + [1.0])) == 10
+
+
+def test_large_shard_gets_an_allowance_under_row_weighting():
+    assert compute_for_rates([0.02] * 20, [0.5] * 19 + [10.5])[-1] * 3.0 > 21
