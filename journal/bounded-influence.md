@@ -1,0 +1,88 @@
+# Bounded influence
+
+Problem: 5% of the workers run changed code. The tracker integrates whatever they push, so a limit on each
+message is not enough: a small forged share in every round grows without bound. The defence is on by
+default, so it must not change an honest job. Figures are from the simulator, with 20 workers in two sites,
+600 rounds, generated fraud data and one seed. attack-results.md has the independent evaluation.
+
+## Who adds up a worker's net outflow
+
+| Option | Why not |
+|---|---|
+| Counterparties gossip a sketch of each link | About 9 KB a round at 900 workers and growing with n; a lying counterparty frames an honest worker. On paper |
+| Both ends sign every transfer | Four signature operations a round, about 25% of a 1 ms round. On paper |
+| Each receiver tests its own links statistically | A bias below 0.8 of the share noise passes, and reaches the limit in 50 rounds. On paper |
+| An approximate sum of smoothed declarations | Its noise at 20 workers is as large as the bias that matters, and false alarms would cause resets. On paper |
+| Each worker declares its own, in its audit term | Chosen |
+
+The audit term already is the net outflow, and the exact audit already fails unless all terms are true.
+So a liar either declares a large outflow, which convicts it by its own signature, or fails the audit. Only
+then do workers publish link statements, so the cost that grows with n is paid only under attack. The two
+ends of a link agree exactly at a consistent snapshot, so an honest worker never accuses an honest one on a
+statement, and a quarantine needs more accusers than there can be liars.
+
+## The scale
+
+Net outflows restart from zero at each reset, so the scale comes from the declared gradients. At the
+optimum of 12 generated problems (8 to 100 workers, both models), the largest honest gradient norm was 1.1
+to 2.4 times the 90th percentile. The directional ratio (a gradient's norm over the 88th percentile of the
+others along it) had a median of 1.0 to 1.8, a 90th percentile of 2.1 to 3.6 and a maximum of 2.5 to 8.2. A
+fixed directional limit of 3 would therefore have limited honest workers in 9 of the 12. The ratio is
+divided by its own 90th percentile instead. A Mahalanobis norm would be convex and cheaper, but on paper it
+admits about four times the bias in one direction, and colluders inflate the covariance.
+
+## Pulled models: the first limit was wrong
+
+The first limit on a peer's displacement was three times the recent local steps. On fraud data it looked
+fine: +0.02% without an attack, and at most +1.3% under the model attacks. The fuzzer then ran the weight
+test with it, and 5 of 52 seeds ended with the sites apart (weights off by 27% and 111%). A site that only
+follows has a tracker near zero, so its steps vanish, so the limit vanishes, while it is still far from the
+others. Nothing local tells that site from a liar.
+
+The terms now carry a projection of the model, and the scale is the distance from the median model that
+more than 5% of the workers reach. An attack raises that spread, but a victim moves by about a quarter of it
+for each lying neighbor, so the feedback is stable.
+
+| Limit on the decaying sum of displacements | Honest pulls clipped | Loss under model scaling |
+|---|---|---|
+| 3 x recent steps | 0.7% | -0.13% |
+| 1.5 x spread | 13% | -0.04% |
+| 3 x spread (chosen) | see attack-results.md | |
+
+If at most 10% of the members are the only source of models, they are not limited. There is nothing to
+compare them with, and limiting them stalls the job.
+
+## The limit on a link
+
+| Limit, as a part of `influence.limit` | Honest pushes clipped | Late-cancelling | Silent forger | Fuzzer |
+|---|---|---|---|---|
+| 0.25 | 5.7% | +0.76% | +1.28% | One topology with few gateways oscillated, and honest workers were quarantined |
+| 1 (chosen) | 0.3% | +2.64% | +3.95% | No accusation in 28 seeds |
+
+Other changes lie between the two rows, so they do not isolate this one. Holding mass back does not move the
+fixed point, and the wrong guess was that it is therefore free. It adds delay, and delay makes the loop
+through the gateways unstable.
+
+## False quarantines, and what removed each
+
+- Below 20 members, one accuser was a quorum. The defence is now off there; 5% is less than one worker.
+- A balance that was within the limit stayed while the scale fell. That now causes a reset, not an accusation.
+- A worker with a new disk compared its empty links with statements about its old incarnation. Link flows are
+  now keyed by incarnation.
+- A quarantined forger kept failing the audit with its own terms, and caused a reset every 100 rounds. Its
+  terms are now left out, and refused pushes do not count in the closure digest.
+
+## Hotspots
+
+One honest worker of 20 with ten times the fraud rate of the rest has 19 times their gradient. It limited
+itself to a weight of 0.21, and the predicted fraud rate was 22% too low. An alarm is no fix for a wrong
+default. The shard statistics show the hotspot before training, so provisioning grants the allowance, up to
+10. The price: a site that lies in its statistics, or an attacker on a hotspot, gets that larger limit.
+
+## Open
+
+- The projection is public and fixed. A bias in its null space is invisible to the limits. The audit's
+  checksum notices forged mass there, but nothing attributes it, and a truthfully booked one passes.
+- A forger that blames one link has one accuser for each failed audit, and one that blames a colluder has
+  none. Resets still remove the mass, but the forger is quarantined only if its declared outflow grows.
+- Quarantine drops the attacker's data. If it held most of the fraud, that alone costs 3.9%.
