@@ -25,7 +25,7 @@ statement, and a quarantine needs more accusers than there can be liars.
 
 Net outflows restart from zero at each reset, so the scale comes from the declared gradients. At the
 optimum of 12 generated problems (8 to 100 workers, both models), the largest honest gradient norm was 1.1
-to 2.4 times the 90th percentile. The directional ratio (a gradient's norm over the 88th percentile of the
+to 2.3 times the 90th percentile. The directional ratio (a gradient's norm over the 88th percentile of the
 others along it) had a median of 1.0 to 1.8, a 90th percentile of 2.1 to 3.6 and a maximum of 2.5 to 8.2. A
 fixed directional limit of 3 would therefore have limited honest workers in 9 of the 12. The ratio is
 divided by its own 90th percentile instead. A Mahalanobis norm would be convex and cheaper, but on paper it
