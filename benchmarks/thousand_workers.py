@@ -19,9 +19,9 @@ from local_runs import find_pids, query_run, start_training, sum_cpu_seconds, su
 
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.protocol.heartbeats import Phase
-from gradmesh.training.config import TrainingConfig
 
 SITE_COUNT = 6
+LOCAL_STEPS = 2
 # One period of the routing schedule, after which a worker has met all its peers.
 WARM_UP_ROUNDS = 250
 TIMEOUT_SECONDS = 400
@@ -37,7 +37,8 @@ COSTS = (
 def write_job(directory, worker_count):
     job_path = generate_dataset(directory, worker_count=worker_count, row_count=2000 * worker_count)
     with job_path.open("a") as file:
-        file.write('[model]\nkind = "mlp"\nhidden_sizes = [48]\n[training]\nrounds = 100_000\n')
+        file.write('[model]\nkind = "mlp"\nhidden_sizes = [48]\n')
+        file.write(f"[training]\nrounds = 100_000\nlocal_steps = {LOCAL_STEPS}\n")
         for site, indexes in enumerate(np.array_split(range(worker_count), SITE_COUNT)):
             file.write(f'[[sites]]\nname = "site-{site}"\nworkers = {len(indexes)}\n')
     return job_path
@@ -54,7 +55,7 @@ def wait_until(condition):
 def read_counters(rows, pids):
     """Return the time, worker-rounds, CPU seconds, bytes sent and bytes written so far."""
     sent_bytes = int(Path("/proc/net/dev").read_text().partition("lo:")[2].split()[0])
-    round_count = rows["step_index"].sum() / TrainingConfig().local_steps
+    round_count = rows["step_index"].sum() / LOCAL_STEPS
     counters = [time.monotonic(), round_count, sum_cpu_seconds(pids), sent_bytes]
     return np.array([*counters, sum_field(pids, "io", "write_bytes")])
 
