@@ -15,17 +15,21 @@ COMMAND = (sys.executable, "-m", "gradmesh")
 
 @contextmanager
 def start_training(job_path, *options):
-    """Yield the run once its directory is set up, and stop it afterward."""
+    """Yield the run, and a function that waits for a condition while `train` is running."""
     run = RunDirectory(job_path.parent / "run")
     with (job_path.parent / "train.txt").open("w") as output:
         arguments = [*COMMAND, "train", job_path, "--output-directory", run.path, *options]
         launcher = subprocess.Popen(arguments, stdout=output, stderr=output)
-    try:
-        while not run.is_set_up:
+
+    def wait_until(condition):
+        while not condition():
             if launcher.poll() is not None:
-                raise RuntimeError(f"train failed: {Path(output.name).read_text()}")
-            time.sleep(0.05)
-        yield run
+                raise RuntimeError(f"train has exited: {Path(output.name).read_text()}")
+            time.sleep(0.1)
+
+    try:
+        wait_until(lambda: run.is_set_up)
+        yield run, wait_until
     finally:
         launcher.terminate()
         launcher.wait()

@@ -81,7 +81,7 @@ def soak_processes(seconds, samples):
         )
         faults_path = job_path.with_name("faults.toml")
         faults_path.write_text(format_faults(PROCESS_ROUNDS))
-        with start_training(job_path, "--faults", faults_path) as run:
+        with start_training(job_path, "--faults", faults_path) as (run, _):
             start, rows = time.monotonic(), run.process_table.rows[:PROCESS_COUNT]
             for index in range(1, SAMPLE_COUNT + 1):
                 time.sleep(max(0, start + seconds * index / SAMPLE_COUNT - time.monotonic()))

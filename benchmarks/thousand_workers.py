@@ -24,7 +24,6 @@ SITE_COUNT = 6
 LOCAL_STEPS = 2
 # One period of the routing schedule, after which a worker has met all its peers.
 WARM_UP_ROUNDS = 250
-TIMEOUT_SECONDS = 400
 MAX_COST_RATIO = 1.3
 COSTS = (
     "CPU ms a worker-round",
@@ -42,14 +41,6 @@ def write_job(directory, worker_count):
         for site, indexes in enumerate(np.array_split(range(worker_count), SITE_COUNT)):
             file.write(f'[[sites]]\nname = "site-{site}"\nworkers = {len(indexes)}\n')
     return job_path
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"the workers did not get there within {TIMEOUT_SECONDS} s")
-        time.sleep(0.1)
 
 
 def read_counters(rows, pids):
@@ -70,7 +61,7 @@ def measure_cluster(worker_count, seconds):
     with tempfile.TemporaryDirectory() as directory:
         job_path = write_job(Path(directory), worker_count)
         start = time.monotonic()
-        with start_training(job_path) as run:
+        with start_training(job_path) as (run, wait_until):
             rows = run.process_table.rows[:worker_count]
             wait_until(lambda: (rows["phase"] >= Phase.TRAINING).all())
             start_seconds = time.monotonic() - start
