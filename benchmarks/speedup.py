@@ -46,7 +46,8 @@ TOPOLOGIES = {
 }
 NOISE_DIMENSION = 2048
 NOISE_STEP_SIZE = 0.05
-NOISE_START_ROUND = 30
+# Workers of a large cluster join over the first few dozen rounds.
+FIRST_MEASURED_ROUND = 80
 NOISE_DECAY_ROUNDS = 120
 FEATURE_COUNT = 127
 BATCH_SIZE = 8
@@ -85,7 +86,7 @@ def measure_node_counts(topology, worker_count, rounds):
 
     The noise stops early, so that the sum of the mean models has all of its effect.
     """
-    noisy_rounds = range(NOISE_START_ROUND, rounds - NOISE_DECAY_ROUNDS)
+    noisy_rounds = range(FIRST_MEASURED_ROUND, rounds - NOISE_DECAY_ROUNDS)
     create_worker_solver = partial(NoisySolver, noisy_rounds)
     scenario = create_scenario(
         topology, worker_count, 2 * rounds, NOISE_DIMENSION, create_worker_solver
@@ -94,13 +95,15 @@ def measure_node_counts(topology, worker_count, rounds):
     workers = simulator.workers.values()
     while (position := 2 * rounds * simulator.progress) < rounds:
         simulator.step()
-        if position >= NOISE_START_ROUND:
+        if position >= FIRST_MEASURED_ROUND:
             means.append(np.mean([worker.core.published.model for worker in workers], axis=0))
-    average = np.mean(means, axis=0) * (rounds - NOISE_START_ROUND) / len(noisy_rounds)
+    average = np.mean(means, axis=0) * (rounds - FIRST_MEASURED_ROUND) / len(noisy_rounds)
     traces = {worker.index: worker.core.get_trace() for worker in workers}
     return (
         analyze_schedule(scenario.settings, simulator.membership).effective_node_count,
-        measure_applied_weights(traces, scenario.settings.tracking).effective_node_count,
+        measure_applied_weights(
+            traces, scenario.settings.tracking, FIRST_MEASURED_ROUND
+        ).effective_node_count,
         1 / (len(noisy_rounds) * np.mean(average**2)),
     )
 

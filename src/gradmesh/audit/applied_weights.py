@@ -50,11 +50,11 @@ class _Sensitivity:
 
 
 def measure_applied_weights(
-    traces: Mapping[int, bytes], config: TrackingConfig
+    traces: Mapping[int, bytes], config: TrackingConfig, first_round: int = 0
 ) -> AppliedWeights | None:
-    """Return None if the traces, by worker index, have too few rounds in common."""
+    """Return None if the traces, by worker index, have too few rounds from `first_round`."""
     events = {index: list(EVENT_FORMAT.iter_unpack(trace)) for index, trace in traces.items()}
-    window = _select_rounds(events)
+    window = _select_rounds(events, first_round)
     if len(window) < _MIN_ROUND_COUNT:
         return None
     totals, square_sum = dict.fromkeys(events, 0.0), 0.0
@@ -71,7 +71,7 @@ def measure_applied_weights(
     )
 
 
-def _select_rounds(events: dict[int, list[_Event]]) -> range:
+def _select_rounds(events: dict[int, list[_Event]], first_round: int) -> range:
     """Return the older part of the rounds that the traces of 90% of the workers cover."""
     rounds = (
         [number for operation, _, number, _ in worker_events if operation == Operation.STEP]
@@ -80,7 +80,7 @@ def _select_rounds(events: dict[int, list[_Event]]) -> range:
     spans = [(numbers[0], numbers[-1]) for numbers in rounds if numbers]
     if not spans:
         return range(0)
-    first = sorted(first for first, _ in spans)[len(spans) * 9 // 10] + 1
+    first = max(first_round, sorted(first for first, _ in spans)[len(spans) * 9 // 10] + 1)
     last = statistics.median_low(last for _, last in spans)
     return range(first, last - int((last - first) * _UNMIXED_FRACTION))
 
