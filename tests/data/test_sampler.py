@@ -1,3 +1,5 @@
+import threading
+
 import numpy as np
 import pytest
 
@@ -26,8 +28,12 @@ LAYOUTS = {
 @pytest.fixture
 def create_sampler(tmp_path, write_file):
     """Return a factory for samplers over one shard, whose only feature is the row index."""
+    samplers = []
 
     def create_for_layout(layout, *, is_label_sorted=False, seed=0, has_cache=True):
+        # The cache directory belongs to one sampler at a time.
+        for sampler in samplers:
+            sampler.close()
         name, row_group_size, max_row_count = LAYOUTS[layout]
         if not (tmp_path / name).exists():
             rows = np.arange(ROW_COUNT)
@@ -35,9 +41,11 @@ def create_sampler(tmp_path, write_file):
             write_file(name, {"row": rows, "label": labels}, row_group_size=row_group_size)
         cache = tmp_path / "cache" if has_cache else None
         memory_bytes = max_row_count * ROW_BYTES
-        return ShardSampler(
-            tmp_path / name, ENCODING, BATCH_SIZE, seed, cache, memory_bytes=memory_bytes
+        path = tmp_path / name
+        samplers.append(
+            ShardSampler(path, ENCODING, BATCH_SIZE, seed, cache, memory_bytes=memory_bytes)
         )
+        return samplers[-1]
 
     return create_for_layout
 
@@ -96,6 +104,20 @@ def test_first_batch_decodes_only_one_segment(create_sampler, monkeypatch):
     )
     create_sampler("segments-in-memory").read_batch(0)
     assert 0 < sum(row_counts) < ROW_COUNT / 5
+
+
+@pytest.mark.parametrize("layout", ["segments-in-memory", "segments-in-cache"])
+def test_later_segments_are_decoded_on_another_thread(create_sampler, layout, monkeypatch):
+    sampler = create_sampler(layout)
+    sampler.read_batch(0)
+    threads, pack_rows = set(), sampler_module.pack_rows
+    monkeypatch.setattr(
+        sampler_module,
+        "pack_rows",
+        lambda batch: threads.add(threading.current_thread()) or pack_rows(batch),
+    )
+    read_rows(sampler, range(1, 2 * EPOCH_STEP_COUNT))
+    assert threads and threading.current_thread() not in threads
 
 
 def test_restart_reuses_the_cache(create_sampler, monkeypatch):

@@ -28,7 +28,7 @@ class MeanTrainer:
         time.sleep(float(Path("delay").read_text()))
         if Path(f"crash-{index}").exists():
             os.kill(os.getpid(), signal.SIGKILL)
-        gradient = parameters - batch.numeric[0]
+        gradient = parameters - batch.numeric.mean(axis=0)
         if Path(f"diverge-{index}").exists():
             gradient *= np.nan
         return float(gradient @ gradient) / 2, gradient

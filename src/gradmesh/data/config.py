@@ -23,6 +23,7 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
         standardize: False uses numeric columns as they are.
         max_bucket_count: The largest number of hash buckets for one categorical column.
         weighting: Whether each worker or each row has equal weight in the objective.
+        rescan_seconds: The time between two scans of a directory shard for new files.
     """
 
     shards: str | tuple[str, ...]
@@ -34,6 +35,7 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     standardize: bool = True
     max_bucket_count: Annotated[int, msgspec.Meta(ge=2, le=2**30)] = 4096
     weighting: Literal["workers", "rows"] = "workers"
+    rescan_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=10_000_000)] = 10.0
 
     def __post_init__(self) -> None:
         self.get_roles()

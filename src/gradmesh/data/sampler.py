@@ -5,16 +5,19 @@ position `s * batch_size`. The sequence is a concatenation of epochs, each of wh
 once. An epoch consists of segments, which are decoded from the shard, and a segment consists of
 windows, which are shuffled in memory. A shard that fits in memory is one segment of one window.
 Each random choice is seeded by its position alone, so no state has to survive a restart.
-journal/shuffling.md compares the alternatives.
+The next segment and window load on other threads. journal/shuffling.md compares the alternatives.
 """
 
 import itertools
 import tempfile
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from concurrent.futures import CancelledError
 from functools import partial
 from pathlib import Path
 from shutil import rmtree
+from threading import Event
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -24,6 +27,7 @@ from numpy.typing import NDArray
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import translate_read_errors
+from gradmesh.data.prefetch import Prefetcher
 from gradmesh.data.reader import encode_file
 from gradmesh.data.row_cache import BLOCK_ROW_COUNT, CacheFile, Rows, pack_rows, unpack_rows
 from gradmesh.data.segments import StratifiedPartition, plan_segments
@@ -39,6 +43,21 @@ _SEGMENT_STREAM, _WINDOW_STREAM, _ROW_STREAM = range(3)
 _Sources = list[tuple[Path, list[int] | None]]
 
 
+class _Segment(NamedTuple):
+    positions: range
+    rows: Rows | CacheFile
+
+
+class _Window(NamedTuple):
+    positions: range
+    rows: Rows
+    order: NDArray[np.int64]
+
+    def take_rows(self, position: int, stop: int) -> Rows:
+        start = self.positions.start
+        return self.rows.take(self.order[position - start : stop - start], axis=0)
+
+
 class ShardSampler:
     """A `BatchSource` over the file or directory `path`.
 
@@ -46,6 +65,8 @@ class ShardSampler:
         cache_directory: A directory private to this sampler, used only if the shard exceeds
             `memory_bytes`. The default is a temporary directory, which a restart cannot reuse.
         memory_bytes: The budget for encoded rows. The order of a larger shard depends on it.
+        files: The files to read, instead of all that `path` has.
+        cancellation: Once it is set, decoding raises `CancelledError`. `close` sets it.
     """
 
     def __init__(
@@ -57,6 +78,8 @@ class ShardSampler:
         cache_directory: Path | None = None,
         *,
         memory_bytes: int = DEFAULT_MEMORY_BYTES,
+        files: Sequence[Path] | None = None,
+        cancellation: Event | None = None,
     ) -> None:
         self._path = path
         self._encoding = encoding
@@ -66,97 +89,93 @@ class ShardSampler:
         self._seed = seed % 2**64
         self._cache_directory = cache_directory
         self._max_row_count = max(memory_bytes // (4 * self._width), batch_size)
-        files = list_files(path)
+        files = list_files(path) if files is None else files
         self._row_groups, self._segment_count = plan_segments(
             files, encoding.label, self._max_row_count
         )
-        self._segment_positions = range(0)
-        self._window_positions = range(0)
-        self._segment: Rows | CacheFile
+        self._cancellation = cancellation or Event()
+        self._all_rows: Rows | CacheFile | None = None
         if self._segment_count == 1:
-            self._segment = self._load_segment([(file, None) for file in files])
-            self.row_count = len(self._segment)
+            self._all_rows = self._load_rows([(file, None) for file in files])
+            self.row_count = len(self._all_rows)
         else:
             self.row_count = sum(group.row_count for group in self._row_groups)
+        is_in_memory = isinstance(self._all_rows, np.ndarray)
+        self._segments = Prefetcher(self._load_segment, is_enabled=self._segment_count > 1)
+        self._windows = Prefetcher(self._load_window, is_enabled=not is_in_memory)
 
     def read_batch(self, step_index: int) -> Batch:
         """Return the minibatch for `step_index`: the whole shard if it has too few rows."""
-        if self.row_count <= self._batch_size and isinstance(self._segment, np.ndarray):
-            return unpack_rows(self._segment, self._numeric_count)
+        if self.row_count <= self._batch_size and isinstance(self._all_rows, np.ndarray):
+            return unpack_rows(self._all_rows, self._numeric_count)
         position = step_index * self._batch_size
         stop = position + self._batch_size
         parts = []
         while position < stop:
-            if position not in self._window_positions:
-                self._select_window(position)
-            start = self._window_positions.start
-            indices = self._window_order[position - start : stop - start]
-            parts.append(self._window_rows.take(indices, axis=0))
-            position += len(indices)
+            parts.append(self._windows.get_part(position).take_rows(position, stop))
+            position += len(parts[-1])
         rows = parts[0] if len(parts) == 1 else np.concatenate(parts)
         return unpack_rows(rows, self._numeric_count)
+
+    def close(self) -> None:
+        """End the prefetching, so that nothing writes to the cache directory any more."""
+        self._cancellation.set()
+        self._windows.close()
+        self._segments.close()
 
     def _create_generator(self, stream: int, position: int) -> np.random.Generator:
         return np.random.default_rng([stream, *divmod(position, 2**32), self._seed])
 
-    def _select_window(self, position: int) -> None:
-        # Release the previous window first, and stay consistent if loading fails.
-        self._window_positions, self._window_rows = range(0), np.empty((0, 0), np.int32)
-        if position not in self._segment_positions:
-            self._select_segment(position)
-        positions = self._segment_positions
-        if isinstance(self._segment, CacheFile):
+    def _load_window(self, position: int) -> _Window:
+        positions, rows = self._segments.get_part(position)
+        if isinstance(rows, CacheFile):
             block_count = -(-len(positions) // BLOCK_ROW_COUNT)
             window_count = -(-len(positions) * _WINDOWS_PER_BUDGET // self._max_row_count)
             generator = self._create_generator(_WINDOW_STREAM, positions.start)
             partition = StratifiedPartition(block_count, window_count, generator)
             sizes = partition.compute_part_sizes(BLOCK_ROW_COUNT, len(positions))
             index, positions = _locate_part(sizes, positions.start, position)
-            self._window_rows = self._segment.read_blocks(partition.get_items(index).tolist())
-        else:
-            self._window_rows = self._segment
+            rows = rows.read_blocks(partition.get_items(index).tolist())
         generator = self._create_generator(_ROW_STREAM, positions.start)
-        self._window_order = generator.permutation(len(positions))
-        self._window_positions = positions
+        return _Window(positions, rows, generator.permutation(len(positions)))
 
-    def _select_segment(self, position: int) -> None:
-        epoch_start = position - position % self.row_count
-        if self._segment_count == 1:
-            self._segment_positions = range(epoch_start, epoch_start + self.row_count)
-            return
-        self._segment_positions, self._segment = range(0), self._window_rows
+    def _load_segment(self, position: int) -> _Segment:
+        epoch_index = position // self.row_count
+        epoch_start = epoch_index * self.row_count
+        if self._all_rows is not None:
+            return _Segment(range(epoch_start, epoch_start + self.row_count), self._all_rows)
         generator = self._create_generator(_SEGMENT_STREAM, epoch_start)
         partition = StratifiedPartition(len(self._row_groups), self._segment_count, generator)
         row_counts = np.array([group.row_count for group in self._row_groups])
         sizes = [row_counts[partition.get_items(i)].sum() for i in range(self._segment_count)]
         index, positions = _locate_part(np.array(sizes), epoch_start, position)
         groups = [self._row_groups[item] for item in partition.get_items(index)]
-        self._segment = self._load_segment(
-            [
-                (file, [group.index for group in file_groups])
-                for file, file_groups in itertools.groupby(groups, lambda group: group.file)
-            ]
-        )
-        if len(self._segment) != len(positions):
+        sources: _Sources = [
+            (file, [group.index for group in file_groups])
+            for file, file_groups in itertools.groupby(groups, lambda group: group.file)
+        ]
+        # Consecutive segments alternate between two caches, because both are in use.
+        rows = self._load_rows(sources, str((epoch_index * self._segment_count + index) % 2))
+        if len(rows) != len(positions):
             raise GradmeshError(f"{self._path}: a file changed during training; restart the worker")
-        self._segment_positions = positions
+        return _Segment(positions, rows)
 
-    def _load_segment(self, sources: _Sources) -> Rows | CacheFile:
+    def _load_rows(self, sources: _Sources, cache_name: str = "") -> Rows | CacheFile:
         """Return the rows of `sources`: in memory if they fit, otherwise in the cache."""
-        if self._cache_directory and len(cache := self._open_cache(sources)):
+        if self._cache_directory and len(cache := self._open_cache(sources, cache_name)):
             return cache
-        chunks = _read_sources(sources, self._encoding)
+        chunks = _read_sources(sources, self._encoding, self._cancellation)
         loaded, row_count = [np.empty((0, self._width), np.int32)], 0
         for chunk in chunks:
             loaded.append(chunk)
             row_count += len(chunk)
             if row_count > self._max_row_count:
-                cache = self._open_cache(sources)
+                cache = self._open_cache(sources, cache_name)
                 cache.write_rows(itertools.chain(loaded, chunks))
                 return cache
         return np.concatenate(loaded)
 
-    def _open_cache(self, sources: _Sources) -> CacheFile:
+    def _open_cache(self, sources: _Sources, cache_name: str) -> CacheFile:
         if self._cache_directory is None:
             self._cache_directory = Path(tempfile.mkdtemp(prefix="gradmesh-"))
             weakref.finalize(self, rmtree, self._cache_directory, ignore_errors=True)
@@ -168,13 +187,19 @@ class ShardSampler:
                 status = file.stat()
             identity = (str(file.resolve()), status.st_size, status.st_mtime_ns, row_groups)
             digest.update(ascii(identity).encode())
-        read_source = partial(_read_sources, sources, self._encoding)
-        return CacheFile(self._cache_directory, digest.hexdigest(), self._width, read_source)
+        read_source = partial(_read_sources, sources, self._encoding, self._cancellation)
+        directory = self._cache_directory / cache_name
+        return CacheFile(directory, digest.hexdigest(), self._width, read_source)
 
 
-def _read_sources(sources: _Sources, encoding: FeatureEncoding) -> Iterator[Rows]:
+def _read_sources(
+    sources: _Sources, encoding: FeatureEncoding, cancellation: Event
+) -> Iterator[Rows]:
     for file, row_groups in sources:
-        yield from map(pack_rows, encode_file(file, encoding, row_groups=row_groups))
+        for batch in encode_file(file, encoding, row_groups=row_groups):
+            if cancellation.is_set():
+                raise CancelledError
+            yield pack_rows(batch)
     # The allocator would keep the decoding buffers, in each of up to 1,000 processes.
     pa.default_memory_pool().release_unused()
 

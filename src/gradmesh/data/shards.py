@@ -9,6 +9,8 @@ from gradmesh.errors import InputError
 
 # Names of metadata, checksum and lock files from Spark, Hadoop, operating systems and Excel.
 _METADATA_PREFIXES = (".", "_", "~$")
+# Names under which programs write a file before they rename it.
+_TEMPORARY_SUFFIXES = (".tmp", ".part", ".partial", ".crdownload", ".filepart", "._COPYING_")
 
 
 def find_shards(config: DataConfig, base_directory: Path) -> list[Path]:
@@ -29,7 +31,7 @@ def list_files(shard: Path) -> list[Path]:
     if not shard.is_dir():
         raise InputError(f"{shard}: no such file or directory; correct the path")
     try:
-        children = _sort_data_paths(list(shard.iterdir()))
+        children = sort_data_paths(list(shard.iterdir()))
     except OSError as error:
         raise InputError(f"{shard}: {error.strerror}; check the directory's permissions") from None
     return [file for child in children for file in list_files(child)]
@@ -39,7 +41,7 @@ def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
     if (base_directory / pattern).exists():
         return [base_directory / pattern]
     names = glob.glob(pattern, root_dir=base_directory, recursive=True)
-    matches = _sort_data_paths([base_directory / name for name in names])
+    matches = sort_data_paths([base_directory / name for name in names])
     if not matches:
         raise InputError(
             f"data.shards: {pattern!r} matches no file in {base_directory}; "
@@ -48,12 +50,17 @@ def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
     return matches
 
 
-def _sort_data_paths(paths: list[Path]) -> list[Path]:
+def sort_data_paths(paths: list[Path]) -> list[Path]:
     def compute_sort_key(path: Path) -> tuple[list[str | int], Path]:
         parts = re.split(r"([0-9]+)", str(path))
         return [int(part) if index % 2 else part for index, part in enumerate(parts)], path
 
-    data_paths = (path for path in paths if not path.name.startswith(_METADATA_PREFIXES))
+    data_paths = (
+        path
+        for path in paths
+        if not path.name.startswith(_METADATA_PREFIXES)
+        and not path.name.endswith(_TEMPORARY_SUFFIXES)
+    )
     return sorted(data_paths, key=compute_sort_key)
 
 

@@ -96,7 +96,10 @@ def _check_run(job_path: Path, job: Job, run: RunDirectory) -> None:
 def _create_record(
     job_path: Path, shards: list[Path], known_files: dict[str, FileFingerprint]
 ) -> RunRecord:
-    """Describe `shards`. A file whose size and modification time are known is not read again."""
+    """Describe `shards`. A file whose size and modification time are known is not read again.
+
+    Files that a directory shard has gained are left out: its worker validates them.
+    """
     directory = job_path.parent
 
     def get_name(path: Path) -> str:
@@ -106,6 +109,7 @@ def _create_record(
         get_name(file): _fingerprint_file(file, known_files.get(get_name(file)))
         for shard in shards
         for file in list_files(shard)
+        if not known_files or file == shard or get_name(file) in known_files
     }
     names = [get_name(shard) for shard in shards]
     return RunRecord(job_directory=os.path.realpath(directory), shards=names, files=files)

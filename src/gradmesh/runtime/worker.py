@@ -7,15 +7,18 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import uvloop
 from threadpoolctl import ThreadpoolController
 
 from gradmesh.arrays import FloatVector
+from gradmesh.data.batch import BatchSource
+from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import InputError
 from gradmesh.job import Job
@@ -82,13 +85,14 @@ def run_worker(
     trainer = create_checked_trainer(manifest)
     limit_threads(thread_count)
 
-    def open_solver(step_index: int) -> LocalSolver:
-        sampler = create_sampler(
-            manifest, index, data_path, state_directory / _CACHE_DIRECTORY_NAME
-        )
-        # A shard that does not fit the encoding must fail before the worker joins.
-        sampler.read_batch(step_index)
-        return create_worker_solver(manifest, trainer, sampler, kit.get_row_count(index))
+    @contextmanager
+    def open_solver(step_index: int, event_log: EventLog) -> Iterator[LocalSolver]:
+        with closing(_open_shard(manifest, index, data_path, state_directory, event_log)) as shard:
+            # A shard that does not fit the encoding must fail before the worker joins.
+            shard.read_batch(step_index)
+            if isinstance(shard, GrowingShard):
+                shard.start_scanning(manifest.job.data.rescan_seconds)
+            yield create_worker_solver(manifest, trainer, shard, kit.get_row_count(index))
 
     return run_solver(
         kit,
@@ -112,7 +116,7 @@ def run_solver(
     kit: Kit,
     state_directory: Path,
     create_initial_model: Callable[[], FloatVector],
-    open_solver: Callable[[int], LocalSolver],
+    open_solver: Callable[[int, EventLog], AbstractContextManager[LocalSolver]],
     save_result: Callable[[Publication], None],
     *,
     host: WorkerHost | None = None,
@@ -125,12 +129,13 @@ def run_solver(
     with (
         closing(CommitLog(DirectoryDisk(state_directory))) as commit_log,
         closing(EventLog(state_directory, index)) as event_log,
+        ExitStack() as resources,
     ):
         try:
             observer = create_observer(index)
             state = load_state(commit_log, manifest.job_id, index, create_initial_model, observer)
             write_manifest(state_directory, kit)
-            solver = open_solver(state.progress.step_index)
+            solver = resources.enter_context(open_solver(state.progress.step_index, event_log))
             if state.solver_state is not None:
                 solver.restore_state(state.solver_state)
             host.wait_for_start()
@@ -175,15 +180,21 @@ def create_checked_trainer(manifest: Manifest) -> Trainer:
 
 
 def create_sampler(
-    manifest: Manifest, index: int, data_path: Path, cache_directory: Path | None = None
+    manifest: Manifest,
+    index: int,
+    data_path: Path,
+    cache_directory: Path | None = None,
+    **options: Any,
 ) -> ShardSampler:
     training = manifest.job.training
     seed = training.seed * _SEED_STRIDE + index
-    return ShardSampler(data_path, manifest.encoding, training.batch_size, seed, cache_directory)
+    return ShardSampler(
+        data_path, manifest.encoding, training.batch_size, seed, cache_directory, **options
+    )
 
 
 def create_worker_solver(
-    manifest: Manifest, trainer: Trainer, sampler: ShardSampler, row_count: int
+    manifest: Manifest, trainer: Trainer, sampler: BatchSource, row_count: int
 ) -> LocalSolver:
     weight = manifest.compute_objective_weight(row_count)
     return create_solver(trainer, sampler, manifest.job.training, weight)
@@ -197,6 +208,18 @@ def limit_threads(thread_count: int) -> None:
     # OpenMP's limit holds for the calling thread only. PyTorch applies its own to every new thread.
     if torch := sys.modules.get("torch"):
         torch.set_num_threads(thread_count)
+
+
+def _open_shard(
+    manifest: Manifest, index: int, path: Path, state_directory: Path, event_log: EventLog
+) -> ShardSampler | GrowingShard:
+    create = partial(create_sampler, manifest, index, path)
+    cache_directory = state_directory / _CACHE_DIRECTORY_NAME
+    if not path.is_dir():
+        return create(cache_directory)
+    return GrowingShard(
+        path, manifest.encoding, create, state_directory, cache_directory, event_log.write_event
+    )
 
 
 def _create_step_planner(job: Job, parameter_count: int) -> StepPlanner | None:

@@ -1,0 +1,190 @@
+"""A directory shard whose files change during training.
+
+The batch of a step depends only on the seed, the step and the file set that `FileHistory` gives
+for that step. A thread validates new files and loads the next sampler, so training never waits for
+them. journal/growing-shards.md compares the alternatives.
+"""
+
+import logging
+import shutil
+from collections.abc import Callable
+from concurrent.futures import CancelledError
+from pathlib import Path
+from threading import Event, Lock, Thread
+from typing import NamedTuple
+
+import xxhash
+
+from gradmesh.data.batch import Batch
+from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.file_history import FileHistory, FileSet, read_file_versions
+from gradmesh.data.file_scanner import FileScanner
+from gradmesh.data.sampler import ShardSampler
+from gradmesh.data.shards import list_files, sort_data_paths
+from gradmesh.errors import GradmeshError
+
+_HISTORY_FILE_NAME = "shard-files.json"
+_MAX_LISTED_NAMES = 5
+
+# Takes the name of an event, its message and its level.
+EventWriter = Callable[[str, str, int], None]
+
+
+class _Selection(NamedTuple):
+    files: FileSet
+    sampler: ShardSampler
+    cache_directory: Path
+
+
+class GrowingShard:
+    """A `BatchSource` over the directory `path`. Call `read_batch` before any scan.
+
+    Args:
+        create_sampler: `ShardSampler` with all arguments bound but `cache_directory`, `files` and
+            `cancellation`.
+        state_directory: Holds the file history.
+        cache_directory: A directory private to this object.
+    """
+
+    def __init__(
+        self,
+        path: Path,
+        encoding: FeatureEncoding,
+        create_sampler: Callable[..., ShardSampler],
+        state_directory: Path,
+        cache_directory: Path,
+        write_event: EventWriter,
+    ) -> None:
+        self._path = path
+        self._create_sampler = create_sampler
+        self._cache_directory = cache_directory
+        self._write_event = write_event
+        self._history = FileHistory(state_directory / _HISTORY_FILE_NAME)
+        self._closed = Event()
+        self._scanner = FileScanner(path, encoding, self._report_rejection, self._closed)
+        # Held while a selection loads or is replaced, which includes all changes to the cache.
+        self._lock = Lock()
+        self._thread: Thread | None = None
+        self._selection: _Selection | None = None
+        self._next_selection: _Selection | None = None
+        self._selected_steps = range(0)
+        self._step_index = 0
+        self._scan_problem = ""
+        self._cancellation = Event()
+
+    @property
+    def row_count(self) -> int:
+        """The number of rows that the latest batch was drawn from."""
+        return self._selection.sampler.row_count if self._selection else 0
+
+    def read_batch(self, step_index: int) -> Batch:
+        self._step_index = step_index
+        if self._next_selection is not None or step_index not in self._selected_steps:
+            with self._lock:
+                self._update_selection()
+        assert self._selection is not None
+        try:
+            return self._selection.sampler.read_batch(step_index)
+        except GradmeshError:
+            with self._lock:
+                files = self._selection.files & self._read_versions(self._selection.files)
+                if not files or files == self._selection.files:
+                    raise
+                self._select_files(self._load_files(files))
+        return self.read_batch(step_index)
+
+    def start_scanning(self, interval_seconds: float) -> None:
+        """Call `scan_directory` periodically on another thread, until `close`."""
+
+        def scan_periodically() -> None:
+            while not self._closed.wait(interval_seconds):
+                self.scan_directory()
+
+        self._thread = Thread(target=scan_periodically, name="scanner")
+        self._thread.start()
+
+    def scan_directory(self) -> None:
+        """Prepare a changed file set, which the next `read_batch` starts to use."""
+        if self._next_selection is not None:
+            return
+        accepted_files = self._history.get_files()
+        try:
+            files = self._scanner.scan_files(accepted_files)
+            if accepted_files and not files:
+                raise GradmeshError(f"{self._path} has no valid file; check that it is mounted")
+            with self._lock:
+                if files != accepted_files == self._history.get_files():
+                    self._next_selection = self._load_files(files)
+            self._scan_problem = ""
+        except CancelledError:
+            pass
+        except GradmeshError as error:
+            if self._scan_problem != str(error):
+                message = f"{error}. Training continues on the previous files."
+                self._write_event("shard_scan_failed", message, logging.WARNING)
+            self._scan_problem = str(error)
+
+    def close(self) -> None:
+        self._closed.set()
+        self._cancellation.set()
+        if self._thread:
+            self._thread.join()
+        for selection in filter(None, (self._selection, self._next_selection)):
+            selection.sampler.close()
+
+    def _update_selection(self) -> None:
+        if self._next_selection is not None:
+            self._select_files(self._next_selection)
+            return
+        files = self._history.get_files(self._step_index)
+        # A copy of a shard has other modification times. The scanner validates it again.
+        sizes = {(file.name, file.size) for file in self._read_versions(files)}
+        kept_files = frozenset(file for file in files if (file.name, file.size) in sizes)
+        if self._history.is_empty or (files and not kept_files):
+            kept_files = read_file_versions(self._path, list_files(self._path))
+        self._select_files(self._load_files(kept_files))
+
+    def _load_files(self, files: FileSet) -> _Selection:
+        paths = sort_data_paths([self._path / file.name for file in files])
+        identity = ascii(sorted((file.name, file.size, file.modified_ns) for file in files))
+        cache_directory = self._cache_directory / xxhash.xxh3_64_hexdigest(identity.encode())
+        self._cancellation = cancellation = Event()
+        if self._closed.is_set():
+            raise CancelledError
+        try:
+            sampler = self._create_sampler(cache_directory, files=paths, cancellation=cancellation)
+            sampler.read_batch(self._step_index)
+        except GradmeshError:
+            shutil.rmtree(cache_directory, ignore_errors=True)
+            raise
+        return _Selection(files, sampler, cache_directory)
+
+    def _select_files(self, selection: _Selection) -> None:
+        previous_files, is_first = self._history.get_files(self._step_index), self._history.is_empty
+        if is_first or selection.files != previous_files:
+            self._history.record_files(0 if is_first else self._step_index, selection.files)
+        if not is_first and selection.files != previous_files:
+            self._report_change(previous_files, selection)
+        for other in filter(None, (self._selection, self._next_selection)):
+            if other is not selection:
+                other.sampler.close()
+        self._selection, self._next_selection = selection, None
+        self._selected_steps = self._history.find_unchanged_steps(self._step_index)
+        for directory in set(self._cache_directory.glob("*")) - {selection.cache_directory}:
+            shutil.rmtree(directory, ignore_errors=True)
+
+    def _read_versions(self, files: FileSet) -> FileSet:
+        return read_file_versions(self._path, (self._path / file.name for file in files))
+
+    def _report_change(self, previous_files: FileSet, selection: _Selection) -> None:
+        added = sorted(file.name for file in selection.files - previous_files)
+        removed = sorted(file.name for file in previous_files - selection.files)
+        message = f"{self._path}: {selection.sampler.row_count} rows from step {self._step_index}"
+        for verb, names in (("added", added), ("removed", removed)):
+            if names:
+                message += f"; {verb} {len(names)} files: {', '.join(names[:_MAX_LISTED_NAMES])}"
+        self._write_event("shard_changed", message, logging.WARNING if removed else logging.INFO)
+
+    def _report_rejection(self, problem: str) -> None:
+        message = f"{problem}. The file is not used until it changes."
+        self._write_event("file_rejected", message, logging.WARNING)

@@ -1,0 +1,184 @@
+import gzip
+import logging
+import shutil
+from functools import partial
+
+import numpy as np
+import pytest
+
+from gradmesh.data.encoding import FeatureEncoding, NumericFeature
+from gradmesh.data.growing_shard import GrowingShard
+from gradmesh.data.sampler import ShardSampler
+from gradmesh.errors import InputError
+
+BATCH_SIZE = 100
+FILE_ROW_COUNT = 2000
+ENCODING = FeatureEncoding(
+    label="label", positive_rate=0.5, numeric_features=(NumericFeature(name="row"),)
+)
+MEMORY_BYTES = {"memory": 1 << 20, "cache": 8000}
+
+
+def create_columns(file_index):
+    rows = file_index * FILE_ROW_COUNT + np.arange(FILE_ROW_COUNT)
+    return {"row": rows, "label": rows % 2}
+
+
+@pytest.fixture
+def events():
+    return []
+
+
+@pytest.fixture(params=MEMORY_BYTES)
+def open_shard(request, tmp_path, write_file, events):
+    """Return a function that starts, or restarts, a shard whose first file exists."""
+    write_file("shard/0.parquet", create_columns(0), row_group_size=20)
+    shards = []
+
+    def restart_shard(step_index=0, name="shard"):
+        if shards:
+            shards.pop().close()
+        path, state, memory_bytes = tmp_path / name, tmp_path / "state", MEMORY_BYTES[request.param]
+        create = partial(ShardSampler, path, ENCODING, BATCH_SIZE, 0, memory_bytes=memory_bytes)
+        shard = GrowingShard(
+            path, ENCODING, create, state, state / "cache", lambda *event: events.append(event)
+        )
+        shards.append(shard)
+        shard.read_batch(step_index)
+        return shard
+
+    yield restart_shard
+    for shard in shards:
+        shard.close()
+
+
+def read_rows(shard, steps):
+    return np.array([shard.read_batch(step).numeric[:, 0] for step in steps]).astype(int)
+
+
+def find_used_files(shard, first_step):
+    rows = read_rows(shard, range(first_step, first_step + 120))
+    return set(np.unique(rows // FILE_ROW_COUNT).tolist())
+
+
+def scan_twice(shard):
+    shard.scan_directory()
+    shard.scan_directory()
+
+
+def test_new_files_of_any_format_join_the_epochs(open_shard, write_file, events, tmp_path):
+    shard = open_shard()
+    write_file("shard/day=2/1.csv.gz", dict(reversed(create_columns(1).items())))
+    write_file("shard/2.csv", {name.upper(): 1.0 * v for name, v in create_columns(2).items()})
+    write_file("shard/3.csv.part", create_columns(3))
+    shard.scan_directory()
+    assert find_used_files(shard, 0) == {0}
+    shard.scan_directory()
+    epoch = read_rows(shard, range(120, 180))
+    np.testing.assert_array_equal(np.sort(epoch.ravel()), np.arange(3 * FILE_ROW_COUNT))
+    ((name, message, level),) = events
+    assert (name, level) == ("shard_changed", logging.INFO)
+    assert "6000 rows from step 120; added 2 files" in message
+    assert len(list(tmp_path.glob("state/cache/*"))) <= 1
+
+
+@pytest.mark.parametrize("restart_step", [0, 29, 30, 45, 60])
+def test_batches_after_a_crash_equal_those_of_an_unbroken_run(open_shard, write_file, restart_step):
+    shard, expected = open_shard(), []
+    for index in range(3):
+        expected.extend(read_rows(shard, range(30 * index, 30 * index + 30)))
+        write_file(f"shard/{index + 1}.parquet", create_columns(index + 1), row_group_size=20)
+        scan_twice(shard)
+    assert np.max(expected) // FILE_ROW_COUNT == 2
+    actual = read_rows(open_shard(restart_step), range(restart_step, 90))
+    np.testing.assert_array_equal(actual, expected[restart_step:])
+
+
+def test_a_copied_shard_gives_the_same_batches(open_shard, tmp_path):
+    expected = read_rows(open_shard(), range(60))
+    shutil.copytree(tmp_path / "shard", tmp_path / "copy", copy_function=shutil.copy)
+    shard = open_shard(10, "copy")
+    scan_twice(shard)
+    np.testing.assert_array_equal(read_rows(shard, range(10, 60)), expected[10:])
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "cause"),
+    [
+        ("1.parquet", b"PAR1\x15\x04 secret", "corrupt, truncated"),
+        ("1.csv.gz", gzip.compress(b"row,label\n" + b"7,1\n" * 9000)[:-20], "corrupt, truncated"),
+        ("1.csv", b"label,row\n1,2001\n0,20", "no line break"),
+        ("1.csv", b"row,label\n2000,1\nsecret,0\n", "column 'row', data row 2"),
+        ("1.csv", b"secret,label\n2000,1\n", "no column named 'row'"),
+    ],
+    ids=["parquet", "gzip", "last-line", "value", "column"],
+)
+def test_an_invalid_file_is_reported_once_and_changes_no_batch(
+    open_shard, write_file, tmp_path, events, name, content, cause
+):
+    expected = read_rows(open_shard(), range(40))
+    (tmp_path / "shard" / name).write_bytes(content)
+    shard = open_shard()
+    scan_twice(shard)
+    scan_twice(shard)
+    np.testing.assert_array_equal(read_rows(shard, range(40)), expected)
+    ((event, message, level),) = events
+    assert (event, level) == ("file_rejected", logging.WARNING)
+    assert name in message and cause in message and "secret" not in message
+
+    write_file(f"shard/{name}", create_columns(1))
+    scan_twice(shard)
+    assert find_used_files(shard, 40) == {0, 1}
+
+
+def test_a_file_is_not_used_while_it_grows(open_shard, tmp_path, events):
+    shard, text = open_shard(), "row,label\n"
+    for row in range(FILE_ROW_COUNT, FILE_ROW_COUNT + 5):
+        text += f"{row},1\n"
+        (tmp_path / "shard/1.csv").write_text(text)
+        shard.scan_directory()
+        shard.read_batch(0)
+        assert (shard.row_count, events) == (FILE_ROW_COUNT, [])
+    shard.scan_directory()
+    shard.read_batch(1)
+    assert shard.row_count == FILE_ROW_COUNT + 5
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_deleted_file_leaves_the_shard_with_a_warning(
+    open_shard, write_file, events, is_restarted
+):
+    path = write_file("shard/1.parquet", create_columns(1), row_group_size=20)
+    shard = open_shard()
+    path.unlink()
+    if is_restarted:
+        shard = open_shard()
+    # A sampler that decodes segments meets the missing file before the next scan.
+    read_rows(shard, range(80))
+    shard.scan_directory()
+    assert find_used_files(shard, 80) == {0}
+    ((_, message, level),) = events
+    assert level == logging.WARNING and "removed 1 files: 1.parquet" in message
+
+
+def test_an_emptied_directory_does_not_empty_the_shard(open_shard, tmp_path, events):
+    shard = open_shard()
+    (tmp_path / "shard/0.parquet").unlink()
+    scan_twice(shard)
+    assert len(shard.read_batch(0).labels) == BATCH_SIZE
+    assert [event for event, *_ in events] == ["shard_scan_failed"]
+
+
+def test_an_empty_shard_grows(open_shard, write_file, tmp_path):
+    (tmp_path / "shard/0.parquet").unlink()
+    shard = open_shard()
+    assert shard.row_count == 0
+    write_file("shard/1.csv", create_columns(1))
+    scan_twice(shard)
+    assert find_used_files(shard, 1) == {1}
+
+
+def test_a_corrupt_file_at_the_first_start_is_refused(open_shard, write_file):
+    write_file("shard/1.parquet", b"PAR1")
+    with pytest.raises(InputError, match=r"1\.parquet: the file is corrupt"):
+        open_shard()
