@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from gradmesh.protocol.influence.scale import InfluenceScale
+from gradmesh.protocol.membership import Amendment
 from gradmesh.protocol.settings import InfluenceConfig, NetworkConfig, ProtocolSettings
 from gradmesh.testing import faults
 from gradmesh.testing.attacks.core import AttackerCore
@@ -128,6 +129,17 @@ def test_hotspot_limits_itself_and_is_named_instead_of_quarantined():
 def test_allowance_restores_the_weight_of_a_hotspot():
     simulator = run_scenario(create_hotspot_scenario(allowances={ATTACKER: 5.0}))
     assert get_weights(simulator)[ATTACKER] == pytest.approx(10, rel=0.02)
+
+
+def test_allowance_in_an_amendment_restores_the_weight_without_a_reset():
+    scenario = create_hotspot_scenario(rounds=800)
+    amendment = Amendment(1, "allow", scenario.members[ATTACKER], allowance=5.0)
+    simulator = run_scenario(dataclasses.replace(scenario, amendments=[(0.4, amendment)]))
+    assert any(log.event == "limited" for _, log in simulator.workers[ATTACKER].events)
+    assert get_weights(simulator)[ATTACKER] == pytest.approx(10, rel=0.02)
+    assert [generation.number for generation in simulator.workers[0].get_status().generations] == [
+        0
+    ]
 
 
 def test_liar_cannot_get_honest_workers_quarantined(monkeypatch):

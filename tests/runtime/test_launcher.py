@@ -9,6 +9,7 @@ from contextlib import suppress
 
 import pytest
 
+from gradmesh.runtime.launcher import LaunchListener
 from gradmesh.runtime.observer import Observer
 from gradmesh.runtime.train import train_job
 from tests.runtime.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
@@ -139,3 +140,27 @@ def test_no_worker_trains_before_the_last_has_loaded(workspace):
     report = train_job(job_path, workspace.path / "run", create_observer=SlowLoader)
     assert report.missing_workers == ()
     assert not early_path.exists()
+
+
+def test_a_worker_that_is_suspended_while_it_loads_holds_no_other(workspace):
+    tables = "[network]\nliveness_timeout_seconds = 1.0\nstart_timeout_seconds = 1.0"
+    job_path = workspace.create_weight_job([2] * 3, rounds=100, tables=tables)
+    rounds_while_suspended = []
+
+    def suspend_last_worker(index):
+        if index == 2:
+            os.kill(os.getpid(), signal.SIGSTOP)
+        return Observer()
+
+    class Resumer(LaunchListener):
+        def show_progress(self, progress):
+            if progress.round >= 5 and not rounds_while_suspended:
+                workers = workspace.get_workers()
+                rounds_while_suspended.extend(worker.round for worker in workers)
+                os.kill(workers[2].pid, signal.SIGCONT)
+
+    workspace.set_step_seconds(HOLD_SECONDS)
+    train_job(
+        job_path, workspace.path / "run", listener=Resumer(), create_observer=suspend_last_worker
+    )
+    assert max(rounds_while_suspended[:2]) >= 5 and rounds_while_suspended[2] == 0

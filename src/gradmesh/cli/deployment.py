@@ -8,13 +8,20 @@ from typer import Argument, Option
 
 from gradmesh.cli import output
 from gradmesh.cli.parameters import JobPath, StatisticsDirectory
+from gradmesh.errors import GradmeshError
 
 app = typer.Typer()
 
 
 @app.command("check")
-def run_check_command(job_path: JobPath, statistics_directory: StatisticsDirectory = None) -> None:
-    """Check a job's settings, topology and data without starting it."""
+def run_check_command(
+    job_path: Annotated[Path, Argument(metavar="JOB", help="A job file, or a kit.")],
+    statistics_directory: StatisticsDirectory = None,
+) -> None:
+    """Check a job's settings, topology and data, or a kit's certificate and connections."""
+    if job_path.is_dir():
+        _check_kit(job_path)
+        return
     from gradmesh.job import load_job
     from gradmesh.runtime.preflight import check_job, check_schedule, prefix_errors
 
@@ -24,6 +31,23 @@ def run_check_command(job_path: JobPath, statistics_directory: StatisticsDirecto
     with prefix_errors(job_path):
         output.print_schedule(check_schedule(plan.manifest), len(plan.shards))
     print("the job is valid")
+
+
+def _check_kit(path: Path) -> None:
+    from gradmesh.runtime.kit_check import check_kit
+
+    report = check_kit(path)
+    print(f"the certificate of {report.identity} is valid until {report.expiry_time:%Y-%m-%d}")
+    rows = [
+        [answer.status.index, answer.release, f"{answer.certificate_expiry_time:%Y-%m-%d}"]
+        for answer in report.answers
+    ]
+    output.print_table([["worker", "release", "certificate expires"], *rows])
+    dialed_count = len(rows) + len(report.failures)
+    summary = f"{len(rows)} of the {dialed_count} workers that this kit dials have answered"
+    if report.failures:
+        raise GradmeshError("\n".join([summary, *report.failures]))
+    print(summary)
 
 
 @app.command("statistics")

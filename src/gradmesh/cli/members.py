@@ -1,12 +1,13 @@
 """The commands that change the membership of a job."""
 
+from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
 
 import typer
 from typer import Argument, Option
 
-app = typer.Typer(no_args_is_help=True, help="Add, remove or revoke workers, also in mid-run.")
+app = typer.Typer(no_args_is_help=True, help="Change the members of a job, also in mid-run.")
 
 _KitsPath = Annotated[
     Path, Argument(metavar="KITS", help="The output directory of `provision` or `train`.")
@@ -52,6 +53,32 @@ def run_revoke_command(path: _KitsPath, index: _Index) -> None:
 
     remove_member(path, index, "revoke")
     run_deliver_command(path)
+
+
+@app.command("allow")
+def run_allow_command(
+    path: _KitsPath,
+    index: _Index,
+    factor: Annotated[float, Argument(help="Multiplies the worker's influence limits.")],
+) -> None:
+    """Raise the influence limit of an honest worker whose data is unusual."""
+    from gradmesh.runtime.members import allow_member
+
+    allow_member(path, index, factor)
+    run_deliver_command(path)
+
+
+@app.command("renew")
+def run_renew_command(
+    path: _KitsPath,
+    day_count: Annotated[int, Option("--days", min=1, max=3650, help="The lifetime.")] = 730,
+) -> None:
+    """Issue a new certificate for each member's key. Running workers load it by themselves."""
+    from gradmesh.runtime.members import renew_certificates
+
+    paths = renew_certificates(path, timedelta(days=day_count))
+    print(*paths, sep="\n")
+    print(f"renewed {len(paths)} certificates; copy each into the kit on its worker's machine")
 
 
 @app.command("deliver")

@@ -9,7 +9,7 @@ import typer
 from typer import Argument, Option
 
 from gradmesh.cli import output
-from gradmesh.cli.parameters import FaultsPath, IsJson, JobPath, RunOrState
+from gradmesh.cli.parameters import FaultsPath, IsJson, JobPath
 from gradmesh.errors import InputError
 
 if TYPE_CHECKING:
@@ -117,8 +117,10 @@ def run_simulate_command(
 
 
 @app.command("stop")
-def run_stop_command(path: RunOrState) -> None:
-    """Stop a run or one worker gracefully. Its first command resumes it."""
+def run_stop_command(
+    path: Annotated[Path, Argument(metavar="RUN", help="A run, a kit, or a state directory.")],
+) -> None:
+    """Stop a run, a job or one worker gracefully. Its first command resumes it."""
     from gradmesh.runtime.stop import stop_job
 
     print(f"stopped {stop_job(path)} running workers")

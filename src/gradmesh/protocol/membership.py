@@ -1,11 +1,13 @@
 """Who belongs to a job, and who may dial whom."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import Literal
 
 from msgspec import Struct
 
 MAX_WORKER_COUNT = 4096
+
+AmendmentAction = Literal["add", "remove", "revoke", "allow"]
 
 
 class Site(Struct, frozen=True):
@@ -31,11 +33,13 @@ class Amendment(Struct, frozen=True):
     """A membership change. Versions count from 1, and indexes are never reused.
 
     A removed worker is told to exit. A revoked worker's connections are refused as well.
+    "allow" replaces the member's influence allowance with `allowance`.
     """
 
     version: int
-    action: Literal["add", "remove", "revoke"]
+    action: AmendmentAction
     member: Member
+    allowance: float = 1.0
 
 
 # Verifies a signed amendment and decodes it, or raises ValueError.
@@ -52,6 +56,7 @@ class Membership:
         self.members = {member.index: member for member in members}
         self.former_members: dict[int, Member] = {}
         self.revoked_indexes: set[int] = set()
+        self.allowances: dict[int, float] = {}
         self.signed_amendments: list[bytes] = []
         self._verify_amendment = verify_amendment
 
@@ -78,6 +83,8 @@ class Membership:
             index = amendment.member.index
             if amendment.action == "add":
                 self.members[index] = amendment.member
+            elif amendment.action == "allow":
+                self.allowances[index] = amendment.allowance
             else:
                 self.former_members[index] = self.members.pop(index, amendment.member)
             if amendment.action == "revoke":
@@ -85,6 +92,11 @@ class Membership:
             self.signed_amendments.append(signed)
             applied.append(amendment)
         return applied
+
+    def get_allowance(self, index: int, job_allowances: Mapping[int, float]) -> float:
+        """An amendment overrides the job file, which overrides the allowance from statistics."""
+        derived = self.members[index].allowance if index in self.members else 1.0
+        return self.allowances.get(index, job_allowances.get(index, derived))
 
     def can_dial(self, dialer: int, target: int) -> bool:
         if dialer == target or dialer not in self.members or target not in self.members:

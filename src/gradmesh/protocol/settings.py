@@ -7,6 +7,7 @@ from msgspec import Meta, Struct, field
 PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000_000)]
 Seconds = Annotated[float, Meta(ge=0, le=10_000_000)]
 Proportion = Annotated[float, Meta(gt=0, lt=1)]
+MAX_ALLOWANCE = 1e6
 
 
 class NetworkConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -46,7 +47,9 @@ class InfluenceConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     enabled: bool = True
     limit: Annotated[float, Meta(ge=1, le=1000)] = 3.0
     quarantine_rounds: Annotated[int, Meta(ge=1, le=10_000_000)] = 2000
-    allowances: dict[Annotated[int, Meta(ge=0)], Annotated[float, Meta(ge=1, le=1e6)]] = {}
+    allowances: dict[
+        Annotated[int, Meta(ge=0)], Annotated[float, Meta(ge=1, le=MAX_ALLOWANCE)]
+    ] = {}
 
 
 class ProtocolSettings(Struct, frozen=True, kw_only=True):

@@ -3,7 +3,7 @@
 import asyncio
 import threading
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from queue import SimpleQueue
 
@@ -90,7 +90,7 @@ class BackgroundWorker:
                 kit,
                 state_directory,
                 create_initial_model,
-                open_solver,
+                lambda step_index, _: nullcontext(open_solver(step_index)),
                 save_result=lambda _: None,
                 create_driver=self._create_driver,
             )

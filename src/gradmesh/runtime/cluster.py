@@ -10,6 +10,7 @@ from gradmesh.runtime.kit import CERTIFICATE_FILE_NAME, Kit, load_kit
 from gradmesh.runtime.process_table import LocalHost
 from gradmesh.runtime.queries import Query, QueryResult, query_workers
 from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.transport.handshake import Address
 
 _MAX_LISTED_FAILURES = 3
 
@@ -24,10 +25,13 @@ class Cluster:
     run: RunDirectory | None
 
     def query_members(self, query: Query | None = None) -> QueryResult:
+        return query_workers(self.kit, self.get_addresses(), query or Query())
+
+    def get_addresses(self) -> dict[int, Address]:
+        """Return the address of each member that accepts connections."""
         host = WorkerHost() if self.run is None else LocalHost(self.run.process_table, 0)
         members = self.membership.members
-        addresses = {i: address for i in members if (address := host.get_address(members[i]))}
-        return query_workers(self.kit, addresses, query or Query())
+        return {i: address for i in members if (address := host.get_address(members[i]))}
 
 
 def open_cluster(path: Path) -> Cluster:

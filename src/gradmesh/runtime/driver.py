@@ -19,6 +19,7 @@ from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.membership import Membership
 from gradmesh.protocol.messages import Reply, Request, decode_message, encode_message
 from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
+from gradmesh.runtime.certificate_watcher import CertificateWatcher
 from gradmesh.runtime.event_log import EventLog
 from gradmesh.runtime.executor import AdaptiveExecutor
 from gradmesh.runtime.host import WorkerHost
@@ -26,7 +27,7 @@ from gradmesh.runtime.kit import Kit
 from gradmesh.runtime.observer import Observer
 from gradmesh.runtime.pacing import StepPlanner
 from gradmesh.runtime.persistence import persist_record
-from gradmesh.runtime.queries import Answer, Query
+from gradmesh.runtime.queries import RELEASE, Answer, Query
 from gradmesh.runtime.traces import TraceWriter
 from gradmesh.storage.log import CommitLog
 from gradmesh.transport.certificates import Identity
@@ -74,6 +75,9 @@ class WorkerDriver:
         self._loop = asyncio.get_running_loop()
         self._outcome: asyncio.Future[None] = self._loop.create_future()
         self._endpoint = self.create_endpoint()
+        self._certificate_watcher = CertificateWatcher(
+            components.kit, self._endpoint.replace_credentials, components.event_log
+        )
         self._rounds = AdaptiveExecutor("rounds", self.max_inline_round_seconds)
         self._commits = AdaptiveExecutor("commits", MAX_INLINE_COMMIT_SECONDS)
         self._timer: asyncio.TimerHandle | None = None
@@ -91,10 +95,12 @@ class WorkerDriver:
         """Return once the core is done."""
         self._loop.set_exception_handler(self._handle_exception)
         try:
+            self._certificate_watcher.start()
             await self._listen()
             self._advance()
             await self._outcome
         finally:
+            self._certificate_watcher.close()
             self._endpoint.close()
             self._commits.close()
             self._rounds.close()
@@ -137,6 +143,9 @@ class WorkerDriver:
         try:
             query = msgspec.msgpack.decode(payload, type=Query)
             self._core.handle_amendments(list(query.signed_amendments))
+            if query.is_stop_request and identity.index in (None, self.components.index):
+                self.components.event_log.write_event("stop", f"requested by {identity}")
+                self._core.request_stop()
         except ValueError as error:
             self.components.event_log.write_peer_warning(
                 "invalid_query", -1, f"{identity}: {error}"
@@ -144,7 +153,9 @@ class WorkerDriver:
         self._advance()
         status = self._core.get_status(time.monotonic())
         self.components.observer.observe_status(status.round)
-        return msgspec.msgpack.encode(Answer(status, self._durable_membership_version))
+        expiry_time = self._certificate_watcher.expiry_time
+        answer = Answer(status, self._durable_membership_version, RELEASE, expiry_time)
+        return msgspec.msgpack.encode(answer)
 
     async def _listen(self) -> None:
         host = self.components.host

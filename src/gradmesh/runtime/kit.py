@@ -4,6 +4,9 @@ The output directory of `provision` is the operator's kit. It has the workers' k
 subdirectories, and the authority's private key, which is in none of them.
 """
 
+import logging
+import stat
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,16 +24,19 @@ CERTIFICATE_FILE_NAME = "certificate.pem"
 PRIVATE_KEY_FILE_NAME = "private-key.pem"
 PRIVATE_MODE = 0o600
 
+_logger = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True)
 class Kit:
-    """A kit's verified content. `index` is None for the operator."""
+    """A kit's verified content. `index` is None for the operator. `directory` is its source."""
 
     index: int | None
     credentials: Credentials
     manifest: Manifest
     signed_manifest: bytes
     signed_amendments: tuple[bytes, ...] = ()
+    directory: Path | None = None
 
     def create_membership(self) -> Membership:
         def verify_amendment(signed: bytes) -> Amendment:
@@ -95,17 +101,40 @@ def read_manifest(directory: Path) -> Manifest:
 
 def load_kit(directory: Path) -> Kit:
     manifest = read_manifest(directory)
-    names = (AUTHORITY_FILE_NAME, CERTIFICATE_FILE_NAME, PRIVATE_KEY_FILE_NAME)
-    credentials = Credentials(*(read_kit_file(directory / name) for name in names))
+    credentials = Credentials(
+        read_kit_file(directory / AUTHORITY_FILE_NAME),
+        read_kit_file(directory / CERTIFICATE_FILE_NAME),
+        read_private_key(directory / PRIVATE_KEY_FILE_NAME),
+    )
     signed_manifest = read_kit_file(directory / MANIFEST_FILE_NAME)
     try:
         index = get_identity(credentials.certificate_pem).index
-        kit = Kit(index, credentials, manifest, signed_manifest, read_amendments(directory))
+        amendments = read_amendments(directory)
+        kit = Kit(index, credentials, manifest, signed_manifest, amendments, directory.absolute())
         kit.create_membership()
         load_private_key(credentials)
     except ValueError as error:
         raise InputError(f"{directory}: the kit is damaged: {error}; copy it again") from None
     return kit
+
+
+def read_private_key(path: Path) -> bytes:
+    """Return a key that only its owner can access. A copy or an archive may have lost its mode."""
+    content, mode = read_kit_file(path), stat.S_IMODE(path.stat().st_mode)
+    if mode & (stat.S_IRWXG | stat.S_IRWXO):
+        with suppress(OSError):
+            path.chmod(mode & PRIVATE_MODE)
+        if stat.S_IMODE(path.stat().st_mode) & ~PRIVATE_MODE:
+            raise InputError(
+                f"{path} has mode {mode:04o}, so other users can access this private key, and the "
+                "mode cannot be changed from here; make this user its owner, with mode 0600"
+            )
+        _logger.warning(
+            "%s had mode %04o and is now private; if another user may have read it, revoke it",
+            path,
+            mode,
+        )
+    return content
 
 
 def read_kit_file(path: Path) -> bytes:

@@ -11,7 +11,7 @@ from gradmesh.errors import GradmeshError, InputError
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.runtime.driver import WorkerComponents, WorkerDriver
 from gradmesh.runtime.kit import load_kit, read_amendments
-from gradmesh.runtime.process_table import NO_EXIT_CODE
+from gradmesh.runtime.process_table import NO_EXIT_CODE, is_process_suspended
 from gradmesh.runtime.processes import WorkerProcesses
 from gradmesh.runtime.states import read_progress
 from gradmesh.runtime.stop import send_signal
@@ -162,7 +162,9 @@ class Launcher:
                 time.sleep(_POLL_SECONDS)
 
     def _is_loading(self, index: int) -> bool:
-        return not self._rows["is_loaded"][index] and self._processes.find_pid(index) is not None
+        """A suspended worker does not count, because it may never resume."""
+        pid = None if self._rows["is_loaded"][index] else self._processes.find_pid(index)
+        return pid is not None and not is_process_suspended(pid)
 
     def _check_stop_request(self) -> None:
         if self._run.process_table.header["is_stop_requested"]:

@@ -9,6 +9,7 @@ import fcntl
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import timedelta
 from pathlib import Path
 from typing import Literal
 
@@ -17,13 +18,15 @@ from msgspec.structs import replace
 from gradmesh.config_file import suggest_name
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol.membership import MAX_WORKER_COUNT, Amendment, Member
+from gradmesh.protocol.membership import MAX_WORKER_COUNT, Amendment, AmendmentAction, Member
+from gradmesh.protocol.settings import MAX_ALLOWANCE
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.runtime.kit import (
     AUTHORITY_KEY_FILE_NAME,
+    CERTIFICATE_FILE_NAME,
     Kit,
     get_worker_kit_directory,
-    read_kit_file,
+    read_private_key,
     write_amendments,
     write_kit,
 )
@@ -33,8 +36,14 @@ from gradmesh.runtime.queries import Query
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.statistics_file import read_statistics
 from gradmesh.runtime.topology import check_connectivity, parse_address
-from gradmesh.storage.files import create_directory, sync_directory
-from gradmesh.transport.certificates import Authority, get_public_key, issue_certificate
+from gradmesh.storage.files import create_directory, sync_directory, write_atomically
+from gradmesh.transport.certificates import (
+    CERTIFICATE_LIFETIME,
+    Authority,
+    certify_key,
+    get_public_key,
+    issue_certificate,
+)
 
 _CONFIRMATION_TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.1
@@ -85,6 +94,45 @@ def remove_member(path: Path, index: int, action: Literal["remove", "revoke"] = 
             write_amendments(cluster.kit_directory, kit.signed_amendments)
 
 
+def allow_member(path: Path, index: int, allowance: float) -> None:
+    """Multiply the influence limits of a worker by `allowance`, in place of its previous one."""
+    with _open_authority(path) as (cluster, authority):
+        membership, config = cluster.membership, cluster.kit.manifest.job.influence
+        if index not in membership.members:
+            raise InputError(f"worker {index} is not a member; `gradmesh status` lists the members")
+        if not config.enabled:
+            raise InputError("influence.enabled is false, so no worker is limited")
+        previous = membership.get_allowance(index, config.allowances)
+        # The outflow that the worker already has would exceed a lower limit, and get it accused.
+        if not previous <= allowance <= MAX_ALLOWANCE:
+            raise InputError(
+                f"the allowance of worker {index} is {previous:g} and can only rise; name a factor "
+                f"from {previous:g} to {MAX_ALLOWANCE:g}, or remove the worker"
+            )
+        if allowance != previous:
+            member = membership.members[index]
+            kit = _amend_kit(cluster, authority, "allow", member, allowance=allowance)
+            write_amendments(cluster.kit_directory, kit.signed_amendments)
+
+
+def renew_certificates(path: Path, lifetime: timedelta = CERTIFICATE_LIFETIME) -> list[Path]:
+    """Certify the keys of the members and the operator again, and return the members' files."""
+    with _open_authority(path) as (cluster, authority):
+        directory = cluster.kit_directory
+
+        def write_certificate(index: int | None, public_key: bytes) -> Path:
+            kit_directory = (
+                directory if index is None else get_worker_kit_directory(directory, index)
+            )
+            certificate_path = kit_directory / CERTIFICATE_FILE_NAME
+            write_atomically(certificate_path, certify_key(authority, index, public_key, lifetime))
+            return certificate_path
+
+        write_certificate(None, get_public_key(cluster.kit.credentials))
+        members = cluster.membership.members.values()
+        return [write_certificate(member.index, member.public_key) for member in members]
+
+
 def deliver_amendments(path: Path) -> list[int]:
     """Return workers that have all amendments in their logs, once there is at least one.
 
@@ -121,23 +169,24 @@ def _open_authority(path: Path) -> Iterator[tuple[Cluster, Authority]]:
     with key_path.open("rb") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         cluster = open_cluster(path)
-        yield cluster, Authority(cluster.kit.credentials.authority_pem, read_kit_file(key_path))
+        yield cluster, Authority(cluster.kit.credentials.authority_pem, read_private_key(key_path))
 
 
 def _amend_kit(
     cluster: Cluster,
     authority: Authority,
-    action: Literal["add", "remove", "revoke"],
+    action: AmendmentAction,
     member: Member,
     row_count: int = 0,
+    allowance: float = 1.0,
 ) -> Kit:
-    amendment = Amendment(cluster.membership.version + 1, action, member)
+    amendment = Amendment(cluster.membership.version + 1, action, member, allowance)
     signed = sign_document(authority, AmendmentRecord(amendment=amendment, row_count=row_count))
     kit = dataclasses.replace(
         cluster.kit, signed_amendments=(*cluster.kit.signed_amendments, signed)
     )
     # A stolen key must be revocable even if that splits the job.
-    if action != "revoke":
+    if action in ("add", "remove"):
         with prefix_errors(f"cannot {action} worker {member.index}"):
             check_connectivity(kit.create_membership())
     return kit

@@ -142,3 +142,13 @@ def find_lock_holder(descriptor: int, offset: int = 0) -> int | None:
     request = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, offset, 1, 0)
     lock_type, *_, pid = _FLOCK.unpack(fcntl.fcntl(descriptor, fcntl.F_GETLK, request))
     return None if lock_type == fcntl.F_UNLCK else int(pid)
+
+
+def is_process_suspended(pid: int) -> bool:
+    """Return whether a signal or a debugger has stopped the process."""
+    try:
+        status = Path(f"/proc/{pid}/stat").read_bytes()
+    except OSError:
+        return False
+    # The state follows the command name, which is in parentheses and may contain any character.
+    return status.rpartition(b")")[2].split()[0] in (b"T", b"t")

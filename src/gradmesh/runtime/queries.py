@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from datetime import datetime
+from importlib.metadata import version
 from itertools import islice
 
 import msgspec
@@ -14,6 +16,8 @@ from gradmesh.transport.control import query_worker
 from gradmesh.transport.errors import LinkError
 from gradmesh.transport.handshake import Address
 
+# Read at import, because an upgrade replaces the files under a running worker.
+RELEASE = version("gradmesh")
 # Each worker knows the whole cluster by gossip, so a few answers are enough.
 _FIRST_BATCH_SIZE = 5
 _LATER_BATCH_SIZE = 64
@@ -23,9 +27,13 @@ _STRAGGLER_SECONDS = 0.5
 
 
 class Query(Struct, frozen=True):
-    """Asks for the status, after applying the amendments that are new to the worker."""
+    """Asks for the status, after applying the amendments that are new to the worker.
+
+    A worker obeys `is_stop_request` only from the operator's kit and from its own.
+    """
 
     signed_amendments: tuple[bytes, ...] = ()
+    is_stop_request: bool = False
 
 
 class Answer(Struct, frozen=True):
@@ -33,6 +41,8 @@ class Answer(Struct, frozen=True):
 
     status: WorkerStatus
     durable_membership_version: int
+    release: str
+    certificate_expiry_time: datetime
 
 
 @dataclass
@@ -55,8 +65,20 @@ def query_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> Q
     return result
 
 
+def query_all_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> QueryResult:
+    """Ask every worker in `addresses`, and wait for each answer or failure."""
+    result, remaining = QueryResult(), iter(addresses.items())
+    while batch := dict(islice(remaining, _LATER_BATCH_SIZE)):
+        asyncio.run(_query_batch(kit, batch, query, result, straggler_seconds=None))
+    return result
+
+
 async def _query_batch(
-    kit: Kit, addresses: Mapping[int, Address], query: Query, result: QueryResult
+    kit: Kit,
+    addresses: Mapping[int, Address],
+    query: Query,
+    result: QueryResult,
+    straggler_seconds: float | None = _STRAGGLER_SECONDS,
 ) -> None:
     hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(query)
 
@@ -75,4 +97,4 @@ async def _query_batch(
     while pending and not result.answers:
         _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
     if pending:
-        await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
+        await asyncio.wait(pending, timeout=straggler_seconds)

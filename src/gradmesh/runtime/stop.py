@@ -6,9 +6,11 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from gradmesh.errors import InputError
-from gradmesh.runtime.kit import load_kit
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.runtime.cluster import Cluster, open_cluster
+from gradmesh.runtime.kit import CERTIFICATE_FILE_NAME, load_kit
 from gradmesh.runtime.process_table import find_lock_holder
+from gradmesh.runtime.queries import Query, query_all_workers
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.states import is_state_directory
 from gradmesh.storage.lock import LOCK_FILE_NAME, is_directory_locked
@@ -19,7 +21,8 @@ _POLL_SECONDS = 0.02
 
 
 def stop_job(path: Path) -> int:
-    """Stop the launcher and workers of a run, or the worker of a state directory.
+    """Stop the launcher and workers of a run, the worker of a state directory or of a kit, or with
+    the operator's kit every worker.
 
     Returns:
         The number of workers that were running.
@@ -27,10 +30,12 @@ def stop_job(path: Path) -> int:
     run = RunDirectory(path)
     if run.record_path.exists():
         return _stop_run(run)
+    if (path / CERTIFICATE_FILE_NAME).exists():
+        return _stop_remote_workers(open_cluster(path))
     if not is_state_directory(path):
         raise InputError(
-            f"{path} is not a run or a state directory; name the --output-directory of "
-            "`gradmesh train` or the --state-directory of `gradmesh worker`"
+            f"{path} is not a run, a kit or a state directory; name the --output-directory of "
+            "`gradmesh train`, or the kit or --state-directory of `gradmesh worker`"
         )
     with (path / LOCK_FILE_NAME).open("a+b") as file:
         return stop_processes(lambda: list(filter(None, [find_lock_holder(file.fileno())])))
@@ -57,6 +62,30 @@ def send_signal(pid: int, signal_number: int) -> bool:
     except ProcessLookupError:
         return False
     return True
+
+
+def _stop_remote_workers(cluster: Cluster) -> int:
+    """Raise GradmeshError unless every addressed worker has confirmed and closed its port."""
+    kit, addresses = cluster.kit, cluster.get_addresses()
+    indexes = set(cluster.membership.members) if kit.index is None else {kit.index}
+    addresses = {index: addresses[index] for index in indexes & addresses.keys()}
+    result = query_all_workers(kit, addresses, Query(is_stop_request=True))
+    answers, deadline = result.answers, time.monotonic() + _STOP_TIMEOUT_SECONDS
+    while answers and time.monotonic() < deadline:
+        time.sleep(_POLL_SECONDS)
+        stopping = {answer.status.index: addresses[answer.status.index] for answer in answers}
+        answers = query_all_workers(kit, stopping, Query()).answers
+    problems = [f"Worker {answer.status.index} is still in its round." for answer in answers]
+    stopped_count = len(result.answers) - len(problems)
+    if outbound_only := sorted(indexes - addresses.keys()):
+        problems.append(f"Workers {outbound_only} accept no connection.")
+    if problems := problems + result.failures:
+        summary = (
+            f"stopped {stopped_count} of {len(indexes)} workers; if another still runs, use "
+            "`gradmesh stop STATE_DIRECTORY` on its machine"
+        )
+        raise GradmeshError("\n".join([summary, *problems]))
+    return stopped_count
 
 
 def _stop_run(run: RunDirectory) -> int:

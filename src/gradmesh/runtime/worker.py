@@ -49,6 +49,7 @@ from gradmesh.storage.log import CommitLog
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.solver import create_solver
 from gradmesh.training.trainer import Trainer
+from gradmesh.transport.certificates import check_credentials
 
 ObserverFactory = Callable[[int], Observer]
 DriverFactory = Callable[[WorkerComponents], WorkerDriver]
@@ -125,6 +126,7 @@ def run_solver(
 ) -> Publication | None:
     """As `run_worker`, for any solver. `open_solver` receives the recovered data position."""
     index, manifest, host = get_worker_index(kit), kit.manifest, host or WorkerHost()
+    check_credentials(kit.credentials)
     _check_state_directory(state_directory, manifest)
     with (
         closing(CommitLog(DirectoryDisk(state_directory))) as commit_log,

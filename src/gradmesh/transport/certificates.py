@@ -19,7 +19,7 @@ from cryptography.hazmat.primitives.serialization import (
 )
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from gradmesh.errors import InputError
+from gradmesh.errors import GradmeshError, InputError
 
 AUTHORITY_LIFETIME = timedelta(days=3650)
 CERTIFICATE_LIFETIME = timedelta(days=730)
@@ -63,7 +63,7 @@ def create_authority() -> Authority:
     digest = hashlib.sha256(key.public_key().public_bytes_raw()).hexdigest()
     name = _create_name(f"gradmesh authority {digest[:16]}")
     certificate = (
-        _start_certificate(key, AUTHORITY_LIFETIME)
+        _start_certificate(key.public_key(), AUTHORITY_LIFETIME)
         .subject_name(name)
         .issuer_name(name)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
@@ -77,19 +77,32 @@ def issue_certificate(
 ) -> Credentials:
     """Create a key and a certificate for worker `index`, or for the operator if it is None."""
     key = Ed25519PrivateKey.generate()
+    certificate_pem = certify_key(authority, index, key.public_key().public_bytes_raw(), lifetime)
+    return Credentials(authority.certificate_pem, certificate_pem, _encode_key(key))
+
+
+def certify_key(
+    authority: Authority, index: int | None, public_key: bytes, lifetime: timedelta
+) -> bytes:
+    """Return a new certificate for an existing key, which need not leave its machine."""
     usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
     if index is not None:
         usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
     certificate = (
-        _start_certificate(key, lifetime)
+        _start_certificate(Ed25519PublicKey.from_public_bytes(public_key), lifetime)
         .subject_name(_create_name(_format_subject(index)))
         .issuer_name(x509.load_pem_x509_certificate(authority.certificate_pem).subject)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
         .sign(_load_authority_key(authority), None)
     )
-    certificate_pem = certificate.public_bytes(Encoding.PEM)
-    return Credentials(authority.certificate_pem, certificate_pem, _encode_key(key))
+    return certificate.public_bytes(Encoding.PEM)
+
+
+def get_expiry_time(credentials: Credentials) -> datetime:
+    """Return when the certificate or its authority expires, whichever is first."""
+    pems = (credentials.certificate_pem, credentials.authority_pem)
+    return min(x509.load_pem_x509_certificate(pem).not_valid_after_utc for pem in pems)
 
 
 def get_identity(certificate_pem: bytes) -> Identity:
@@ -131,9 +144,17 @@ def find_certificate_problem(certificate_pem: bytes, authority_pem: bytes) -> st
             return (
                 f"The certificate of {_get_common_name(checked.subject)!r} {state}, and the local "
                 f"time is {now.replace(microsecond=0)}. Correct the clock, or issue a new "
-                "certificate."
+                "certificate with `gradmesh members renew`."
             )
     return None
+
+
+def check_credentials(credentials: Credentials) -> None:
+    """Raise GradmeshError if peers would refuse the certificate, or it is not for the key."""
+    create_ssl_context(credentials, is_server=False)
+    problem = find_certificate_problem(credentials.certificate_pem, credentials.authority_pem)
+    if problem is not None:
+        raise GradmeshError(problem)
 
 
 def sign_bytes(authority: Authority, domain: str, data: bytes) -> bytes:
@@ -177,10 +198,10 @@ def create_ssl_context(credentials: Credentials, *, is_server: bool) -> ssl.SSLC
     return context
 
 
-def _start_certificate(key: Ed25519PrivateKey, lifetime: timedelta) -> x509.CertificateBuilder:
+def _start_certificate(key: Ed25519PublicKey, lifetime: timedelta) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     return x509.CertificateBuilder(
-        public_key=key.public_key(),
+        public_key=key,
         serial_number=1 + secrets.randbits(62),
         not_valid_before=(now - _CLOCK_SKEW_ALLOWANCE).replace(tzinfo=None),
         not_valid_after=(now + lifetime).replace(tzinfo=None),

@@ -30,8 +30,8 @@ async def query_worker(
         connection.close()
 
     try:
+        await connect_socket(connection, address, timeout)
         async with asyncio.timeout(timeout):
-            await connect_socket(connection, address, timeout)
             await handshake.greet_listener(connection, address, expected_index, is_control=True)
             connection.send_frame(payload)
             await connection.serve(store_reply, timeout)
@@ -43,6 +43,9 @@ async def query_worker(
     finally:
         connection.close()
     if not replies:
-        reason = f"No reply within {timeout:g} s. Check that the worker is running and reachable."
+        reason = (
+            f"No reply within {timeout:g} s. Check that a gradmesh worker listens at this address "
+            "and is not suspended."
+        )
         raise LinkError(describe_failure(expected_index, address, reason))
     return replies[0]

@@ -86,7 +86,10 @@ class Endpoint:
         self._max_frame_bytes = max_frame_bytes
         self._handler = handler
         self._limits = limits = limits or Limits()
-        self._handshake = Handshake(credentials, hello, handler.is_authorized)
+        self._create_handshake = partial(
+            Handshake, hello=hello, is_authorized=handler.is_authorized
+        )
+        self._handshake = self._create_handshake(credentials)
         self._outbound = ConnectionPool(limits.outbound_count)
         self._inbound = ConnectionPool(limits.inbound_count)
         self._transient = ConnectionPool(limits.transient_count)
@@ -96,10 +99,9 @@ class Endpoint:
 
     async def listen(self, host: str, port: int) -> int:
         """Accept connections, and return the port, which the kernel chooses if `port` is 0."""
-        context = create_ssl_context(self._credentials, is_server=True)
         try:
             self._server = await asyncio.get_running_loop().create_server(
-                partial(self._accept, context), host, port, reuse_address=True, backlog=1024
+                self._accept, host, port, reuse_address=True, backlog=1024
             )
         except OSError as error:
             raise GradmeshError(
@@ -107,6 +109,11 @@ class Endpoint:
                 "belongs to this machine and that no other process uses the port."
             ) from error
         return int(self._server.sockets[0].getsockname()[1])
+
+    def replace_credentials(self, credentials: Credentials) -> None:
+        """Use a renewed certificate for new connections. Open connections stay open."""
+        self._client_context = create_ssl_context(credentials, is_server=False)
+        self._credentials, self._handshake = credentials, self._create_handshake(credentials)
 
     def send_request(self, peer: int, payload: bytes | Chunks) -> None:
         """Send over the dialed connection to `peer`, and dial if there is none."""
@@ -176,7 +183,8 @@ class Endpoint:
             connection.close()
         self._handler.handle_link_failure(peer, reason)
 
-    def _accept(self, context: ssl.SSLContext) -> Connection:
+    def _accept(self) -> Connection:
+        context = create_ssl_context(self._credentials, is_server=True)
         connection = self.create_connection(context, self._max_frame_bytes)
         self._transient.add(connection, asyncio.create_task(self._run_inbound(connection)))
         return connection

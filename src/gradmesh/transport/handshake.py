@@ -5,6 +5,7 @@ so that both sides can report both values. No payload is sent or delivered befor
 """
 
 import asyncio
+import socket
 import ssl
 from collections.abc import Callable
 
@@ -66,12 +67,23 @@ async def connect_socket(connection: Connection, address: Address, timeout: floa
             await asyncio.get_running_loop().create_connection(lambda: connection, *address)
     except TimeoutError:
         raise LinkError(
-            f"No answer within {timeout:g} s. Check the address, and that no firewall blocks the "
-            "port."
+            f"No answer within {timeout:g} s: the port is blocked, or the machine is off. Open TCP "
+            f"port {address[1]} to this machine in the firewalls of both sites."
         ) from None
-    except (OSError, UnicodeError) as error:
+    except (socket.gaierror, UnicodeError):
         raise LinkError(
-            f"Cannot connect: {error}. Check the address, and that the worker is running."
+            f"The host name {address[0]!r} does not resolve. Correct it in the job file, or add "
+            "it to this machine's DNS or /etc/hosts."
+        ) from None
+    except ConnectionRefusedError:
+        raise LinkError(
+            "The machine refused the connection, so nothing listens on that port. Check the "
+            "address, and that the worker is running."
+        ) from None
+    except OSError as error:
+        raise LinkError(
+            f"Cannot connect: {error}. Check the address, the route to it, and that no firewall "
+            "rejects the port."
         ) from None
 
 

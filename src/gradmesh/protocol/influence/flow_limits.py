@@ -41,9 +41,7 @@ class FlowLimiter:
         self.scale: InfluenceScale | None = None
 
     def get_limit(self, worker: int) -> float:
-        member = self._membership.members.get(worker)
-        allowance = self._config.allowances.get(worker, member.allowance if member else 1.0)
-        return self._config.limit * allowance
+        return self._config.limit * self._membership.get_allowance(worker, self._config.allowances)
 
     def limit_link(self, peer: int, share: Projection, position: int, max_fraction: float) -> float:
         """Return the fraction of `share` to accept from `peer`, and count that as accepted."""

@@ -129,7 +129,7 @@ class InfluenceGuard:
         self._limited_round_count = self._limited_round_count + 1 if is_limited else 0
         if self._limited_round_count == _SUSTAINED_LIMIT_ROUNDS:
             message = f"this worker's data counts with weight {state.effective_weight:.2f}"
-            context.log("limited", f"{message}; see influence.allowances", is_warning=True)
+            context.log("limited", f"{message}; see `gradmesh members allow`", is_warning=True)
         outflow = -state.ledger.balance_sketch.convert_values()[:-1]
         share = config.push_fraction * (factor * gradient - outflow)
         return self._flows.limit_outflow(outflow, share)
