@@ -1,0 +1,83 @@
+"""Held-out loss and consensus of a simulated MLP job, for each encoding of pulled models.
+
+The rejected encodings send their decoded values, so only their error is real and not their size.
+"""
+
+import argparse
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import product
+from unittest import mock
+
+import numpy as np
+from instrumented_run import create_job
+
+from gradmesh.arrays import view_bytes
+from gradmesh.kernels.deltas import encode_delta
+from gradmesh.protocol.pulls import PullCodec
+from gradmesh.runtime.simulation import simulate_job
+
+
+def round_to_bfloat16(model, previous):
+    bits = model.view(np.uint32)
+    return ((bits + 0x7FFF + (bits >> 16 & 1)) & 0xFFFF0000).view(np.float32)
+
+
+def round_to_int8_blocks(model, previous):
+    return encode_delta(model, np.zeros_like(model))[1]
+
+
+def round_to_link_delta(model, previous):
+    return model if previous is None else encode_delta(model, previous)[1]
+
+
+ALTERNATIVES = {
+    "bfloat16": round_to_bfloat16,
+    "int8": round_to_int8_blocks,
+    "link-delta": round_to_link_delta,
+}
+
+
+class RoundingCodec(PullCodec):
+    def __init__(self, round_model, context):
+        super().__init__(context)
+        self._round_model, self._sent_models = round_model, {}
+
+    def encode_model(self, request, reply, published):
+        super().encode_model(request, reply, published)
+        if reply.has_residues:
+            link = request.header.incarnation
+            model = self._round_model(published.model, self._sent_models.get(link))
+            self._sent_models[link] = model
+            reply.model, reply.has_residues = view_bytes(model), False
+
+
+def run_trial(rounds, trial):
+    seed, name = trial
+    tables = f'[model]\nkind = "mlp"\n[training]\nrounds = {rounds}\nseed = {seed}\n'
+    tracking = {"exact-64": "share_bits = 64", "exact": ""}.get(name, "large_model_parameters = 1")
+    tables += f"[tracking]\n{tracking}"
+    codec = partial(RoundingCodec, ALTERNATIVES[name]) if name in ALTERNATIVES else PullCodec
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        mock.patch("gradmesh.protocol.exchange.PullCodec", codec),
+    ):
+        report = simulate_job(create_job(directory, 8, tables, 200_000, seed), seed=seed)
+    return f"{seed} {name:11} loss {report.metrics.log_loss:.5f}, distance {report.model_distance:.1e}"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rounds", type=int, default=600)
+    parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--processes", type=int, default=4)
+    arguments = parser.parse_args()
+    trials = product(range(arguments.seeds), ("exact-64", "exact", "residues", *ALTERNATIVES))
+    with ProcessPoolExecutor(arguments.processes) as executor:
+        for line in executor.map(partial(run_trial, arguments.rounds), trials):
+            print(line, flush=True)
+
+
+if __name__ == "__main__":
+    main()
