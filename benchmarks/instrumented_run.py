@@ -158,7 +158,9 @@ class KillListener(LaunchListener):
 
 def create_job(directory, worker_count, tables, row_count=20_000, seed=0):
     """Generate shards, and return a job file with the given tables besides [data]."""
-    job_path = generate_dataset(Path(directory), worker_count=worker_count, row_count=row_count, seed=seed)
+    job_path = generate_dataset(
+        Path(directory), worker_count=worker_count, row_count=row_count, seed=seed
+    )
     job_path.write_text(f'[data]\nshards = "shards/*"\nholdout = "holdout.parquet"\n{tables}\n')
     return job_path
 

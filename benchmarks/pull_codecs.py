@@ -64,7 +64,9 @@ def run_trial(rounds, trial):
         mock.patch("gradmesh.protocol.exchange.PullCodec", codec),
     ):
         report = simulate_job(create_job(directory, 8, tables, 200_000, seed), seed=seed)
-    return f"{seed} {name:11} loss {report.metrics.log_loss:.5f}, distance {report.model_distance:.1e}"
+    return (
+        f"{seed} {name:11} loss {report.metrics.log_loss:.5f}, distance {report.model_distance:.1e}"
+    )
 
 
 def main():

@@ -5,21 +5,20 @@ than all the arithmetic of a round: see journal/large-model-path.md.
 """
 
 import weakref
-from collections import defaultdict, deque
+from collections import deque
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 MIN_POOLED_BYTES = 2**22
-_MAX_FREE_COUNT = 2
+# Each capacity keeps free blocks up to this total, and at least one.
+_MAX_FREE_BYTES = 2**27
 # Capacities are rounded up to this many significant bits, so that a share, a delta and the residues
 # of one model usually have the same. Unwritten pages occupy no memory.
 _CLASS_BITS = 3
 
-_free_blocks: defaultdict[int, deque[NDArray[np.uint8]]] = defaultdict(
-    lambda: deque(maxlen=_MAX_FREE_COUNT)
-)
+_free_blocks: dict[int, deque[NDArray[np.uint8]]] = {}
 
 
 def allocate_array(size: int, dtype: np.dtype[Any]) -> NDArray[Any]:
@@ -29,7 +28,7 @@ def allocate_array(size: int, dtype: np.dtype[Any]) -> NDArray[Any]:
         return np.empty(size, dtype)
     shift = byte_count.bit_length() - _CLASS_BITS
     capacity = ((byte_count >> shift) + 1) << shift
-    free_blocks = _free_blocks[capacity]
+    free_blocks = _free_blocks.setdefault(capacity, deque(maxlen=_MAX_FREE_BYTES // capacity or 1))
     try:
         block = free_blocks.pop()
     except IndexError:

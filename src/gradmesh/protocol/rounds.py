@@ -1,6 +1,9 @@
 """Training rounds, and their pacing by the cluster clock."""
 
 import math
+from dataclasses import replace
+
+import numpy as np
 
 from gradmesh.errors import GradmeshError
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
@@ -16,6 +19,7 @@ from gradmesh.protocol.trace import Operation
 _MAX_ISOLATED_ROUNDS = 4
 _MAX_CONSECUTIVE_DISCARDS = 50
 _LOSS_SMOOTHING = 0.95
+_EMPTY_VECTOR = np.zeros(0)
 _SNAPSHOT_TIMEOUT_PERIODS = 5
 
 
@@ -27,7 +31,7 @@ class RoundRunner:
     """Starts and finishes rounds in the training phase.
 
     Attributes:
-        task: The local steps in progress.
+        task: The local steps in progress, without their correction.
     """
 
     def __init__(self, context: WorkerContext, exchange: Exchange, guard: InfluenceGuard) -> None:
@@ -62,7 +66,7 @@ class RoundRunner:
             model_round = context.mixer.pulled_models[peer].model_round
             state.trace.add_event(Operation.PULL, peer, model_round, weight)
         relayed_count = context.neighborhood.router.relayed_count
-        self.task = StepTask(
+        task = StepTask(
             context.mixer.mix_models(weights, context.commits.take_exact_model()),
             tracking.compute_correction(state),
             min(max(state.progress.position, view.clock), context.settings.rounds - 1),
@@ -70,7 +74,8 @@ class RoundRunner:
             context.commits.is_compaction_due,
             float(self._scaler.update_scale(tracking.get_push_sum_weight(state), relayed_count)),
         )
-        task = self.task
+        # The correction's memory is free as soon as the solver returns.
+        self.task = replace(task, correction=_EMPTY_VECTOR)
         state.trace.add_event(Operation.STEP, 0, task.schedule_round, task.direction_scale)
         return task
 

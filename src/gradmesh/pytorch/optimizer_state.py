@@ -1,10 +1,14 @@
-"""Serialization of optimizer state and integer buffers as safetensors, which runs no code."""
+"""Serialization of optimizer state and integer buffers, which runs no code.
 
+The format is a line of JSON, then the tensors' bytes. It takes one copy of the state, and
+`safetensors.torch.save` takes two.
+"""
+
+import io
 import json
 from collections.abc import Sequence
 from typing import Any
 
-import safetensors.torch
 import torch
 from torch import Tensor
 from torch.optim import Optimizer
@@ -12,23 +16,21 @@ from torch.optim import Optimizer
 from gradmesh.errors import InputError
 
 _FORMAT_VERSION = 1
-_HEADER_KEY = "header"
 _TENSOR_KEY = "__tensor__"
 
 
 def serialize_state(optimizers: Sequence[Optimizer], buffers: dict[str, Tensor]) -> bytes:
     """Return `buffers` and the state of each parameter. Hyperparameters are not included."""
-    tensors: dict[str, Tensor] = {}
+    contents: list[memoryview] = []
 
-    def extract_tensor(value: object) -> dict[str, str]:
+    def extract_tensor(value: object) -> dict[str, object]:
         if not isinstance(value, Tensor):
             raise InputError(
                 f"the optimizer's state has a value of type {type(value).__name__}; "
                 "use an optimizer whose state consists of tensors, numbers, lists and dicts"
             )
-        key = str(len(tensors))
-        tensors[key] = value.detach().contiguous()
-        return {_TENSOR_KEY: key}
+        contents.append(value.detach().cpu().reshape(-1).view(torch.uint8).numpy().data)
+        return {_TENSOR_KEY: [str(value.dtype).removeprefix("torch."), value.shape]}
 
     header = {
         "format_version": _FORMAT_VERSION,
@@ -37,20 +39,24 @@ def serialize_state(optimizers: Sequence[Optimizer], buffers: dict[str, Tensor])
         "buffers": buffers,
     }
     encoded = json.dumps(header, default=extract_tensor).encode()
-    tensors[_HEADER_KEY] = torch.frombuffer(bytearray(encoded), dtype=torch.uint8)
-    return safetensors.torch.save(tensors)
+    return b"".join((encoded, b"\n", *contents))
 
 
 def restore_state(
     state: bytes, optimizers: Sequence[Optimizer], buffers: dict[str, Tensor]
 ) -> None:
     """Load the result of `serialize_state` into `optimizers` and `buffers`."""
-    tensors = safetensors.torch.load(state)
+    stream = io.BytesIO(state)
 
     def insert_tensor(value: dict[str, Any]) -> object:
-        return tensors[value[_TENSOR_KEY]] if _TENSOR_KEY in value else value
+        if _TENSOR_KEY not in value:
+            return value
+        type_name, shape = value[_TENSOR_KEY]
+        tensor = torch.empty(shape, dtype=getattr(torch, type_name))
+        stream.readinto(tensor.view(-1).view(torch.uint8).numpy().data)
+        return tensor
 
-    header = json.loads(tensors[_HEADER_KEY].numpy().tobytes(), object_hook=insert_tensor)
+    header = json.loads(stream.readline(), object_hook=insert_tensor)
     actual = (header["format_version"], header["optimizers"])
     expected = (_FORMAT_VERSION, _get_type_names(optimizers))
     if actual != expected:
