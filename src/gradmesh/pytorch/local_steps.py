@@ -111,9 +111,7 @@ class LocalSteps:
             if direction is not None:
                 change = slot.correction
                 if self._direction_scale != 1.0:
-                    # A table's correction is used once, so it needs no copy.
-                    add = change.add_ if is_table else change.add
-                    change = add(direction, alpha=self._direction_scale - 1)
+                    change = change.add(direction, alpha=self._direction_scale - 1)
                     direction *= self._direction_scale
                 changes[slot.parameter] = change
                 values = direction.reshape(-1)

@@ -35,8 +35,9 @@ class AdaptiveExecutor:
         """
         if self._mean_seconds > self._max_inline_seconds:
             future = self._thread.submit(self._time_call, function)
+            # A callback that named `future` would form a cycle, and keep the result in memory.
             future.add_done_callback(
-                lambda _: self._loop.call_soon_threadsafe(lambda: handle_result(future.result()))
+                lambda done: self._loop.call_soon_threadsafe(lambda: handle_result(done.result()))
             )
         else:
             self._loop.call_soon(self._run_inline, function, handle_result)
