@@ -20,8 +20,8 @@ def main():
         _, samples, _ = run_job(job_path, period=arguments.rounds // 20)
     samples = [rows[1:] for rows in samples]
     round_count = sum_increase(samples, "round_count")
-    # A round whose link is busy skips its push or pull, so the bytes show how many were complete.
-    print(f"sent: {sum_increase(samples, 'sent_bytes') / round_count:.0f} bytes a round")
+    # A round skips its pull if every link still has one outstanding.
+    print(f"pulls: {sum_increase(samples, 'pull_count') / round_count:.2f} a round")
     print(f"CPU: {sum_increase(samples, 'cpu_seconds') / round_count * 1e6:.0f} us a round")
     print(f"{round_count / sum_increase(samples, 'time'):.0f} rounds/s for each worker")
 

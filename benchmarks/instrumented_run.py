@@ -25,7 +25,8 @@ from gradmesh.transport.connection import Connection
 from gradmesh.transport.endpoint import Endpoint
 
 SO_MAX_PACING_RATE = 47
-LARGE_MESSAGE_BYTES = 2**20
+# Only a reply with a model is this long.
+MIN_MODEL_BYTES = 30_000
 
 
 class VectorTrainer:
@@ -89,7 +90,7 @@ class Probe(Observer):
         self._totals["checkpoint_count"] += is_checkpoint
 
     def observe_reply(self, payload):
-        if len(payload) >= LARGE_MESSAGE_BYTES and self._round_ended_at:
+        if len(payload) >= MIN_MODEL_BYTES and self._round_ended_at:
             self._totals["exchange_seconds"] += time.monotonic() - self._round_ended_at
             self._totals["pull_count"] += 1
 
