@@ -50,8 +50,12 @@ class ReplacementGate:
         That happens when the workers that this one may dial have missed the same rounds.
         """
         context = self._context
-        if not context.mixer.is_superseded_by(header) or peer in context.mixer.superseding_models:
+        if not context.mixer.is_superseded_by(header):
             return False
+        if model := context.mixer.superseding_models.get(peer):
+            # A model that waits for others would be stale itself by the time it is adopted.
+            is_outdated = header.model_round > model.model_round + context.limits.lead_rounds
+            return is_outdated and peer in self._asked_peers
         if len(self._find_models()) >= self._count_required_sources():
             return False
         self._superseded_since = min(self._superseded_since, now)
@@ -82,7 +86,8 @@ class ReplacementGate:
             return selected
         self._collecting_since = min(self._collecting_since, now)
         timeout = _FALLBACK_TIMEOUTS * context.limits.liveness_seconds
-        if not context.limits.tolerated_count or now - self._collecting_since > timeout:
+        has_honest_majority = len(models) > 2 * context.limits.tolerated_count
+        if has_honest_majority or now - self._collecting_since > timeout:
             return models
         has_converged = context.phase == Phase.CONVERGED and context.get_view(now).has_majority
         if not (has_converged and models[0].is_final):
