@@ -107,7 +107,8 @@ def _iterate_gradient_weights(
             worker.smoothed_gradient *= config.smoothing
         elif operation == Operation.SEND:
             fraction, receiver_balance = receipts.pop(key, (0.0, 0.0))
-            change = config.push_fraction * fraction * (receiver_balance - worker.balance)
+            fraction *= coefficient * config.push_fraction
+            change = fraction * (receiver_balance - worker.balance)
             worker.smoothed_gradient += change
             worker.balance += change
         elif operation == Operation.RECEIVE:

@@ -97,8 +97,11 @@ class Delivery:
             )
             self._ledger.record(SnapshotTaken(snapshot_index, state.progress.position, declaration))
 
-    def log_push(self, peer: int, share: Buffer) -> None:
-        """Move `share` from the balance to the link to `peer`, which has no pending push."""
+    def log_push(self, peer: int, share: Buffer, factor: float = 1.0) -> None:
+        """Move `share` from the balance to the link to `peer`, which has no pending push.
+
+        `factor` is the share's size relative to a full push, for the trace.
+        """
         link = self._accounts.outbound.get(peer) or OutboundLink()
         sketch = self._ledger.sketch_share(share)
         checksum = (link.checksum + sketch.checksum) & MASK_64
@@ -107,7 +110,7 @@ class Delivery:
         tags = self._create_tag(TagKind.PUSH, peer, sequence, checksum), link.receipt_tag
         push = Push(sequence, checksum, ledger.generation, ledger.snapshot_index, share, *tags)
         ledger.record(PushSent(peer, push))
-        self._state.trace.add_event(Operation.SEND, peer, push.sequence)
+        self._state.trace.add_event(Operation.SEND, peer, push.sequence, factor)
 
     def receive_push(
         self,

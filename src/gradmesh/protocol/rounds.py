@@ -102,7 +102,7 @@ class RoundRunner:
         peer = self._exchange.select_push_target(now)
         if peer is not None and push_factor > 0:
             share = tracking.compute_share(state, context.settings.tracking, push_factor)
-            context.delivery.log_push(peer, share)
+            context.delivery.log_push(peer, share, push_factor)
 
     def _discard_result(self, task: StepTask) -> None:
         self._discard_count += 1

@@ -17,7 +17,7 @@ class Operation(IntEnum):
     PULL = 0  # Mixed the peer's model of that `model_round`, with the coefficient as its weight.
     STEP = 1  # Started the round, with the coefficient as its `direction_scale`.
     PUBLISH = 2  # Finished the round, which gave the model of that `model_round`.
-    SEND = 3  # Logged the push with that sequence number.
+    SEND = 3  # Logged the push with that sequence number, scaled by the coefficient.
     RECEIVE = 4  # Applied the peer's push, in the fraction that the coefficient gives.
     RESET = 5  # Retired the balance.
 
