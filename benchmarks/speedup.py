@@ -25,7 +25,7 @@ from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.routing import Router
-from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol.settings import NetworkConfig, ProtocolSettings
 from gradmesh.testing.faults import FaultPlan, Slow
 from gradmesh.testing.quadratic import QuadraticSolver, create_topology
 from gradmesh.testing.scenario import Scenario
@@ -53,6 +53,8 @@ FEATURE_COUNT = 127
 BATCH_SIZE = 8
 LEARNING_RATES = (0.1, 0.2, 0.3, 0.45, 0.7)
 HUB_COUNT = 6
+# 3% of a run of the default length, as in the standard fault mix.
+HUB_NETWORK = NetworkConfig(reroute_rounds=12)
 
 
 def create_scenario(topology, worker_count, rounds, dimension, create_worker_solver):
@@ -163,6 +165,7 @@ class HubRouter(Router):
 class HubCore(WorkerCore):
     def __init__(self, settings, membership, state, *arguments):
         super().__init__(settings, membership, state, *arguments)
+        settings = ProtocolSettings(rounds=settings.rounds, network=HUB_NETWORK)
         self._context.neighborhood.router = HubRouter(settings, membership, state.ledger.index)
 
 
