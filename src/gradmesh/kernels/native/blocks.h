@@ -24,6 +24,8 @@
 #define FOR_EACH_LANE(i) _Pragma("GCC unroll 8") for (int i = 0; i < BLOCK_SIZE; i++)
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
+/* Adding this to a double rounds it, and leaves the integer in the low bits. */
+#define ROUNDING_OFFSET 0x1.8p52
 /* Stored exponents are offset by this, to fit an unsigned byte. */
 #define EXPONENT_BIAS 128
 
@@ -43,7 +45,9 @@ INLINE ptrdiff_t count_blocks(ptrdiff_t size) { return (size + BLOCK_SIZE - 1) /
 
 /* The hardware prefetcher alone leaves one core well below its memory bandwidth. */
 INLINE void prefetch_ahead(const void *data, int byte_count) {
-    for (int i = 0; i < byte_count; i += 64) __builtin_prefetch((char *)((uintptr_t)data + 4096 + i));
+    for (int i = 0; i < byte_count; i += 64) {
+        __builtin_prefetch((char *)((uintptr_t)data + 4096 + i));
+    }
 }
 
 INLINE UnalignedInt64 *get_fixed_block(Vector fixed, ptrdiff_t block) {
@@ -101,7 +105,7 @@ INLINE double get_power_of_two(int exponent) { return from_bits((int64_t)(expone
 /* The smallest exponent with `magnitude < 2**exponent`, or -1022 for zero. */
 INLINE int get_exponent(double magnitude) { return (int)(get_bits(magnitude) >> 52) - 1022; }
 
-/* The largest absolute value, or NaN if there is one. Unlike fmax, integer comparison vectorizes. */
+/* The largest absolute value, or any NaN. Unlike fmax, integer comparison vectorizes. */
 INLINE double find_magnitude(const double *values) {
     int64_t largest = 0;
     FOR_EACH_LANE(i) largest = MAX(largest, get_bits(values[i]) & INT64_MAX);
@@ -110,7 +114,8 @@ INLINE double find_magnitude(const double *values) {
 
 /* Round to nearest even, for absolute values below 2**51. Unlike llrint, this vectorizes. */
 INLINE int64_t round_to_integer(double value) {
-    return (int64_t)((uint64_t)get_bits(value + 0x1.8p52) - (uint64_t)get_bits(0x1.8p52));
+    uint64_t bits = get_bits(value + ROUNDING_OFFSET);
+    return (int64_t)(bits - (uint64_t)get_bits(ROUNDING_OFFSET));
 }
 
 /* Output `index` of SplitMix64, as in hashing.py. */
@@ -124,5 +129,5 @@ INLINE uint64_t generate_integer(uint64_t seed, uint64_t index) {
 /* Odd multipliers are invertible, so an error in a single value always changes a checksum. */
 INLINE uint64_t get_block_multiplier(ptrdiff_t block) { return generate_integer(1, block) | 1; }
 INLINE uint64_t get_lane_multiplier(int lane) { return generate_integer(2, lane) | 1; }
-INLINE int get_block_sign(ptrdiff_t block) { return (int)(generate_integer(3, block) >> 63) * 2 - 1; }
-INLINE int get_lane_sign(int lane) { return (int)(generate_integer(4, lane) >> 63) * 2 - 1; }
+INLINE int get_block_sign(ptrdiff_t block) { return generate_integer(3, block) >> 63 ? 1 : -1; }
+INLINE int get_lane_sign(int lane) { return generate_integer(4, lane) >> 63 ? 1 : -1; }

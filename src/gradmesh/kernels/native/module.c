@@ -48,7 +48,7 @@ static PyObject *call_function(
             vectors[vector_count++] = (Vector){buffer->buf, buffer->len / item_bytes, item_bytes};
             buffer_count++;
             if (buffer->itemsize != item_bytes) {
-                PyErr_Format(PyExc_TypeError, "argument %d has items of %zd bytes", i, buffer->itemsize);
+                PyErr_Format(PyExc_TypeError, "argument %d needs %zd-byte items", i, item_bytes);
             }
         }
     }
@@ -74,7 +74,8 @@ static bool parse_share(Share *share, Vector encoded, Py_ssize_t size, const dou
         encoded.size == count_share_bytes(share->block_count, share->data[0])) {
         return true;
     }
-    PyErr_Format(PyExc_ValueError, "a share of %zd bytes does not encode %zd values", encoded.size, size);
+    const char *message = "a share of %zd bytes does not encode %zd values";
+    PyErr_Format(PyExc_ValueError, message, encoded.size, size);
     return false;
 }
 
@@ -173,7 +174,8 @@ BIND(decode_residues, "FBbf") {
     Vector output = vectors[0], distances = vectors[1], residues = vectors[2], own = vectors[3];
     REQUIRE(output.size == own.size && residues.size == count_residue_bytes(own.size));
     REQUIRE(distances.size == count_groups(own.size));
-    RUN(own.size, decode_residues(output, (uint8_t *)distances.data, (uint8_t *)residues.data, own));
+    RUN(own.size,
+        decode_residues(output, (uint8_t *)distances.data, (uint8_t *)residues.data, own));
     Py_RETURN_NONE;
 }
 
@@ -186,7 +188,9 @@ BIND(gather_rows, "riin") {
     Update update = {count, data + rows_bytes + 4 * count, data, data + rows_bytes};
     PyObject *result =
         gather_rows(update, table, (UnalignedInt64 *)vectors[2].data, numbers[0])
-            ? Py_BuildValue("y#y#y#", update.indexes, 2 * count, data, rows_bytes, update.ages, 4 * count)
+            ? Py_BuildValue(
+                  "y#y#y#", update.indexes, 2 * count, data, rows_bytes, update.ages, 4 * count
+              )
             : PyErr_Format(PyExc_IndexError, "expected indexes below %zd", table.rows.size);
     PyMem_Free(data);
     return result;

@@ -79,7 +79,7 @@ INLINE int decode_residue_block(
     double shifted[BLOCK_SIZE];
     uint32_t cells[BLOCK_SIZE];
     int32_t offsets[BLOCK_SIZE], distance = 0;
-    FOR_EACH_LANE(i) shifted[i] = values[i] * factor + 0x1.8p52;
+    FOR_EACH_LANE(i) shifted[i] = values[i] * factor + ROUNDING_OFFSET;
     FOR_EACH_LANE(i) cells[i] = get_bits(shifted[i]);
     FOR_EACH_LANE(i) offsets[i] = (int8_t)(encoded[i] - cells[i]);
     FOR_EACH_LANE(i) cells[i] += offsets[i];
@@ -88,7 +88,7 @@ INLINE int decode_residue_block(
     }
     FOR_EACH_LANE(i) distance = MAX(distance, MAX(offsets[i], -offsets[i]));
     FOR_EACH_LANE(i) {
-        double offset = offsets[i], decoded = (shifted[i] - 0x1.8p52 + offset) * step;
+        double offset = offsets[i], decoded = (shifted[i] - ROUNDING_OFFSET + offset) * step;
         values[i] = offset != 0 ? decoded : values[i];
     }
     return distance;

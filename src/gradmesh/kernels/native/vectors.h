@@ -10,7 +10,9 @@ typedef struct {
 } Summary;
 
 /* Add the statistics of `values - reference` to `summary`. `reference` is optional. */
-KERNEL void summarize_vector(Summary *summary, int projection_size, Vector values, Vector reference) {
+KERNEL void summarize_vector(
+    Summary *summary, int projection_size, Vector values, Vector reference
+) {
     double squares[BLOCK_SIZE] = {0}, signed_sums[BLOCK_SIZE] = {0};
     int64_t magnitudes[BLOCK_SIZE] = {0};
     for (ptrdiff_t block = 0; block < count_blocks(values.size); block++) {
@@ -35,7 +37,9 @@ KERNEL void summarize_vector(Summary *summary, int projection_size, Vector value
 }
 
 /* Store `start + weight * (target - origin)`. `output` may be any of the inputs. */
-KERNEL void add_difference(Vector output, Vector start, Vector target, Vector origin, double weight) {
+KERNEL void add_difference(
+    Vector output, Vector start, Vector target, Vector origin, double weight
+) {
     for (ptrdiff_t block = 0; block < count_blocks(output.size); block++) {
         double values[BLOCK_SIZE], targets[BLOCK_SIZE], origins[BLOCK_SIZE];
         load_block(values, start, block);
