@@ -87,6 +87,9 @@ def run_worker_command(
         str | None, Option(help="The HOST:PORT to bind. By default, the port in the manifest.")
     ] = None,
     thread_count: Annotated[int, Option("--threads", min=1, help="BLAS threads.")] = 1,
+    metrics: Annotated[
+        str | None, Option(help="Serve Prometheus metrics on this loopback PORT, or on HOST:PORT.")
+    ] = None,
 ) -> None:
     """Run one worker of a provisioned job."""
     import logging
@@ -95,13 +98,16 @@ def run_worker_command(
     from gradmesh.runtime.host import WorkerHost
     from gradmesh.runtime.kit import load_kit
     from gradmesh.runtime.run_directory import MODEL_FILE_NAME
-    from gradmesh.runtime.topology import parse_address
+    from gradmesh.runtime.topology import parse_address, parse_metrics_address
     from gradmesh.runtime.worker import run_worker
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     kit = load_kit(kit_directory)
     allow_factory_import(kit.manifest.job.model.factory, Path.cwd())
-    host = WorkerHost(None if listen is None else parse_address(listen, "--listen"))
+    host = WorkerHost(
+        None if listen is None else parse_address(listen, "--listen"),
+        None if metrics is None else parse_metrics_address(metrics),
+    )
     published = run_worker(kit, data_path, state_directory, host=host, thread_count=thread_count)
     if published and published.progress.is_finished:
         print(f"model: {state_directory / MODEL_FILE_NAME}")

@@ -30,6 +30,18 @@ def run_status_command(path: RunOrKit, is_json: IsJson = False) -> None:
     print(f"job {status.job_id}: {status.total_rounds} rounds{audit}")
 
 
+@app.command("report")
+def run_report_command(
+    path: Annotated[Path, Argument(metavar="RUN", help="A run, a kit or a state directory.")],
+    output_path: Annotated[Path, Option("--output", help="The .html file to write.")],
+) -> None:
+    """Write one self-contained HTML page about a running or stopped job."""
+    from gradmesh.monitoring.page import write_report
+
+    write_report(path, output_path)
+    print(f"wrote the report to {output_path}")
+
+
 @app.command("speedup")
 def run_speedup_command(
     path: Annotated[Path, Argument(metavar="RUN", help="A running or stopped run.")],

@@ -104,6 +104,10 @@ class WorkerCore:
         """Return this worker's input to `measure_applied_weights`."""
         return self._context.state.trace.encode_events()
 
+    def measure_disagreement(self) -> float | None:
+        """Return the relative distance to a model that was just pulled. It reads both models."""
+        return self._context.mixer.measure_disagreement()
+
     def request_stop(self) -> None:
         """Finish the round in progress and commit it."""
         if not self._is_stopping:

@@ -120,6 +120,9 @@ class HeartbeatTable(GossipTable):
         self.write_own_row(row)
         self.updated_at[index] = now
 
+    def get_commit_indexes(self) -> list[int]:
+        return [version >> _BEAT_BITS for version in self.rows["version"].tolist()]
+
     def select_window(self, peer: int) -> Indexes:
         """Return the rows for the next message, including those of this worker and `peer`."""
         if len(self.member_indexes) <= WINDOW_SIZE:

@@ -63,6 +63,11 @@ class Mixer:
             return False
         return model.is_final or model.model_round > self._model_round + self.stale_rounds
 
+    def measure_disagreement(self) -> float | None:
+        """Return the distance to one of the models that the next round mixes, if there is any."""
+        pulled = next(iter(self.pulled_models.values()), None)
+        return None if pulled is None else measure_distance(pulled.parameters, self._state.model)
+
     def compute_weights(self, limit_pull: Callable[[int, FloatVector], float]) -> dict[int, float]:
         """Return each peer's weight in the next mix, scaled by what `limit_pull` returns for it."""
         models = self.pulled_models

@@ -30,6 +30,7 @@ def create_status(
         audit=verdict,
         missing_workers=progress.missing_workers,
         members=_describe_members(context, quarantined, set(live_indexes.tolist())),
+        clock=context.get_view(now).clock,
     )
 
 
@@ -46,6 +47,7 @@ def _describe_members(
 ) -> tuple[MemberStatus, ...]:
     rows = context.heartbeats.rows[["round", "phase", "generation", "loss"]].tolist()
     terms = context.audit_table.rows[["version", "effective_weight"]].tolist()
+    commit_indexes = context.heartbeats.get_commit_indexes()
     members = []
     for index, member in sorted(context.membership.members.items()):
         round_number, phase, generation, loss = rows[index]
@@ -63,6 +65,7 @@ def _describe_members(
                 loss,
                 weight,
                 quarantined.get(index),
+                commit_indexes[index],
             )
         )
     return tuple(members)

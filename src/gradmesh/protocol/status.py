@@ -21,6 +21,7 @@ class MemberStatus(Struct, frozen=True):
 
     Attributes:
         effective_weight: Below 1 if the member limits its gradient, so that its data counts less.
+        commit_index: The number of its commits, of which each round that it computes has one.
     """
 
     index: int
@@ -31,6 +32,7 @@ class MemberStatus(Struct, frozen=True):
     loss: float
     effective_weight: float = 1.0
     quarantine_reason: AccusationReason | None = None
+    commit_index: int = 0
 
 
 class AuditVerdict(Struct, frozen=True):
@@ -58,6 +60,7 @@ class WorkerStatus(Struct, frozen=True):
         step_index: The number of minibatches consumed.
         generations: Every generation that this worker has been in, oldest first.
         missing_workers: The members that were absent when this worker finished.
+        clock: The cluster clock, as this worker sees it.
     """
 
     index: int
@@ -71,3 +74,4 @@ class WorkerStatus(Struct, frozen=True):
     audit: AuditVerdict
     missing_workers: tuple[int, ...]
     members: tuple[MemberStatus, ...]
+    clock: int = 0

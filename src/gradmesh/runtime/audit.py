@@ -44,7 +44,7 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
             verdict.snapshot_index and all(map(_has_unreachable_member, result.answers))
         )
         if not is_waiting or time.monotonic() >= deadline:
-            return _convert_verdict(verdict, cluster)
+            return convert_verdict(verdict, _find_dead_workers(cluster))
         time.sleep(_POLL_SECONDS)
 
 
@@ -77,16 +77,20 @@ def _rank_verdict(verdict: AuditVerdict) -> tuple[bool, bool, int, int]:
     )
 
 
-def _convert_verdict(verdict: AuditVerdict, cluster: Cluster) -> JobAudit:
-    missing = set(verdict.missing_workers)
-    if cluster.run is not None:
-        # Peers notice a dead worker only after a liveness timeout.
-        table = cluster.run.process_table
-        missing.update(
-            index
-            for index in cluster.membership.members
-            if not table.find_pid(index) and not table.rows["is_finished"][index]
-        )
+def _find_dead_workers(cluster: Cluster) -> set[int]:
+    """Peers notice a dead worker only after a liveness timeout, but a run's table does at once."""
+    if cluster.run is None:
+        return set()
+    table = cluster.run.process_table
+    return {
+        index
+        for index in cluster.membership.members
+        if not table.find_pid(index) and not table.rows["is_finished"][index]
+    }
+
+
+def convert_verdict(verdict: AuditVerdict, dead_workers: set[int]) -> JobAudit:
+    missing = dead_workers.union(verdict.missing_workers)
     name = "incomplete" if missing and verdict.verdict == "passed" else verdict.verdict
     return JobAudit(
         passed=name == "passed",

@@ -13,6 +13,7 @@ import msgspec
 
 from gradmesh.arrays import Buffer
 from gradmesh.errors import GradmeshError
+from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol.actions import Log, Persist, Send
 from gradmesh.protocol.commits import Publication
 from gradmesh.protocol.core import WorkerCore
@@ -57,6 +58,7 @@ class WorkerComponents:
     max_message_bytes: int
     save_result: Callable[[Publication], None]
     trace_writer: TraceWriter
+    history_recorder: HistoryRecorder
     step_planner: StepPlanner | None = None
 
 
@@ -75,7 +77,7 @@ class WorkerDriver:
         self._loop = asyncio.get_running_loop()
         self._outcome: asyncio.Future[None] = self._loop.create_future()
         self._endpoint = self.create_endpoint()
-        self._certificate_watcher = CertificateWatcher(
+        self.certificate_watcher = CertificateWatcher(
             components.kit, self._endpoint.replace_credentials, components.event_log
         )
         self._rounds = AdaptiveExecutor("rounds", self.max_inline_round_seconds)
@@ -95,12 +97,12 @@ class WorkerDriver:
         """Return once the core is done."""
         self._loop.set_exception_handler(self._handle_exception)
         try:
-            self._certificate_watcher.start()
+            self.certificate_watcher.start()
             await self._listen()
             self._advance()
             await self._outcome
         finally:
-            self._certificate_watcher.close()
+            self.certificate_watcher.close()
             self._endpoint.close()
             self._commits.close()
             self._rounds.close()
@@ -140,6 +142,7 @@ class WorkerDriver:
     def handle_control(self, identity: Identity, payload: bytes) -> bytes:
         if self._outcome.done():
             return b""
+        query = Query()
         try:
             query = msgspec.msgpack.decode(payload, type=Query)
             self._core.handle_amendments(list(query.signed_amendments))
@@ -153,8 +156,16 @@ class WorkerDriver:
         self._advance()
         status = self._core.get_status(time.monotonic())
         self.components.observer.observe_status(status.round)
-        expiry_time = self._certificate_watcher.expiry_time
-        answer = Answer(status, self._durable_membership_version, RELEASE, expiry_time)
+        expiry_time = self.certificate_watcher.expiry_time
+        recorder = self.components.history_recorder
+        answer = Answer(
+            msgspec.structs.replace(status, members=()) if query.attachment else status,
+            self._durable_membership_version,
+            RELEASE,
+            expiry_time,
+            history=recorder.create_history() if query.attachment == "history" else None,
+            trace=self._core.get_trace() if query.attachment == "trace" else b"",
+        )
         return msgspec.msgpack.encode(answer)
 
     async def _listen(self) -> None:
@@ -174,8 +185,10 @@ class WorkerDriver:
             self.components.event_log.write_peer_warning("invalid_message", peer, problem)
             return
         self._core.handle_message(peer, message, time.monotonic())
-        if self._planner and isinstance(message, Reply) and message.model:
-            self._planner.note_pulled_model(peer, time.monotonic())
+        if isinstance(message, Reply) and message.model:
+            self.components.history_recorder.note_pulled_model()
+            if self._planner:
+                self._planner.note_pulled_model(peer, time.monotonic())
         self._advance()
 
     def _advance(self) -> None:
@@ -245,6 +258,7 @@ class WorkerDriver:
             self.components.save_result(published)
             self._is_result_saved = True
         self.components.trace_writer.write_if_due()
+        self.components.history_recorder.record_if_due()
         self._report_progress()
         self._advance()
 

@@ -11,10 +11,19 @@ _ALL_INTERFACES = ""
 
 
 class WorkerHost:
-    """A machine of a deployment, where every worker has its address in the manifest."""
+    """A machine of a deployment, where every worker has its address in the manifest.
 
-    def __init__(self, listen_address: Address | None = None) -> None:
+    Attributes:
+        metrics_address: Where the worker serves Prometheus metrics. None opens no listener.
+    """
+
+    metrics_address: Address | None = None
+
+    def __init__(
+        self, listen_address: Address | None = None, metrics_address: Address | None = None
+    ) -> None:
         self._listen_address = listen_address
+        self.metrics_address = metrics_address
 
     def get_address(self, member: Member) -> Address | None:
         return None if member.address is None else parse_address(member.address)

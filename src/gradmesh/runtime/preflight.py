@@ -86,10 +86,14 @@ def check_job(
 
 def check_schedule(manifest: Manifest) -> ScheduleReport:
     """Analyze the routing, and raise InputError if it mixes too slowly for the job's rounds."""
-    membership = Membership(manifest.sites, manifest.members, _refuse_amendment)
-    report = analyze_schedule(manifest.job.create_protocol_settings(), membership)
+    report = analyze_provisioned_schedule(manifest)
     check_mixing(report, manifest.job.training.rounds)
     return report
+
+
+def analyze_provisioned_schedule(manifest: Manifest) -> ScheduleReport:
+    membership = Membership(manifest.sites, manifest.members, _refuse_amendment)
+    return analyze_schedule(manifest.job.create_protocol_settings(), membership)
 
 
 @contextmanager

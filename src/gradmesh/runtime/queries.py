@@ -6,10 +6,12 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from importlib.metadata import version
 from itertools import islice
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
 
+from gradmesh.monitoring.history import History
 from gradmesh.protocol.status import WorkerStatus
 from gradmesh.runtime.kit import Kit
 from gradmesh.transport.control import query_worker
@@ -29,11 +31,13 @@ _STRAGGLER_SECONDS = 0.5
 class Query(Struct, frozen=True):
     """Asks for the status, after applying the amendments that are new to the worker.
 
-    A worker obeys `is_stop_request` only from the operator's kit and from its own.
+    A worker obeys `is_stop_request` only from the operator's kit and from its own. With an
+    `attachment`, the status omits the members, because many workers are asked.
     """
 
     signed_amendments: tuple[bytes, ...] = ()
     is_stop_request: bool = False
+    attachment: Literal["history", "trace"] | None = None
 
 
 class Answer(Struct, frozen=True):
@@ -43,6 +47,8 @@ class Answer(Struct, frozen=True):
     durable_membership_version: int
     release: str
     certificate_expiry_time: datetime
+    history: History | None = None
+    trace: bytes = b""
 
 
 @dataclass

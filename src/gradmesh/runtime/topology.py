@@ -84,6 +84,11 @@ def parse_address(address: str, key: str = "address") -> tuple[str, int]:
     )
 
 
+def parse_metrics_address(address: str) -> tuple[str, int]:
+    """Split "host:port". A port alone is on loopback, because scrapes are not authenticated."""
+    return parse_address(f"127.0.0.1:{address}" if address.isdigit() else address, "--metrics")
+
+
 def _check_worker_counts(job: Job, configs: tuple[SiteConfig, ...], worker_count: int) -> None:
     if worker_count > MAX_WORKER_COUNT:
         raise InputError(

@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack, closing, contextmanager
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -22,6 +22,7 @@ from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import InputError
 from gradmesh.job import Job
+from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol.commits import Publication
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.messages import compute_max_message_bytes
@@ -158,12 +159,14 @@ def run_solver(
                 max_message_bytes=compute_max_message_bytes(len(state.model)),
                 save_result=save_result,
                 trace_writer=TraceWriter(state_directory, core),
+                history_recorder=HistoryRecorder(state_directory, manifest.job_id, core),
                 step_planner=_create_step_planner(manifest.job, len(state.model)),
             )
             event_log.write_event(
                 "start", f"step {state.progress.step_index}, job {manifest.job_id}"
             )
             uvloop.run(_drive_core(components, create_driver))
+            components.history_recorder.write_history()
         except Exception as error:
             event_log.write_event("error", f"{type(error).__name__}: {error}", logging.ERROR)
             raise
@@ -252,9 +255,27 @@ def _save_result(state_directory: Path, manifest: Manifest, published: Publicati
     save_worker_model(path, manifest, published.model, published.progress)
 
 
+def _serve_metrics(driver: WorkerDriver) -> AbstractContextManager[None]:
+    components = driver.components
+    if (address := components.host.metrics_address) is None:
+        return nullcontext()
+    # A worker without a listener does not load the library.
+    from gradmesh.monitoring.prometheus import MetricSource, serve_metrics
+
+    def read_source() -> MetricSource:
+        kit, status = components.kit, components.core.get_status(time.monotonic())
+        disagreement = components.history_recorder.disagreement
+        return MetricSource(
+            kit.manifest, status, disagreement, driver.certificate_watcher.expiry_time
+        )
+
+    return serve_metrics(address, read_source)
+
+
 async def _drive_core(components: WorkerComponents, create_driver: DriverFactory) -> None:
     driver = create_driver(components)
     if threading.current_thread() is threading.main_thread():
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, driver.request_stop)
-    await driver.run()
+    with _serve_metrics(driver):
+        await driver.run()

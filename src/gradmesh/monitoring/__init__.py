@@ -1,0 +1,1 @@
+"""What an operator sees of a job: its history, its metrics and its HTML report."""

@@ -1,0 +1,123 @@
+"""Gathers what `gradmesh report` shows, from state directories and from running workers."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from itertools import islice, zip_longest
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from gradmesh.errors import GradmeshError
+from gradmesh.monitoring.history import HISTORY_FILE_NAME, History, read_history
+from gradmesh.protocol.status import MemberStatus
+from gradmesh.protocol.trace import EVENT_FORMAT
+from gradmesh.runtime.audit import JobAudit, audit_job, convert_verdict
+from gradmesh.runtime.cluster import Cluster, open_cluster
+from gradmesh.runtime.kit import read_manifest
+from gradmesh.runtime.manifest import Manifest
+from gradmesh.runtime.queries import Query, query_all_workers
+from gradmesh.runtime.states import is_state_directory
+from gradmesh.runtime.status import get_job_status
+from gradmesh.runtime.traces import TRACE_FILE_NAME
+
+# Each history covers the whole cluster. Several add both sides of a partition, and outvote a liar.
+_MAX_HISTORY_COUNT = 18
+
+
+@dataclass(frozen=True)
+class ReportSource:
+    """`histories` and `traces` are those of the workers that could be read, which may be none."""
+
+    manifest: Manifest
+    members: list[MemberStatus]
+    audit: JobAudit
+    histories: list[History]
+    traces: dict[int, bytes]
+
+
+def collect_report_source(path: Path) -> ReportSource:
+    """Read a run, live or stopped, the running job of a kit, or one worker's state directory."""
+    if is_state_directory(path):
+        return _read_state_directory(path)
+    cluster = open_cluster(path)
+    workers = get_job_status(path).workers
+    traces = _collect_traces(cluster)
+    histories = _collect_histories(cluster, traces or cluster.membership.members)
+    known = {member.index: member for member in _select_members(histories)}
+    members = [
+        replace(
+            known.get(worker.index, MemberStatus(worker.index, "", 0, "unreachable", 0, 0.0)),
+            site=worker.site,
+            round=worker.round,
+            state=worker.state,
+            loss=worker.loss or 0.0,
+        )
+        for worker in workers
+    ]
+    return ReportSource(cluster.kit.manifest, members, audit_job(path, 0), histories, traces)
+
+
+def _read_state_directory(directory: Path) -> ReportSource:
+    manifest = read_manifest(directory)
+    if (history := read_history(directory, manifest.job_id)) is None:
+        raise GradmeshError(
+            f"{directory} has no valid {HISTORY_FILE_NAME}; a worker writes it once a minute while "
+            "it trains, and when it exits"
+        )
+    status = history.status
+    audit = convert_verdict(status.audit, set())
+    traces = _keep_complete_traces(_read_trace_files({status.index: directory}))
+    return ReportSource(manifest, list(status.members), audit, [history], traces)
+
+
+def _collect_traces(cluster: Cluster) -> dict[int, bytes]:
+    traces = {}
+    if run := cluster.run:
+        traces = _read_trace_files(
+            {i: run.get_state_directory(i) for i in cluster.membership.members}
+        )
+    # A run's files cover the same rounds in every worker, which replies at different times do not.
+    addresses = {i: address for i, address in cluster.get_addresses().items() if i not in traces}
+    answers = query_all_workers(cluster.kit, addresses, Query(attachment="trace")).answers
+    traces |= {a.status.index: a.trace for a in answers if a.status.index in addresses}
+    return _keep_complete_traces(traces)
+
+
+def _read_trace_files(directories: Mapping[int, Path]) -> dict[int, bytes]:
+    paths = {index: directory / TRACE_FILE_NAME for index, directory in directories.items()}
+    return {index: path.read_bytes() for index, path in paths.items() if path.exists()}
+
+
+def _keep_complete_traces(traces: dict[int, bytes]) -> dict[int, bytes]:
+    return {i: trace for i, trace in traces.items() if trace and not len(trace) % EVENT_FORMAT.size}
+
+
+def _collect_histories(cluster: Cluster, candidates: Iterable[int]) -> list[History]:
+    indexes = list(islice(_interleave_sites(cluster, candidates), _MAX_HISTORY_COUNT))
+    addresses = {i: address for i, address in cluster.get_addresses().items() if i in indexes}
+    answers = query_all_workers(cluster.kit, addresses, Query(attachment="history")).answers
+    histories = {answer.status.index: answer.history for answer in answers}
+    if run := cluster.run:
+        job_id = cluster.kit.manifest.job_id
+        for index in set(indexes) - histories.keys():
+            histories[index] = read_history(run.get_state_directory(index), job_id)
+    return [history for history in histories.values() if history]
+
+
+def _interleave_sites(cluster: Cluster, indexes: Iterable[int]) -> Iterator[int]:
+    sites = defaultdict(list)
+    for index in sorted(indexes):
+        sites[cluster.membership.members[index].site].append(index)
+    return (index for row in zip_longest(*sites.values()) for index in row if index is not None)
+
+
+def _select_members(histories: list[History]) -> Iterator[MemberStatus]:
+    """Yield each member as the median history has it, from the least to the most restricted."""
+    views = defaultdict(list)
+    for history in histories:
+        for member in history.status.members:
+            views[member.index].append(member)
+    for members in views.values():
+        members.sort(key=lambda member: (bool(member.quarantine_reason), -member.effective_weight))
+        yield members[len(members) // 2]

@@ -1,0 +1,135 @@
+"""A worker's Prometheus metrics. The number of series depends on the sites, not on the workers."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass
+from datetime import datetime
+from typing import TypeVar, get_args
+
+from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
+from prometheus_client.core import GaugeMetricFamily, InfoMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from gradmesh.errors import GradmeshError
+from gradmesh.monitoring.history import VERDICTS
+from gradmesh.monitoring.recorder import compute_site_losses
+from gradmesh.protocol.status import LIMITED_WEIGHT, WorkerStateName, WorkerStatus
+from gradmesh.runtime.manifest import Manifest
+from gradmesh.transport.handshake import Address
+
+_SCRAPE_TIMEOUT_SECONDS = 10.0
+
+Labels = TypeVar("Labels", bound=tuple[str, ...])
+
+
+@dataclass(frozen=True)
+class MetricSource:
+    """A worker's state at the time of one scrape."""
+
+    manifest: Manifest
+    status: WorkerStatus
+    disagreement: float | None
+    certificate_expiry: datetime
+
+
+@contextmanager
+def serve_metrics(address: Address, read_source: Callable[[], MetricSource]) -> Iterator[None]:
+    """Serve HTTP on other threads. `read_source` is called on the running event loop."""
+    registry = CollectorRegistry()
+    registry.register(_WorkerCollector(asyncio.get_running_loop(), read_source))
+    ProcessCollector(registry=registry)
+    host, port = address
+    try:
+        server, _ = start_http_server(port, host, registry)
+    except OSError as error:
+        raise GradmeshError(
+            f"--metrics: cannot listen on {host}:{port}: {error.strerror}; name a free port and an "
+            "address of this machine"
+        ) from None
+    try:
+        yield
+    finally:
+        server.shutdown()
+        server.server_close()
+
+
+class _WorkerCollector(Collector):
+    def __init__(
+        self, loop: asyncio.AbstractEventLoop, read_source: Callable[[], MetricSource]
+    ) -> None:
+        self._loop = loop
+        self._read_source = read_source
+
+    def collect(self) -> list[Metric]:
+        async def read_source() -> MetricSource:
+            return self._read_source()
+
+        future = asyncio.run_coroutine_threadsafe(read_source(), self._loop)
+        return create_metrics(future.result(_SCRAPE_TIMEOUT_SECONDS))
+
+
+def create_metrics(source: MetricSource) -> list[Metric]:
+    return [*_create_worker_metrics(source), *_create_cluster_metrics(source.status)]
+
+
+def _create_worker_metrics(source: MetricSource) -> Iterator[Metric]:
+    status, manifest = source.status, source.manifest
+    member = next((member for member in status.members if member.index == status.index), None)
+    site, weight = (member.site, member.effective_weight) if member else ("", None)
+    labels = {"job_id": manifest.job_id, "worker": str(status.index), "site": site}
+    yield InfoMetricFamily("gradmesh_worker", "The identity of this worker.", labels)
+    states = {(state,): state == status.state for state in get_args(WorkerStateName)}
+    yield _create_gauge("worker_state", "1 for the state of this worker.", ["state"], states)
+    for name, description, value in (
+        ("round", "The durable round of this worker.", status.round),
+        ("clock_round", "The cluster clock, as this worker sees it.", status.clock),
+        ("planned_rounds", "The job's training.rounds.", manifest.job.training.rounds),
+        ("training_loss", "The moving average of this worker's loss.", status.loss or None),
+        ("model_disagreement", "The relative distance to a pulled model.", source.disagreement),
+        ("effective_weight", "Below 1 if this worker's gradient is limited.", weight),
+        ("neighbors", "The peers that this worker pulls from.", len(status.neighbors)),
+        (
+            "certificate_expiry_timestamp_seconds",
+            "The earlier expiry of this worker's certificate and of the authority's.",
+            source.certificate_expiry.timestamp(),
+        ),
+    ):
+        yield _create_gauge(name, description, [], {(): value})
+
+
+def _create_cluster_metrics(status: WorkerStatus) -> Iterator[Metric]:
+    members, audit = status.members, status.audit
+    sites = sorted({member.site for member in members})
+    counts = Counter({(site, state): 0 for site in sites for state in get_args(WorkerStateName)})
+    counts.update((member.site, member.state) for member in members)
+    yield _create_gauge("members", "The members in each state.", ["site", "state"], counts)
+    limited_counts = Counter({(site,): 0 for site in sites})
+    limited_counts.update((m.site,) for m in members if m.effective_weight < LIMITED_WEIGHT)
+    yield _create_gauge("limited_members", "The under-weighted members.", ["site"], limited_counts)
+    losses = {(site,): loss for site, loss in compute_site_losses(members).items()}
+    yield _create_gauge("site_training_loss", "The median loss of a site.", ["site"], losses)
+    verdicts = {(verdict,): verdict == audit.verdict for verdict in VERDICTS}
+    yield _create_gauge("audit_verdict", "1 for the online audit's verdict.", ["verdict"], verdicts)
+    generation = status.generations[-1].number if status.generations else None
+    for name, description, value in (
+        ("audit_snapshot_index", "The latest audited snapshot.", audit.snapshot_index),
+        ("audit_relative_error", "The error of the tracker sum.", audit.relative_error),
+        ("generation", "Rises with every reset of the trackers.", generation),
+    ):
+        yield _create_gauge(name, description, [], {(): value})
+
+
+def _create_gauge(
+    name: str,
+    description: str,
+    label_names: list[str],
+    values: Mapping[Labels, float | None],
+) -> Metric:
+    """A value of None has no series."""
+    gauge = GaugeMetricFamily(f"gradmesh_{name}", description, labels=label_names)
+    for labels, value in values.items():
+        if value is not None:
+            gauge.add_metric(labels, float(value))
+    return gauge

@@ -1,0 +1,141 @@
+"""Samples a worker's status into its history. It adds no message to the protocol."""
+
+import math
+import statistics
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from gradmesh.monitoring.history import (
+    HISTORY_FILE_NAME,
+    History,
+    Sample,
+    add_sample,
+    compute_observation_rounds,
+    read_history,
+)
+from gradmesh.protocol.core import WorkerCore
+from gradmesh.protocol.status import LIMITED_WEIGHT, MemberStatus, WorkerStatus
+from gradmesh.storage.files import write_atomically
+
+_WRITE_INTERVAL_SECONDS = 60.0
+_PARTICIPATION_HORIZON_ROUNDS = 1000
+
+
+class HistoryRecorder:
+    """Continues the history in `state_directory`.
+
+    Attributes:
+        disagreement: The latest relative distance from the own model to a pulled one.
+    """
+
+    def __init__(self, state_directory: Path, job_id: str, core: WorkerCore) -> None:
+        self._path = state_directory / HISTORY_FILE_NAME
+        self._job_id = job_id
+        self._core = core
+        stored = read_history(state_directory, job_id)
+        self._samples = stored.samples if stored else []
+        self._participation = ParticipationMeter(stored.participation if stored else {})
+        self._due_round = 1
+        self._written_at = time.monotonic()
+        self._is_disagreement_due = True
+        self.disagreement: float | None = None
+
+    def note_pulled_model(self) -> None:
+        if self._is_disagreement_due and (distance := self._core.measure_disagreement()):
+            self.disagreement, self._is_disagreement_due = distance, False
+
+    def record_if_due(self) -> None:
+        if (self._core.reported_round or 0) >= self._due_round:
+            self._record_status(self._core.get_status(time.monotonic()))
+            if time.monotonic() - self._written_at >= _WRITE_INTERVAL_SECONDS:
+                self.write_history()
+
+    def create_history(self) -> History:
+        return History(
+            job_id=self._job_id,
+            status=self._core.get_status(time.monotonic()),
+            samples=self._samples,
+            participation=self._participation.get_fractions(),
+        )
+
+    def write_history(self) -> None:
+        # A worker that has not joined knows less than the stored status does.
+        if self._core.reported_round is not None:
+            self._written_at = time.monotonic()
+            # Training does not depend on the file, and the next commit reports a failing disk.
+            with suppress(OSError):
+                write_atomically(self._path, msgspec.msgpack.encode(self.create_history()))
+
+    def _record_status(self, status: WorkerStatus) -> None:
+        assert status.round is not None
+        members = status.members
+        interval = compute_observation_rounds(len(members))
+        self._due_round = (status.round // interval + 1) * interval
+        self._participation.add_observation(members)
+        sample = Sample(
+            round=max(status.round, self._samples[-1].round if self._samples else 0),
+            time=time.time(),
+            site_losses=compute_site_losses(members),
+            disagreement=None if self._is_disagreement_due else self.disagreement,
+            verdict=status.audit.verdict,
+            unreachable_count=sum(member.state == "unreachable" for member in members),
+            limited_count=sum(member.effective_weight < LIMITED_WEIGHT for member in members),
+            quarantined_count=sum(member.quarantine_reason is not None for member in members),
+        )
+        add_sample(self._samples, sample)
+        self._is_disagreement_due = True
+
+
+@dataclass(slots=True)
+class _Counts:
+    commit_count: float = 0.0
+    round_count: float = 0.0
+
+
+class ParticipationMeter:
+    """Compares each member's commits with its rounds.
+
+    A slow worker skips rounds to stay on the cluster clock, so its round does not show that it is
+    slow. It commits once for each round that it computes, and one heartbeat has both numbers.
+    """
+
+    def __init__(self, stored_fractions: dict[int, float]) -> None:
+        self._stored_fractions = stored_fractions
+        self._previous: dict[int, tuple[int, int]] = {}
+        self._counts: dict[int, _Counts] = defaultdict(_Counts)
+
+    def add_observation(self, members: Sequence[MemberStatus]) -> None:
+        for member in members:
+            if member.state != "training":
+                continue
+            current = (member.round, member.commit_index)
+            previous_round, previous_commit_index = self._previous.get(member.index, current)
+            self._previous[member.index] = current
+            if (round_count := member.round - previous_round) > 0:
+                counts = self._counts[member.index]
+                decay = math.exp(-round_count / _PARTICIPATION_HORIZON_ROUNDS)
+                # The commit index begins anew after the loss of a disk.
+                commit_count = max(0, member.commit_index - previous_commit_index)
+                counts.commit_count = decay * counts.commit_count + commit_count
+                counts.round_count = decay * counts.round_count + round_count
+
+    def get_fractions(self) -> dict[int, float]:
+        return self._stored_fractions | {
+            index: min(1.0, counts.commit_count / counts.round_count)
+            for index, counts in self._counts.items()
+        }
+
+
+def compute_site_losses(members: Sequence[MemberStatus]) -> dict[str, float]:
+    """Return medians, which a minority of false heartbeats cannot move far."""
+    losses = defaultdict(list)
+    for member in members:
+        if member.state in ("training", "finished") and member.loss and math.isfinite(member.loss):
+            losses[member.site].append(member.loss)
+    return {site: statistics.median(values) for site, values in losses.items()}

@@ -1,0 +1,69 @@
+"""Combines the histories of several workers into one series for each quantity."""
+
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from gradmesh.monitoring.history import (
+    History,
+    Sample,
+    compute_interval_rounds,
+    compute_observation_rounds,
+    find_worst_verdict,
+    merge_intervals,
+)
+
+Key = TypeVar("Key")
+
+
+@dataclass(frozen=True)
+class TimelinePoint:
+    """One interval of rounds. `sample` has the medians of the histories and the worst verdict."""
+
+    sample: Sample
+    site_disagreements: dict[str, float]
+
+
+def merge_histories(histories: Sequence[History]) -> list[TimelinePoint]:
+    last_round = max((sample.round for h in histories for sample in h.samples), default=0)
+    member_count = max((len(history.status.members) for history in histories), default=0)
+    # In a shorter interval, the only sample could be that of a cut-off worker.
+    interval_rounds = max(
+        compute_interval_rounds(last_round), compute_observation_rounds(member_count)
+    )
+    intervals: dict[int, list[tuple[str, Sample]]] = defaultdict(list)
+    for history in histories:
+        status = history.status
+        site = next((member.site for member in status.members if member.index == status.index), "")
+        for sample in merge_intervals(history.samples, interval_rounds):
+            intervals[sample.round // interval_rounds].append((site, sample))
+    return [_merge_interval(intervals[key]) for key in sorted(intervals)]
+
+
+def merge_participation(histories: Sequence[History]) -> dict[int, float]:
+    return _compute_medians(item for h in histories for item in h.participation.items())
+
+
+def _merge_interval(site_samples: list[tuple[str, Sample]]) -> TimelinePoint:
+    samples = [sample for _, sample in site_samples]
+    merged = Sample(
+        round=statistics.median_low(sample.round for sample in samples),
+        time=statistics.median_low(sample.time for sample in samples),
+        site_losses=_compute_medians(item for s in samples for item in s.site_losses.items()),
+        disagreement=None,
+        verdict=find_worst_verdict(samples),
+        unreachable_count=statistics.median_low(sample.unreachable_count for sample in samples),
+        limited_count=statistics.median_low(sample.limited_count for sample in samples),
+        quarantined_count=statistics.median_low(sample.quarantined_count for sample in samples),
+    )
+    disagreements = ((site, s.disagreement) for site, s in site_samples if s.disagreement)
+    return TimelinePoint(merged, _compute_medians(disagreements))
+
+
+def _compute_medians(items: Iterable[tuple[Key, float]]) -> dict[Key, float]:
+    groups = defaultdict(list)
+    for key, value in items:
+        groups[key].append(value)
+    return {key: statistics.median(values) for key, values in groups.items()}
