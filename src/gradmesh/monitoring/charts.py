@@ -10,6 +10,8 @@ PLOT_WIDTH = 440
 PLOT_HEIGHT = 190
 GRAPH_RADIUS = 150
 _MAX_TICK_COUNT = 6
+_MIN_STEP = 1e-9
+_MAX_MAGNITUDE = 1e30
 # The angle between two sites in the link graph, as a part of the angle of all workers.
 _SITE_GAP_FRACTION = 0.02
 
@@ -54,7 +56,7 @@ def create_line_chart(
         name: [
             (x, math.log10(y) if is_logarithmic else y)
             for x, y in points
-            if math.isfinite(x + y) and (y > 0 or not is_logarithmic)
+            if abs(x) + abs(y) < _MAX_MAGNITUDE and (y > 0 or not is_logarithmic)
         ]
         for name, points in series.items()
     }
@@ -82,7 +84,7 @@ def create_line_chart(
 def create_axis(low: float, high: float, has_integer_ticks: bool = False) -> Axis:
     """Extend the range to multiples of a step that is 1, 2 or 5 times a power of ten."""
     min_step = (high - low or abs(high) or 1) / _MAX_TICK_COUNT
-    min_step = max(min_step, 1) if has_integer_ticks else min_step
+    min_step = max(min_step, 1 if has_integer_ticks else _MIN_STEP)
     magnitude = 10.0 ** math.floor(math.log10(min_step))
     step = next(factor * magnitude for factor in (1, 2, 5, 10) if factor * magnitude >= min_step)
     first = math.floor(low / step)

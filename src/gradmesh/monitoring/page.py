@@ -14,7 +14,6 @@ from gradmesh.monitoring.collection import ReportSource, collect_report_source
 from gradmesh.monitoring.links import measure_link_usage
 from gradmesh.monitoring.recorder import compute_site_losses
 from gradmesh.monitoring.timeline import TimelinePoint, merge_histories, merge_participation
-from gradmesh.protocol.status import LIMITED_WEIGHT
 from gradmesh.runtime.preflight import analyze_provisioned_schedule
 from gradmesh.training.output_file import open_output_file
 
@@ -62,9 +61,7 @@ def render_report(source: ReportSource) -> str:
         samples=[point.sample for point in timeline],
         participation=participation,
         stragglers=sorted(stragglers, key=lambda member: participation[member.index]),
-        restricted_members=[
-            m for m in members if m.quarantine_reason or m.effective_weight < LIMITED_WEIGHT
-        ],
+        restricted_members=[m for m in members if m.quarantine_reason or m.is_limited],
         generations=max((h.status.generations for h in source.histories), key=len, default=()),
         schedule=analyze_provisioned_schedule(manifest),
         applied_weights=_measure_weights(source),

@@ -15,7 +15,7 @@ from prometheus_client.registry import Collector
 from gradmesh.errors import GradmeshError
 from gradmesh.monitoring.history import VERDICTS
 from gradmesh.monitoring.recorder import compute_site_losses
-from gradmesh.protocol.status import LIMITED_WEIGHT, WorkerStateName, WorkerStatus
+from gradmesh.protocol.status import WorkerStateName, WorkerStatus
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.transport.handshake import Address
 
@@ -71,14 +71,18 @@ class _WorkerCollector(Collector):
 
 
 def create_metrics(source: MetricSource) -> list[Metric]:
-    return [*_create_worker_metrics(source), *_create_cluster_metrics(source.status)]
+    """Every series has the label `job_id`, so that rules never combine two jobs."""
+    metrics = [*_create_worker_metrics(source), *_create_cluster_metrics(source.status)]
+    for sample in (sample for metric in metrics for sample in metric.samples):
+        sample.labels["job_id"] = source.manifest.job_id
+    return metrics
 
 
 def _create_worker_metrics(source: MetricSource) -> Iterator[Metric]:
     status, manifest = source.status, source.manifest
     member = next((member for member in status.members if member.index == status.index), None)
     site, weight = (member.site, member.effective_weight) if member else ("", None)
-    labels = {"job_id": manifest.job_id, "worker": str(status.index), "site": site}
+    labels = {"worker": str(status.index), "site": site}
     yield InfoMetricFamily("gradmesh_worker", "The identity of this worker.", labels)
     states = {(state,): state == status.state for state in get_args(WorkerStateName)}
     yield _create_gauge("worker_state", "1 for the state of this worker.", ["state"], states)
@@ -105,9 +109,13 @@ def _create_cluster_metrics(status: WorkerStatus) -> Iterator[Metric]:
     counts = Counter({(site, state): 0 for site in sites for state in get_args(WorkerStateName)})
     counts.update((member.site, member.state) for member in members)
     yield _create_gauge("members", "The members in each state.", ["site", "state"], counts)
-    limited_counts = Counter({(site,): 0 for site in sites})
-    limited_counts.update((m.site,) for m in members if m.effective_weight < LIMITED_WEIGHT)
-    yield _create_gauge("limited_members", "The under-weighted members.", ["site"], limited_counts)
+    for name, selected in (
+        ("limited", [member for member in members if member.is_limited]),
+        ("quarantined", [member for member in members if member.quarantine_reason]),
+    ):
+        site_counts = Counter({(site,): 0 for site in sites})
+        site_counts.update((member.site,) for member in selected)
+        yield _create_gauge(f"{name}_members", f"The {name} members.", ["site"], site_counts)
     losses = {(site,): loss for site, loss in compute_site_losses(members).items()}
     yield _create_gauge("site_training_loss", "The median loss of a site.", ["site"], losses)
     verdicts = {(verdict,): verdict == audit.verdict for verdict in VERDICTS}

@@ -20,7 +20,7 @@ from gradmesh.monitoring.history import (
     read_history,
 )
 from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.status import LIMITED_WEIGHT, MemberStatus, WorkerStatus
+from gradmesh.protocol.status import MemberStatus, WorkerStatus
 from gradmesh.storage.files import write_atomically
 
 _WRITE_INTERVAL_SECONDS = 60.0
@@ -85,7 +85,7 @@ class HistoryRecorder:
             disagreement=None if self._is_disagreement_due else self.disagreement,
             verdict=status.audit.verdict,
             unreachable_count=sum(member.state == "unreachable" for member in members),
-            limited_count=sum(member.effective_weight < LIMITED_WEIGHT for member in members),
+            limited_count=sum(member.is_limited for member in members),
             quarantined_count=sum(member.quarantine_reason is not None for member in members),
         )
         add_sample(self._samples, sample)

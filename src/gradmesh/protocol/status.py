@@ -34,6 +34,10 @@ class MemberStatus(Struct, frozen=True):
     quarantine_reason: AccusationReason | None = None
     commit_index: int = 0
 
+    @property
+    def is_limited(self) -> bool:
+        return self.effective_weight < LIMITED_WEIGHT and self.quarantine_reason is None
+
 
 class AuditVerdict(Struct, frozen=True):
     """The outcome of the online audit.

@@ -1,0 +1,68 @@
+# Alert rules for workers that run with `gradmesh worker --metrics`. docs/monitoring.md has the
+# metrics. Every worker reports on the whole cluster, so each rule combines the scraped workers.
+groups:
+  - name: gradmesh
+    rules:
+      - alert: GradmeshAuditAlarm
+        expr: max by (job_id) (gradmesh_audit_verdict{verdict="failed"}) == 1
+        labels:
+          severity: critical
+        annotations:
+          summary: The tracker sum of job {{ $labels.job_id }} differs from the gradient sum.
+          remedy: Run `gradmesh audit KIT`, and find the audit_alarm event in events.jsonl.
+
+      - alert: GradmeshWorkerLimited
+        expr: quantile by (job_id, site) (0.5, gradmesh_limited_members) > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: The data of workers in site {{ $labels.site }} is under-weighted.
+          remedy: Find them with `gradmesh status KIT`. Correct their shards, or set influence.allowances.
+
+      - alert: GradmeshWorkerQuarantined
+        expr: quantile by (job_id, site) (0.5, gradmesh_quarantined_members) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: Workers in site {{ $labels.site }} are quarantined.
+          remedy: Find them and the reason with `gradmesh status KIT`. Repair or revoke them.
+
+      # The median ignores a cut-off worker, to which all others look unreachable.
+      - alert: GradmeshWorkerUnreachable
+        expr: quantile by (job_id, site) (0.5, gradmesh_members{state="unreachable"}) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: Workers in site {{ $labels.site }} are down or cut off.
+          remedy: Find them with `gradmesh status KIT`. Their peers log link_failure with the cause.
+
+      # Raise the range to several times the duration of a round.
+      - alert: GradmeshClockStalled
+        expr: >
+          max by (job_id) (changes(gradmesh_clock_round[10m])) == 0
+          unless max by (job_id) (gradmesh_worker_state{state="finished"}) == 1
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: Job {{ $labels.job_id }} has not advanced for 10 minutes.
+          remedy: Look for recovering or unreachable workers with `gradmesh status KIT`.
+
+      - alert: GradmeshCertificateExpiring
+        expr: gradmesh_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels:
+          severity: warning
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires in less than 14 days.
+          remedy: Renew it as docs/deployment.md describes.
+
+      - alert: GradmeshMetricsAbsent
+        expr: up{job="gradmesh"} == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+          remedy: Check its process and events.jsonl. A worker also exits when the job ends.

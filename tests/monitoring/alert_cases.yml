@@ -1,0 +1,29 @@
+# Input of `promtool test rules`. The job is healthy for 20 minutes, and then everything goes wrong.
+rule_files: [../../examples/prometheus_alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'gradmesh_audit_verdict{job_id="a",verdict="failed"}', values: 0x20 1x30}
+      - {series: 'gradmesh_limited_members{job_id="a",site="east"}', values: 0x20 1x30}
+      - {series: 'gradmesh_quarantined_members{job_id="a",site="east"}', values: 0x20 1x30}
+      - {series: 'gradmesh_members{job_id="a",site="east",state="unreachable",instance="0"}', values: 0x20 1x30}
+      - {series: 'gradmesh_members{job_id="a",site="east",state="unreachable",instance="1"}', values: 0x20 1x30}
+      - {series: 'gradmesh_members{job_id="a",site="east",state="unreachable",instance="cut-off"}', values: 9x50}
+      - {series: 'gradmesh_clock_round{job_id="a"}', values: 0+5x20 100x30}
+      - {series: 'gradmesh_worker_state{job_id="a",state="finished"}', values: 0x50}
+      - {series: 'gradmesh_clock_round{job_id="ended"}', values: 100x50}
+      - {series: 'gradmesh_worker_state{job_id="ended",state="finished"}', values: 1x50}
+      - {series: 'gradmesh_certificate_expiry_timestamp_seconds{job_id="a"}', values: 1211400x50}
+      - {series: 'up{job="gradmesh"}', values: 1x20 0x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="GradmeshAuditAlarm"}', value: 1}
+          - {labels: '{alertname="GradmeshWorkerLimited"}', value: 1}
+          - {labels: '{alertname="GradmeshWorkerQuarantined"}', value: 1}
+          - {labels: '{alertname="GradmeshWorkerUnreachable"}', value: 1}
+          - {labels: '{alertname="GradmeshClockStalled"}', value: 1}
+          - {labels: '{alertname="GradmeshCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="GradmeshMetricsAbsent"}', value: 1}
