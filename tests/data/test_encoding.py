@@ -146,6 +146,24 @@ def test_row_number_is_a_feature_only_if_declared(write_file, fit_encoding):
 
 
 @pytest.mark.parametrize(
+    ("name", "values"), [("created", [45292.57, 45610.1]), ("birth date", [9000, 38000])]
+)
+def test_serial_dates_are_numbers_only_if_declared(write_file, fit_encoding, name, values):
+    path = write_file("a.csv", {name: values, "salary": [9000, 45000], "label": [0, 1]})
+    with pytest.raises(InputError, match=f"{name}.*serial dates"):
+        fit_encoding(path)
+    assert fit_encoding(path, numeric=(name,)).get_column_names() == [name, "salary"]
+
+
+@pytest.mark.parametrize(
+    ("weighting", "expected"), [("workers", 4 / (1 / 2 + 1 / 8)), ("rows", 10)]
+)
+def test_effective_row_count_follows_the_weighting(write_file, fit_encoding, weighting, expected):
+    paths = [write_file(f"{n}.csv", {"x": [1, 5] * n, "label": [0, 1] * n}) for n in (1, 4)]
+    assert fit_encoding(*paths, weighting=weighting).effective_row_count == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
     ("second_columns", "options", "message"),
     [
         ({"x": [1, 5]}, {}, r"'x' is categorical in .*a\.parquet but numeric in .*b\.parquet"),

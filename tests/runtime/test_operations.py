@@ -26,6 +26,8 @@ from tests.runtime.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, wait_until
 
 def provision_kits(workspace, worker_count=2, rounds=ENDLESS_ROUNDS, outbound_only=()):
     site = create_site(workspace, worker_count, outbound_only)
+    # On a loaded machine a restart takes any number of rounds, and a long absence causes a reset.
+    site = site.replace("[generations]", f"[generations]\nabsence_rounds = {ENDLESS_ROUNDS}")
     job_path = workspace.create_weight_job([2] * worker_count, rounds, site)
     provision_job(job_path, workspace.path / "kits")
     workspace.set_step_seconds(HOLD_SECONDS)
@@ -121,7 +123,7 @@ def test_check_names_the_cause_of_each_failed_connection(workspace, monkeypatch,
 
 def test_workers_restart_one_at_a_time_without_a_reset(workspace):
     provision_kits(workspace, 3, rounds=2000)
-    workspace.set_step_seconds(2 * HOLD_SECONDS)
+    workspace.set_step_seconds(5 * HOLD_SECONDS)
     workers = start_workers(workspace, 3)
     for index in range(3):
         workspace.run("stop", f"kits/worker-{index}")

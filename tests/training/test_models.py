@@ -82,6 +82,12 @@ def test_explicit_l2_overrides_the_default():
     assert ModelConfig(kind="mlp", l2=0).compute_l2(0.5) == 0
 
 
+def test_default_l2_of_the_mlp_falls_only_for_large_data():
+    values = [ModelConfig(kind="mlp").compute_l2(0.5, count) for count in (100, 250_000, 4_000_000)]
+    assert values == [0.002, 0.002, 0.0005]
+    assert ModelConfig().compute_l2(0.5, 4_000_000) == 1e-4
+
+
 def test_fingerprint_depends_on_names_shapes_and_penalties():
     tensors = [("a", (2, 3)), ("a", (3, 2)), ("b", (2, 3)), ("a", (2, 3), False), ("a", (2, 3))]
     fingerprints = [ParameterLayout([TensorSpec(*spec)]).compute_fingerprint() for spec in tensors]

@@ -3,12 +3,14 @@
 import asyncio
 import os
 import random
+import resource
 import socket
 
 import pytest
 
 from gradmesh.chunks import Chunks
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.protocol.messages import compute_max_message_bytes
 from gradmesh.transport.certificates import issue_certificate
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.endpoint import Endpoint, Limits
@@ -171,6 +173,35 @@ async def test_frame_cut_midway_is_not_delivered(mesh, size):
 
 
 @run_with_mesh
+async def test_message_of_a_40_million_parameter_model_arrives_once_after_a_cut(mesh):
+    parameter_count, transports = 40_000_000, []
+
+    class InterruptedConnection(Connection):
+        received_bytes = 0
+
+        def data_received(self, data):
+            self.received_bytes += len(data)
+            super().data_received(data)
+            if len(transports) == 1 and self.received_bytes > parameter_count:
+                transports[0].abort()
+
+    options = {"max_frame_bytes": compute_max_message_bytes(parameter_count)}
+    endpoint_type = create_observable_endpoint_type(transports, InterruptedConnection)
+    dialer = await mesh.start_worker(0, **options)
+    listener = await mesh.start_worker(1, endpoint_type=endpoint_type, **options)
+    listener.is_echoing = False
+    # One byte for each parameter of the share, and one for each of the model.
+    half = random.Random(0).randbytes(parameter_count)
+    dialer.endpoint.send_request(1, Chunks([half, half]))
+    await dialer.failures.get()
+    assert listener.requests.empty()
+    dialer.endpoint.send_request(1, Chunks([half, half]))
+    _, payload = await listener.requests.get()
+    assert bytes(payload) == half + half
+    assert listener.requests.empty()
+
+
+@run_with_mesh
 async def test_oversized_frame_is_refused_by_sender_and_receiver(mesh):
     dialer = await mesh.start_worker(0, max_frame_bytes=2000)
     listener = await mesh.start_worker(1, max_frame_bytes=1000)
@@ -208,6 +239,23 @@ async def test_descriptor_count_is_flat_under_rerouting(mesh):
         await dialer.check_echo(1 + step % 8)
     await wait_until(lambda: count_descriptors() <= initial_count + 2 * 3)
     assert len(dialer.address_lookups) == 200
+    assert dialer.failures.empty()
+
+
+@run_with_mesh
+async def test_thousands_of_reconnections_fit_in_256_descriptors(mesh):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (256, limits[1]))
+    try:
+        dialer, *listeners = [await mesh.start_worker(index) for index in range(5)]
+        initial_count = count_descriptors()
+        for step in range(2000):
+            await dialer.check_echo(1 + step % len(listeners))
+            dialer.endpoint.disconnect(1 + step % len(listeners))
+        await wait_until(lambda: count_descriptors() <= initial_count)
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert len(dialer.address_lookups) == 2000
     assert dialer.failures.empty()
 
 

@@ -62,14 +62,19 @@ def merge_distributions(parts: Sequence[Distribution], factors: Sequence[float])
     return Distribution(float(weights.sum()), mean, variance, dict(sorted(histogram.items())))
 
 
+def compute_bin_centers(distribution: Distribution) -> NDArray[np.float64]:
+    """Return the value that each bin of the histogram stands for."""
+    bins = np.array(list(distribution.histogram), np.float64)
+    return np.sign(bins) * 2.0 ** (np.abs(bins) / _BINS_PER_OCTAVE + _MIN_EXPONENT)
+
+
 def fit_scaling(feature: NumericFeature, distribution: Distribution) -> NumericFeature:
     """Return `feature` with a transform that gives `distribution` mean 0 and variance 1."""
     center, scale, asinh_scale = distribution.mean, distribution.variance**0.5, None
     if scale <= _ROUNDING_ERROR * abs(center):
         return msgspec.structs.replace(feature, center=center, scale=max(abs(center), 1.0))
-    bins = np.array(list(distribution.histogram))
+    values = compute_bin_centers(distribution)
     weights = np.array(list(distribution.histogram.values()))
-    values = np.sign(bins) * 2.0 ** (np.abs(bins) / _BINS_PER_OCTAVE + _MIN_EXPONENT)
     if scale > _MIN_RELATIVE_DEVIATION * abs(center) and _is_heavy_tailed(values, weights):
         asinh_scale = _choose_asinh_scale(values, weights)
         center, variance = _compute_moments(np.arcsinh(values / asinh_scale), weights)

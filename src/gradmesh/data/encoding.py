@@ -55,12 +55,14 @@ class FeatureEncoding(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         positive_rate: The mean label under the weighting of the job's objective.
+        effective_row_count: The number of equally weighted rows whose mean has the same variance.
         clip_limit: If set, the largest magnitude of an encoded numeric value.
     """
 
     format_version: Literal[1] = 1
     label: str
     positive_rate: float
+    effective_row_count: float = 1.0
     clip_limit: float | None = None
     numeric_features: tuple[NumericFeature, ...] = ()
     timestamp_features: tuple[TimestampFeature, ...] = ()

@@ -1,5 +1,6 @@
 """Statistics that each site computes on its shard, and their merge into one encoding."""
 
+import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
@@ -9,7 +10,12 @@ import msgspec
 from gradmesh.data import keys
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
-from gradmesh.data.distribution import fit_scaling, merge_distributions
+from gradmesh.data.distribution import (
+    Distribution,
+    compute_bin_centers,
+    fit_scaling,
+    merge_distributions,
+)
 from gradmesh.data.encoding import (
     CategoricalFeature,
     FeatureEncoding,
@@ -26,6 +32,9 @@ _CLIP_LIMIT = 10.0
 _BUCKETS_PER_KEY = 4
 _MAX_BUCKET_INDEX = 2**31 - 1
 _MIN_ROW_NUMBER_COUNT = 10
+# Spreadsheets count days from 1900. These are the years 1982, 1908 and 2064.
+_MIN_SERIAL_DATE, _MIN_NAMED_SERIAL_DATE, _MAX_SERIAL_DATE = 30_000, 3000, 60_000
+_DATE_NAME = re.compile(r"(^|[^a-z])(date|dob)|date($|[^a-z])|birth")
 
 
 class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
@@ -83,6 +92,8 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
         if kind == "numeric":
             feature = NumericFeature(name=name, has_null_indicator=has_nulls)
             merged = merge_distributions([column.distribution for column in columns], row_weights)
+            if name not in config.get_roles():
+                _reject_serial_dates(name, merged, shards[0].path)
             unscaled = msgspec.structs.replace(feature, null_value=merged.mean)
             numeric.append(fit_scaling(feature, merged) if config.standardize else unscaled)
         elif kind == "timestamp":
@@ -92,6 +103,7 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
     encoding = FeatureEncoding(
         label=config.label,
         positive_rate=positive_rate,
+        effective_row_count=_compute_effective_row_count(shards, row_weights),
         clip_limit=_CLIP_LIMIT if config.standardize else None,
         numeric_features=tuple(numeric),
         timestamp_features=tuple(timestamps),
@@ -119,12 +131,32 @@ def _compute_positive_rate(
     return positive_weight / sum(shard.row_count * weight for shard, weight in pairs)
 
 
+def _compute_effective_row_count(
+    shards: Sequence[ShardStatistics], row_weights: Sequence[float]
+) -> float:
+    pairs = list(zip(shards, row_weights, strict=True))
+    total_weight = sum(shard.row_count * weight for shard, weight in pairs)
+    return total_weight**2 / sum(shard.row_count * weight**2 for shard, weight in pairs)
+
+
 def _is_row_number(name: str, shards: Sequence[ShardStatistics]) -> bool:
     """Detect a saved index. As a feature, it would leak the label of a file sorted by label."""
     owners = [shard for shard in shards if name in shard.columns]
     increment_count = sum(shard.columns[name].increment_count for shard in owners)
     pair_count = sum(shard.row_count - 1 for shard in owners)
     return increment_count >= max(_MIN_ROW_NUMBER_COUNT, 0.98 * pair_count)
+
+
+def _reject_serial_dates(name: str, distribution: Distribution, path: str) -> None:
+    """As a number, a date would lose its weekly and daily phases and extrapolate a trend."""
+    values = compute_bin_centers(distribution)
+    minimum = _MIN_NAMED_SERIAL_DATE if _DATE_NAME.search(name) else _MIN_SERIAL_DATE
+    if len(values) and minimum <= values.min() and values.max() <= _MAX_SERIAL_DATE:
+        raise InputError(
+            f"{path}: column {name!r}: all values of the job are in the range of a spreadsheet's "
+            "serial dates; write dates like 2024-01-31T13:45:00Z, or add the column to "
+            "data.numeric, data.categorical or data.ignore"
+        )
 
 
 def _merge_kinds(name: str, shards: Sequence[ShardStatistics], config: DataConfig) -> ColumnKind:

@@ -14,6 +14,8 @@ ScheduleName = Literal["quadratic", "linear", "cosine", "constant"]
 _DEFAULT_LOCAL_STEPS = 2
 _LOGISTIC_L2 = 1e-4
 _MLP_L2_PER_DEVIATION = 0.004
+# The factor above was tuned on up to this many effective rows: journal/optimizer-defaults.md.
+_MLP_TUNED_ROW_COUNT = 250_000
 
 _PositiveInt = Annotated[int, Meta(ge=1)]
 _PositiveFloat = Annotated[float, Meta(gt=0, le=1e6)]
@@ -41,17 +43,20 @@ class ModelConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     factory: _FactoryName | None = None
     l2: _NonNegativeFloat | None = None
 
-    def compute_l2(self, positive_rate: float) -> float:
+    def compute_l2(self, positive_rate: float, effective_row_count: float = 1.0) -> float:
         """Return `l2`, or its default for labels whose mean is `positive_rate`.
 
         A hidden unit survives the penalty if its gradient exceeds a threshold proportional to l2.
         The MLP's default therefore scales like the gradient's sampling noise, which is
-        proportional to the standard deviation of the label.
+        proportional to the standard deviation of the label and, for large data, falls with the
+        square root of the row count.
         """
         if self.l2 is not None:
             return self.l2
         if self.kind == "mlp":
-            return _MLP_L2_PER_DEVIATION * math.sqrt(positive_rate * (1 - positive_rate))
+            size_factor = min(1.0, _MLP_TUNED_ROW_COUNT / effective_row_count)
+            variance = positive_rate * (1 - positive_rate) * size_factor
+            return _MLP_L2_PER_DEVIATION * math.sqrt(variance)
         return _LOGISTIC_L2
 
 

@@ -28,7 +28,8 @@ class MlpTrainer:
             tensors.append(TensorSpec(f"layers.{index}.weight", shape))
             tensors.append(TensorSpec(f"layers.{index}.bias", shape[1:], is_penalized=False))
         self.layout = ParameterLayout(tensors)
-        self._penalty = L2Penalty(self.layout, config.compute_l2(encoding.positive_rate))
+        l2 = config.compute_l2(encoding.positive_rate, encoding.effective_row_count)
+        self._penalty = L2Penalty(self.layout, l2)
         self._positive_rate = encoding.positive_rate
 
     def create_parameters(self, seed: int) -> FloatVector:
