@@ -5,6 +5,7 @@ are within the tolerance and further pulls confirm it. Only a majority finishes 
 worker finishes when it gets a final model, which it adopts unchanged.
 
 Pulls count in sweeps over all neighbors, so that fast local links cannot hide a slow remote one.
+A sweep pulls from each neighbor once, so a worker that waits for a remote one does no idle rounds.
 After a timeout, the phase stops waiting for up to `tolerated_count` workers, which may be lying.
 """
 
@@ -42,7 +43,7 @@ class Completion:
 
     def restart(self, now: float) -> None:
         self._sweep_count = self._close_sweep_count = self._confirming_sweep_count = 0
-        self._swept_peers: set[int] = set()
+        self._context.swept_peers.clear()
         self._last_neighbor_at = self._sweep_started_at = now
         self._few_unconverged_since = math.inf
 
@@ -53,7 +54,7 @@ class Completion:
             measure_distance(model.parameters, state.model, model.squared_error)
             for model in models.values()
         )
-        self._swept_peers.update(models)
+        context.swept_peers.update(models)
         weights = context.mixer.compute_weights(guard.limit_pull)
         context.commits.update_model(
             context.mixer.mix_models(weights, context.commits.take_exact_model())
@@ -64,7 +65,7 @@ class Completion:
         elif not self._have_others_converged(now):
             self._confirming_sweep_count = -1
         if self._is_sweep_complete(now):
-            self._swept_peers.clear()
+            context.swept_peers.clear()
             self._sweep_started_at = now
             self._sweep_count += context.get_view(now).has_majority
             self._close_sweep_count += 1
@@ -142,7 +143,7 @@ class Completion:
 
     def _is_sweep_complete(self, now: float) -> bool:
         context = self._context
-        missing_peers = set(context.neighborhood.neighbors) - self._swept_peers
+        missing_peers = set(context.neighborhood.neighbors) - context.swept_peers
         is_tolerated = len(missing_peers | self._silent_peers) <= context.limits.tolerated_count
         if is_tolerated and self._is_grace_over(self._sweep_started_at, now):
             self._silent_peers |= missing_peers

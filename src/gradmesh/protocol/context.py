@@ -34,6 +34,7 @@ class WorkerContext:
         nonce: Random, and different for every start of the worker.
         actions: What the driver has yet to collect.
         isolated_round_count: The number of rounds since a message last arrived from a peer.
+        swept_peers: The neighbors that the consensus phase has pulled from in its current sweep.
         sole_sources: The workers that all models come from, if liars could outnumber the honest
             ones among them. Their models are not limited, because there is nothing to compare with.
         has_quorum: `ClusterView.has_quorum` of the latest view.
@@ -61,6 +62,7 @@ class WorkerContext:
         self.phase = Phase.RECOVERING
         self.actions: list[Action] = []
         self.isolated_round_count = 0
+        self.swept_peers: set[int] = set()
         self.proven_liars: set[int] = set()
         self.excluded_workers: set[int] = set()
         self.has_quorum = False

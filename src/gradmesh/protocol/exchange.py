@@ -83,7 +83,9 @@ class Exchange:
         neighbors = self._rotate_neighbors()
         self._slot_cursor += 1
         available = [peer for peer in neighbors if not links[peer].is_congested]
-        pull_peer = next((p for p in available if is_pull and self._can_pull(p, now)), None)
+        is_averaging = context.phase in (Phase.AVERAGING, Phase.CONVERGED)
+        sources = [p for p in available if not (is_averaging and p in context.swept_peers)]
+        pull_peer = next((p for p in sources if is_pull and self._can_pull(p, now)), None)
         peers = push_peers | set(available[:1]) | ({pull_peer} if pull_peer is not None else set())
         if self._slot_cursor % context.settings.network.neighbor_count == 0:
             peers |= {

@@ -10,7 +10,6 @@ from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.gossip import Indexes
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.influence.flow_limits import ACCUSATION_LIMIT, MIN_WEIGHT, FlowLimiter
-from gradmesh.protocol.influence.pull_limits import measure_spread
 from gradmesh.protocol.influence.quarantine import Quarantine
 from gradmesh.protocol.influence.scale import InfluenceScale, Projection
 
@@ -30,7 +29,6 @@ class DeclarationMonitor:
 
     Attributes:
         excessive_outflows: The latest declared net outflow of each worker that is over the limit.
-        model_spread: How far honest models were from the median model, or 0 if it is unknown.
     """
 
     def __init__(
@@ -47,8 +45,6 @@ class DeclarationMonitor:
         self._admitted_norms: dict[int, float] = {}
         self._overdue_since: dict[int, tuple[int, float]] = {}
         self.excessive_outflows: dict[int, Projection] = {}
-        self._spread_snapshot_index = 0
-        self._previous_spread = self._latest_spread = self.model_spread = 0.0
 
     @property
     def max_outflow_norm(self) -> float:
@@ -95,14 +91,15 @@ class DeclarationMonitor:
         self._update_scale(members, snapshot_indexes[members], now)
         if not self._scales:
             return
-        self._update_model_spread()
         self._checked_snapshots.resize(len(rows), refcheck=False)
         changed = members[snapshot_indexes[members] != self._checked_snapshots[members]]
+        if not len(changed):
+            return
         self._checked_snapshots[changed] = snapshot_indexes[changed]
         terms = context.audit_table.take(changed)
         sketches = np.nan_to_num(terms["sketch"], nan=1e30).astype(np.float64)
         outflows, weights = -sketches[:, :-1], 1 + sketches[:, -1]
-        scores = self._scales[-1].compute_scores(outflows, changed)
+        scores = np.array(list(map(self._scales[-1].compute_score, outflows, changed.tolist())))
         is_current = terms["generation"] >= context.state.ledger.generation.number
         has_false_weight = is_current & terms["is_complete"] & (weights < 4 * MIN_WEIGHT)
         limits = [ACCUSATION_LIMIT * self._limiter.get_limit(i) for i in changed.tolist()]
@@ -126,12 +123,12 @@ class DeclarationMonitor:
         return next((s for s in snapshots if s and s.position <= latest_position), None)
 
     def _update_scale(self, members: Indexes, snapshot_indexes: Indexes, now: float) -> None:
-        """Take a new scale once most live members have declared a term for a new snapshot."""
+        """Take a new scale once most members have declared a term for a new snapshot."""
         context = self._context
-        typical_index = int(np.median(snapshot_indexes[snapshot_indexes > 0].tolist() or [0]))
-        reported = members[snapshot_indexes > 0]
-        if typical_index <= self._scale_snapshot_index or 2 * len(reported) <= len(members):
+        if 2 * np.count_nonzero(snapshot_indexes > self._scale_snapshot_index) <= len(members):
             return
+        typical_index = int(np.sort(snapshot_indexes)[(len(members) - 1) // 2])
+        reported = members[snapshot_indexes > 0]
         if not context.audit_table.verify_rows(reported, now, _VERIFIED_ROW_COUNT):
             return
         self._scale_snapshot_index = typical_index
@@ -143,27 +140,6 @@ class DeclarationMonitor:
         self._limiter.scale = InfluenceScale(reported, gradients)
         self._scales.append(self._limiter.scale)
         self._largest_limit = ACCUSATION_LIMIT * max(map(self._limiter.get_limit, members.tolist()))
-
-    def _update_model_spread(self) -> None:
-        context, rows = self._context, self._context.audit_table.rows
-        own_row = rows[context.index]
-        is_comparable = rows["snapshot_index"] == own_row["snapshot_index"]
-        is_comparable &= ~context.heartbeats.is_excluded
-        # The farthest workers may be the last to report, so the last spread holds until all have.
-        if (
-            own_row["version"]
-            and np.count_nonzero(is_comparable) > 2 * context.limits.tolerated_count
-        ):
-            models = np.nan_to_num(rows["model_projection"][is_comparable]).astype(np.float64)
-            spread = measure_spread(
-                models, own_row["model_projection"], context.limits.tolerated_count
-            )
-            if self._spread_snapshot_index != own_row["snapshot_index"]:
-                self._spread_snapshot_index = int(own_row["snapshot_index"])
-                self._previous_spread = self._latest_spread
-            self._latest_spread = spread
-            is_settled = context.audit_table.settled_index >= own_row["snapshot_index"]
-            self.model_spread = spread if is_settled else max(spread, self._previous_spread)
 
     def _handle_excess(self, worker: int, outflow: Projection, snapshot_index: int) -> None:
         limit = ACCUSATION_LIMIT * self._limiter.get_limit(worker)

@@ -91,8 +91,6 @@ class FlowLimiter:
         total: Projection, change: Projection, limit: float, owner: int, scale: InfluenceScale
     ) -> float:
         proposed = total + change
-        if scale.is_certainly_below(proposed, limit):
-            return 1.0
         after = scale.compute_score(proposed, owner)
         if after <= limit:
             return 1.0

@@ -11,14 +11,14 @@ from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.influence.bulletins import BulletinBoard
 from gradmesh.protocol.influence.declarations import DeclarationMonitor
 from gradmesh.protocol.influence.flow_limits import MIN_WEIGHT, FlowLimiter
-from gradmesh.protocol.influence.pull_limits import PullLimiter
+from gradmesh.protocol.influence.pull_limits import ModelSpread, PullLimiter
 from gradmesh.protocol.influence.quarantine import Quarantine
 from gradmesh.protocol.influence.statements import StatementChecker
 from gradmesh.protocol.messages import BulletinKind, Header
 from gradmesh.protocol.online_audit import Expectation, FailedSnapshot
 from gradmesh.protocol.status import LIMITED_WEIGHT, AccusationReason
 
-_UPDATE_INTERVAL_ROUNDS = 4
+_UPDATE_INTERVAL_ROUNDS = 8
 _SUSTAINED_LIMIT_ROUNDS = 150
 
 
@@ -31,6 +31,7 @@ class InfluenceGuard:
         self._board = BulletinBoard(context.index)
         self._flows = FlowLimiter(context.index, config, context.membership)
         self._pulls = PullLimiter(config.limit)
+        self._spread = ModelSpread()
         self._quarantine = Quarantine(context, self._board)
         self._statements = StatementChecker(context, self._board, self._quarantine)
         self._declarations = DeclarationMonitor(context, self._flows, self._quarantine)
@@ -63,8 +64,10 @@ class InfluenceGuard:
             self._statements.demand_statements(failure, now)
         if has_new_terms:
             self._declarations.update(now)
-            self._flows.forget_links(position)
+        if has_new_terms or is_forced:
+            self._spread.update(context)
         if is_forced:
+            self._flows.forget_links(position)
             self._declarations.accuse_silent_workers(now)
         while context.proven_liars:
             self._quarantine.accuse(context.proven_liars.pop(), "protocol_violation")
@@ -149,7 +152,7 @@ class InfluenceGuard:
         if not math.isfinite(distance):
             return 0.0
         return self._pulls.limit_pull(
-            peer, weight * difference.projection, distance, self._declarations.model_spread
+            peer, weight * difference.projection, distance, self._spread.distance
         )
 
     def _check_audit(self, now: float) -> FailedSnapshot | None:

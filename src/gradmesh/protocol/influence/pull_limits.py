@@ -9,11 +9,13 @@ import math
 import numpy as np
 
 from gradmesh.kernels.vectors import PROJECTION_SIZE
+from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.influence.scale import Projection
 
 _DECAY = 0.875
 _RECENT_PEER_COUNT = 3
 _MAX_REMEMBERED_PEERS = 32
+_STAGE_COUNT = 3
 
 
 class PullLimiter:
@@ -40,12 +42,33 @@ class PullLimiter:
         return fraction
 
 
-def measure_spread(models: Projection, own_model: Projection, liar_count: int) -> float:
-    """Return a distance from the median model that this or another honest worker has reached."""
-    center = np.median(models, axis=0)
-    distances = np.sort(np.linalg.norm(models - center, axis=1))
-    farthest = float(distances[max(0, len(distances) - 1 - liar_count)])
-    return max(farthest, float(np.linalg.norm(own_model - center)))
+class ModelSpread:
+    """A distance from the median declared model that this or another honest worker has reached."""
+
+    def __init__(self) -> None:
+        self._stage = (0, 0, False)
+        self._previous_distance = self._latest_distance = 0.0
+        self.distance = 0.0
+
+    def update(self, context: WorkerContext) -> None:
+        """Measure the spread again if the snapshot has settled or many more terms have arrived."""
+        table, liar_count = context.audit_table, context.limits.tolerated_count
+        snapshot_index = int(table.rows["snapshot_index"][context.index])
+        has_reported = table.rows["snapshot_index"] == snapshot_index
+        reported = np.flatnonzero(has_reported & ~context.heartbeats.is_excluded)
+        is_settled = table.settled_index >= snapshot_index
+        stage = (snapshot_index, _STAGE_COUNT * len(reported) // len(table.rows), is_settled)
+        if snapshot_index == 0 or stage == self._stage or len(reported) <= 2 * liar_count:
+            return
+        if snapshot_index != self._stage[0]:
+            self._previous_distance = self._latest_distance
+        self._stage = stage
+        models = np.nan_to_num(table.rows["model_projection"][reported]).astype(np.float64)
+        distances = np.linalg.norm(models - np.sort(models, axis=0)[len(models) // 2], axis=1)
+        own_distance = distances[reported == context.index].max(initial=0)
+        self._latest_distance = float(max(np.sort(distances)[-1 - liar_count], own_distance))
+        # The farthest workers may be the last to report, so the last spread holds until all have.
+        self.distance = max(self._latest_distance, 0.0 if is_settled else self._previous_distance)
 
 
 def _fit_in_ball(start: Projection, change: Projection, radius: float) -> float:

@@ -6,6 +6,8 @@ gradients along its own direction, because a small bias does the most harm in a 
 no honest gradient varies.
 """
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -25,39 +27,34 @@ class InfluenceScale:
 
     def __init__(self, indexes: Indexes, gradients: NDArray[np.float64]) -> None:
         stride = -(-len(indexes) // _MAX_REFERENCE_COUNT)
-        self._indexes, self._gradients = indexes[::stride], gradients[::stride]
+        self._gradients = np.ascontiguousarray(gradients[::stride])
+        self._rows = {worker: row for row, worker in enumerate(indexes[::stride].tolist())}
         norms = np.linalg.norm(gradients, axis=1)
         self.norm = max(float(select_quantile(norms)), _MIN_NORM)
         self._min_component = max(_MIN_DIRECTIONAL_SCALE * float(np.median(norms)), _MIN_NORM)
-        ratios = self._compute_ratios(self._gradients, norms[::stride], self._indexes)
-        self._ratio = max(float(select_quantile(ratios)), 1.0)
-
-    def compute_scores(self, vectors: NDArray[np.float64], owners: Indexes) -> NDArray[np.float64]:
-        """Score each row of `vectors` against the gradients of all workers but its owner."""
-        norms = np.sqrt(np.einsum("ij,ij->i", vectors, vectors))
-        ratios = self._compute_ratios(vectors, norms, owners)
-        scores: NDArray[np.float64] = np.maximum(norms / self.norm, ratios / self._ratio)
-        return scores
+        ratios = [
+            self._compute_ratio(self._gradients[row], norms[row * stride], worker)
+            for worker, row in self._rows.items()
+        ]
+        self._ratio = max(float(select_quantile(np.array(ratios))), 1.0)
 
     def compute_score(self, vector: Projection, owner: int) -> float:
-        return float(self.compute_scores(vector[None], np.array([owner]))[0])
+        """Score `vector` against the gradients of all workers but its owner."""
+        norm = math.sqrt(vector.dot(vector))
+        return max(norm / self.norm, self._compute_ratio(vector, norm, owner) / self._ratio)
 
-    def is_certainly_below(self, vector: Projection, score: float) -> bool:
-        """Return whether the norm alone shows that `vector` is below `score` in any direction."""
-        smallest_scale = min(self.norm, self._ratio * self._min_component)
-        return float(vector @ vector) <= (score * smallest_scale) ** 2
-
-    def _compute_ratios(
-        self, vectors: NDArray[np.float64], norms: NDArray[np.float64], owners: Indexes
-    ) -> NDArray[np.float64]:
-        products = np.abs(vectors @ self._gradients.T)
-        products[owners[:, None] == self._indexes] = 0
-        components = select_quantile(products) / np.maximum(norms, _MIN_NORM)
-        return norms / np.maximum(components, self._min_component)
+    def _compute_ratio(self, vector: Projection, norm: float, owner: int) -> float:
+        products = np.abs(self._gradients.dot(vector))
+        if owner in self._rows:
+            products[self._rows[owner]] = 0
+        component = float(select_quantile(products)) / max(norm, _MIN_NORM)
+        return norm / max(component, self._min_component)
 
 
-def select_quantile(values: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return the 90th percentile along the last axis. It is never the largest value."""
-    count = values.shape[-1]
-    rank = max(0, min(int(_QUANTILE * count) - 1, count - 2))
-    return np.partition(values, rank, axis=-1)[..., rank]
+def select_quantile(values: NDArray[np.float64]) -> np.float64:
+    """Return the 90th percentile. It is never the largest of several values."""
+    rank = max(0, int(_QUANTILE * len(values)) - 1)
+    ordered = values.copy()
+    ordered.partition(rank)
+    quantile: np.float64 = ordered[rank]
+    return quantile
