@@ -1,0 +1,86 @@
+"""The data sets of the attack benchmark: generated transactions with chosen fraud rates."""
+
+import functools
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from gradmesh.data.batch import Batch
+from gradmesh.data.config import DataConfig
+from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.reader import read_all
+from gradmesh.data.shards import find_shards
+from gradmesh.data.statistics import compute_statistics, merge_statistics
+from gradmesh.data.transactions import TransactionModel
+
+HOLDOUT_ROW_COUNT = 100_000
+SOURCE_POSITIVE_RATE = 0.2
+DATA_SEED = 41
+# The fraud rate at each quantile of the workers. Features and key effects differ between workers
+# in every data set.
+FRAUD_RATES = {
+    "tenfold": lambda quantiles: 0.008 * 10**quantiles,
+    "hotspots": lambda quantiles: np.where(quantiles > 0.95, 0.15, 0.015),
+    "tiny": lambda quantiles: 0.008 * 10**quantiles,
+    "extreme": lambda quantiles: np.where(quantiles > 0.95, 0.3, 0.005),
+}
+
+
+@dataclass(frozen=True)
+class Dataset:
+    shard_paths: list[Path]
+    encoding: FeatureEncoding
+    holdout: Batch
+
+
+def compute_shard_sizes(name, worker_count):
+    """The largest shard is 10 times the smallest. In "tiny", the smallest third has 10 to 100."""
+    mean_size = max(200_000 // worker_count, 1000)
+    sizes = np.geomspace(mean_size / 4, 2.5 * mean_size, worker_count)
+    if name == "tiny":
+        sizes[: worker_count // 3] = np.geomspace(10, 100, worker_count // 3)
+    return sizes.astype(int)
+
+
+def sample_rows(model, index, row_count, fraud_rate, generator):
+    """Choosing the labels first shifts the worker's log-odds and keeps its features given them."""
+    pool = model.sample_table(np.full(4 * row_count + 500, index), (0.0, 1.0), generator)
+    labels = pool["label"].to_numpy()
+    positive_count = generator.binomial(row_count, fraud_rate)
+    rows = [
+        np.resize(generator.permutation(np.flatnonzero(labels == label)), count)
+        for label, count in ((1, positive_count), (0, row_count - positive_count))
+    ]
+    return pool.take(generator.permutation(np.concatenate(rows)))
+
+
+def write_dataset(root, name, worker_count):
+    """The holdout is the equal-weight mixture of all workers, attackers included."""
+    directory = root / f"{name}-{worker_count}"
+    if (directory / "job.toml").exists():
+        return
+    (directory / "shards").mkdir(parents=True, exist_ok=True)
+    generator = np.random.default_rng(DATA_SEED)
+    model = TransactionModel(worker_count, SOURCE_POSITIVE_RATE, 0, generator)
+    rates = generator.permutation(FRAUD_RATES[name](np.linspace(0, 1, worker_count)))
+    sizes = generator.permutation(compute_shard_sizes(name, worker_count))
+    holdout_size, holdout_parts = HOLDOUT_ROW_COUNT // worker_count, []
+    for index, (size, rate) in enumerate(zip(sizes, rates, strict=True)):
+        table = sample_rows(model, index, size + holdout_size, rate, generator)
+        pq.write_table(table[holdout_size:], directory / "shards" / f"{index:04}.parquet")
+        holdout_parts.append(table[:holdout_size])
+    pq.write_table(pa.concat_tables(holdout_parts), directory / "holdout.parquet")
+    (directory / "job.toml").write_text(
+        '[data]\nshards = "shards/*"\nholdout = "holdout.parquet"\n'
+    )
+
+
+@functools.cache
+def load_dataset(root, name, worker_count):
+    directory, config = root / f"{name}-{worker_count}", DataConfig(shards="shards/*")
+    paths = find_shards(config, directory)
+    encoding = merge_statistics([compute_statistics(path, config) for path in paths], config)
+    return Dataset(paths, encoding, read_all(directory / "holdout.parquet", encoding))
