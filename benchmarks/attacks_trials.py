@@ -158,7 +158,11 @@ def run_trial(data_directory, commit, trial):
     except GradmeshError as exception:
         error = str(exception)[:200]
     cpu_seconds = time.process_time() - started_at
-    states = [state for index, state in simulator.read_states().items() if index in honest]
+    states = [
+        state
+        for index, state in simulator.read_states().items()
+        if index in honest and not simulator.schedule.is_held_down(index)
+    ]
     worst = max((evaluate_model(state.model) for state in states), key=lambda m: m.log_loss)
     quarantined = find_named_workers(honest.values(), "quarantine")
     members = (observed.get_status() or observed.last_status).members

@@ -9,7 +9,6 @@ from gradmesh.protocol.influence.scale import InfluenceScale
 from gradmesh.protocol.membership import Amendment
 from gradmesh.protocol.settings import InfluenceConfig, NetworkConfig, ProtocolSettings
 from gradmesh.testing import faults
-from gradmesh.testing.attacks.core import AttackerCore
 from gradmesh.testing.quadratic import QuadraticSolver, create_topology, create_weight_test
 from gradmesh.testing.simulator import Simulator
 
@@ -142,19 +141,8 @@ def test_allowance_in_an_amendment_restores_the_weight_without_a_reset():
     ]
 
 
-def test_liar_cannot_get_honest_workers_quarantined(monkeypatch):
-    poll = AttackerCore.poll
-
-    def accuse_everyone(core, now):
-        if core.published and core.published.progress.position > 50:
-            # The liar publishes accusations, but keeps exchanging with the accused.
-            core._context.set_excluded_workers = lambda _: None
-            for index in HONEST:
-                core._guard._quarantine.accuse(index, "false_statement")
-        return poll(core, now)
-
-    monkeypatch.setattr(AttackerCore, "poll", accuse_everyone)
-    simulator = run_scenario(create_scenario(faults.GradientScale(scale=1, **ATTACK), rounds=600))
+def test_liar_cannot_get_honest_workers_quarantined():
+    simulator = run_scenario(create_scenario(faults.FalseAccusation(**ATTACK), rounds=600))
     assert len(simulator.workers[0].core._guard._quarantine._by_accuser[ATTACKER]) == len(HONEST)
     assert get_quarantine_reasons(simulator) == {}
     assert np.abs(get_weights(simulator) - 1).max() < 0.02

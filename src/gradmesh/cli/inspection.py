@@ -15,6 +15,7 @@ app = typer.Typer()
 @app.command("status")
 def run_status_command(path: RunOrKit, is_json: IsJson = False) -> None:
     """Show each worker's round and state."""
+    from gradmesh.protocol.status import LIMITED_WEIGHT
     from gradmesh.runtime.status import get_job_status
 
     status = get_job_status(path)
@@ -26,6 +27,11 @@ def run_status_command(path: RunOrKit, is_json: IsJson = False) -> None:
         for w in status.workers
     ]
     output.print_table([["worker", "site", "state", "round", "loss", "pid"], *rows])
+    for worker in status.workers:
+        if worker.quarantine_reason:
+            output.print_quarantine(worker.index, worker.quarantine_reason)
+        elif worker.effective_weight < LIMITED_WEIGHT:
+            output.print_limit(worker.index, worker.effective_weight)
     audit = f"; online audit: {status.audit}" if status.audit else ""
     print(f"job {status.job_id}: {status.total_rounds} rounds{audit}")
 

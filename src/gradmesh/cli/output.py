@@ -56,9 +56,25 @@ def print_audit(report: "AuditReport") -> None:
         print(f"  violation: {violation}")
 
 
+def print_quarantine(index: int, reason: str | None) -> None:
+    print(f"quarantined: worker {index} ({reason}); its data is left out of the objective")
+
+
+def print_limit(index: int, effective_weight: float) -> None:
+    print(
+        f"limited: worker {index} has an effective weight of {effective_weight:.2f}, because its "
+        "gradient is far outside the others; if its data is valid, add it to influence.allowances"
+    )
+
+
 def print_report(report: "JobReport") -> None:
     if report.missing_workers:
         print(f"missing workers: {list(report.missing_workers)} were absent when the job ended")
+    for worker in report.restricted_workers:
+        if worker.is_quarantined:
+            print_quarantine(worker.index, worker.quarantine_reason)
+        else:
+            print_limit(worker.index, worker.effective_weight)
     resets = ", ".join(f"{reset.cause} (worker {reset.worker})" for reset in report.resets)
     print(f"resets: {resets or 'none'}")
     print(

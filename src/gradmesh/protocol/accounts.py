@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from gradmesh.kernels.sketches import Sketch
 from gradmesh.protocol.messages import Generation, Push, Receipt, ResetCause
+from gradmesh.protocol.status import AccusationReason
 
 
 class OutboundLink(Struct):
@@ -37,11 +38,16 @@ class InboundLink(Struct):
 
 
 class Incident(Struct, frozen=True):
-    """Evidence that generations up to `generation` may not sum to zero."""
+    """Evidence that generations up to `generation` may not sum to zero.
+
+    Attributes:
+        reason: Why `worker` was quarantined, if that is the cause.
+    """
 
     cause: ResetCause
     generation: int
     worker: int | None = None
+    reason: AccusationReason | None = None
 
 
 def find_responsible_workers(incidents: Collection[Incident], generation: int) -> tuple[int, ...]:

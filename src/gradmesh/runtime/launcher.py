@@ -55,9 +55,11 @@ class FaultInjector:
 
     Attributes:
         digest: Identifies the faults that `create_driver` builds into a worker.
+        attacker_indexes: The workers that run changed code. The job does not wait for them.
     """
 
     digest = 0
+    attacker_indexes: frozenset[int] = frozenset()
 
     def create_driver(self, components: WorkerComponents) -> WorkerDriver:
         """Called in each worker process."""
@@ -110,7 +112,7 @@ class Launcher:
         """Return when every worker that can finish has. No worker outlives this call."""
         try:
             self._adopt_workers()
-            if self._rows["is_finished"][list(self._membership.members)].all():
+            if self._rows["is_finished"][self._list_honest_workers()].all():
                 return
             self._injector.attach(self._processes, self._listener)
             if not self._restarts and not self._is_job_over():
@@ -218,8 +220,9 @@ class Launcher:
     def _is_job_over(self) -> bool:
         """Also give up on workers that stay unfinished for long, such as suspended ones."""
         is_finished = self._rows["is_finished"].tolist()
-        finished = [index for index in self._membership.members if is_finished[index]]
-        unfinished = [index for index in self._membership.members if not is_finished[index]]
+        honest_indexes = self._list_honest_workers()
+        finished = [index for index in honest_indexes if is_finished[index]]
+        unfinished = [index for index in honest_indexes if not is_finished[index]]
         if len(finished) != self._finished_count:
             network = self._job.network
             timeout = network.start_timeout_seconds + network.linger_seconds
@@ -228,6 +231,9 @@ class Launcher:
             self._injector.is_complete(finished, unfinished)
             or time.monotonic() > self._give_up_time
         )
+
+    def _list_honest_workers(self) -> list[int]:
+        return [i for i in self._membership.members if i not in self._injector.attacker_indexes]
 
     def _measure_progress(self) -> RunProgress:
         rows = self._rows[list(self._membership.members)]

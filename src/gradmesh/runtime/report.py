@@ -1,6 +1,7 @@
 """The outcome of a job, from the states of its stopped workers."""
 
-from collections import Counter
+import statistics
+from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol.mixing import measure_distance
 from gradmesh.protocol.state import WorkerState
+from gradmesh.protocol.status import LIMITED_WEIGHT, AccusationReason
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.metrics import Metrics
@@ -24,6 +26,15 @@ class Reset(Struct, frozen=True):
     generation: int
     cause: str
     worker: int | None
+
+
+class RestrictedWorker(Struct, frozen=True):
+    """A worker that was quarantined during the job, or that limited its gradient at the end."""
+
+    index: int
+    effective_weight: float
+    is_quarantined: bool
+    quarantine_reason: AccusationReason | None
 
 
 class JobReport(Struct, frozen=True, kw_only=True):
@@ -43,6 +54,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
     consensus_tolerance: float
     missing_workers: tuple[int, ...]
     resets: tuple[Reset, ...]
+    restricted_workers: tuple[RestrictedWorker, ...]
     metrics: Metrics | None = None
 
     @property
@@ -51,10 +63,17 @@ class JobReport(Struct, frozen=True, kw_only=True):
 
 
 def create_report(
-    manifest: Manifest, states: Mapping[int, WorkerState], member_indexes: Collection[int]
+    manifest: Manifest,
+    states: Mapping[int, WorkerState],
+    member_indexes: Collection[int],
+    attacker_indexes: Collection[int] = (),
 ) -> JobReport:
-    """Audit `states` and compare their final models."""
-    finished = [i for i in sorted(member_indexes) if i in states and states[i].progress.is_finished]
+    """Audit `states`, and compare the final models of all but attackers and quarantined workers."""
+    restricted = _find_restricted_workers(states)
+    judged = set(member_indexes).difference(
+        attacker_indexes, (worker.index for worker in restricted if worker.is_quarantined)
+    )
+    finished = [i for i in sorted(judged) if i in states and states[i].progress.is_finished]
     if not finished:
         raise GradmeshError("no worker has a final model; run the same command again to resume")
     result = states[finished[0]]
@@ -72,9 +91,29 @@ def create_report(
         result_worker=finished[0],
         model_distance=max(measure_distance(states[i].model, result.model) for i in finished),
         consensus_tolerance=manifest.job.tracking.consensus_tolerance,
-        missing_workers=tuple(sorted(set(member_indexes) - (set(finished) - absent))),
+        missing_workers=tuple(sorted(judged - (set(finished) - absent))),
         resets=tuple(resets[number] for number in sorted(resets)),
+        restricted_workers=restricted,
     )
+
+
+def _find_restricted_workers(states: Mapping[int, WorkerState]) -> tuple[RestrictedWorker, ...]:
+    """A liar's log can name any worker, so a quarantine counts if the majority has logged it."""
+    votes: dict[int | None, list[AccusationReason | None]] = defaultdict(list)
+    for state in states.values():
+        incidents = state.ledger.accounts.incidents
+        for worker, reason in {
+            i.worker: i.reason for i in incidents if i.cause == "quarantine"
+        }.items():
+            votes[worker].append(reason)
+    workers = []
+    for index, state in sorted(states.items()):
+        snapshot = state.ledger.accounts.snapshot
+        if 2 * len(votes[index]) > len(states):
+            workers.append(RestrictedWorker(index, 0.0, True, statistics.mode(votes[index])))
+        elif snapshot and (weight := snapshot.declaration.effective_weight) < LIMITED_WEIGHT:
+            workers.append(RestrictedWorker(index, weight, False, None))
+    return tuple(workers)
 
 
 def evaluate_holdout(manifest: Manifest, model: FloatVector, holdout_path: Path) -> Metrics:

@@ -8,6 +8,7 @@ from gradmesh.protocol.steps import LocalSolver
 from gradmesh.runtime.preflight import check_job
 from gradmesh.runtime.report import JobReport, create_report, evaluate_holdout
 from gradmesh.runtime.worker import create_checked_trainer, create_sampler, create_worker_solver
+from gradmesh.testing.attacks.labels import FlippedLabels
 from gradmesh.testing.faults import FaultPlan
 from gradmesh.testing.process_faults import load_fault_plan
 from gradmesh.testing.scenario import Scenario
@@ -27,6 +28,10 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
     def create_solver(index: int) -> LocalSolver:
         return create_worker_solver(manifest, trainer, samplers[index], manifest.row_counts[index])
 
+    def create_flipped_solver(index: int) -> LocalSolver:
+        source = FlippedLabels(samplers[index])
+        return create_worker_solver(manifest, trainer, source, manifest.row_counts[index])
+
     simulator = Simulator(
         Scenario(
             job.create_protocol_settings(),
@@ -36,11 +41,14 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
             create_solver,
             faults,
             seed,
+            create_flipped_solver=create_flipped_solver,
         )
     )
     simulator.run()
     states = simulator.read_states()
-    report = create_report(manifest, states, simulator.membership.members)
+    report = create_report(
+        manifest, states, simulator.membership.members, simulator.schedule.attacker_indexes
+    )
     if job.data.holdout is None:
         return report
     model, holdout_path = states[report.result_worker].model, job_path.parent / job.data.holdout

@@ -5,7 +5,9 @@ is the highest of all sources, one of which is the previous report.
 """
 
 import fcntl
+import statistics
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -16,7 +18,7 @@ from msgspec import Struct
 
 from gradmesh.protocol.clock import compute_limits
 from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.status import WorkerStateName, WorkerStatus
+from gradmesh.protocol.status import AccusationReason, MemberStatus, WorkerStateName, WorkerStatus
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.states import read_progress
@@ -34,6 +36,8 @@ class WorkerSummary(Struct, kw_only=True):
     pid: int | None = None
     site: str
     loss: float | None = None
+    effective_weight: float = 1.0
+    quarantine_reason: AccusationReason | None = None
 
 
 class JobStatus(Struct, frozen=True, kw_only=True):
@@ -63,6 +67,7 @@ def get_job_status(path: Path) -> JobStatus:
     view = max(statuses, key=_rank_view, default=None)
     workers = _summarize_view(cluster, view)
     _merge_rounds(workers, statuses)
+    _merge_restrictions(workers, statuses)
     if cluster.run is not None:
         _add_local_processes(workers, cluster, cluster.run, has_view=view is not None)
     manifest = cluster.kit.manifest
@@ -105,6 +110,21 @@ def _merge_rounds(workers: dict[int, WorkerSummary], statuses: Sequence[WorkerSt
     for member in (member for status in statuses for member in status.members):
         if worker := workers.get(member.index):
             worker.round = max(worker.round, member.round)
+
+
+def _merge_restrictions(
+    workers: dict[int, WorkerSummary], statuses: Sequence[WorkerStatus]
+) -> None:
+    """Take the typical answer, because the worker that gave the view may be the liar."""
+    answers: dict[int, list[MemberStatus]] = defaultdict(list)
+    for member in (member for status in statuses for member in status.members):
+        answers[member.index].append(member)
+    for index in workers.keys() & answers.keys():
+        worker, members = workers[index], answers[index]
+        worker.quarantine_reason = statistics.mode(m.quarantine_reason for m in members)
+        worker.effective_weight = statistics.median(m.effective_weight for m in members)
+        if worker.quarantine_reason:
+            worker.state, worker.effective_weight = "quarantined", 0.0
 
 
 def _add_local_processes(

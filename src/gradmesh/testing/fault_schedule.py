@@ -26,6 +26,7 @@ class FaultSchedule:
     """A fault plan, resolved against the members of a job.
 
     Attributes:
+        attacker_indexes: The workers that run changed code at any time.
         progress: The fraction of the run that has passed. It is negative before training starts.
     """
 
@@ -33,6 +34,9 @@ class FaultSchedule:
         self.plan = plan
         members = list(members)
         self._targets = [(fault, _resolve_workers(fault, members)) for fault in plan.faults]
+        self.attacker_indexes = frozenset(index for _, index in self.iterate_targets(Attack))
+        if len(self.attacker_indexes) == len(members):
+            raise InputError("the attacks affect every worker; leave at least one honest worker")
         windows = [plan.messages, *plan.faults]
         boundaries = {window.start for window in windows}
         boundaries.update(window.end for window in windows if window.end is not None)
@@ -66,10 +70,7 @@ class FaultSchedule:
         return None
 
     def is_attacker(self, index: int) -> bool:
-        """Return whether the worker runs changed code at any time."""
-        return any(
-            isinstance(fault, Attack) and index in workers for fault, workers in self._targets
-        )
+        return index in self.attacker_indexes
 
     def is_held_down(self, index: int) -> bool:
         """Return whether a fault keeps the worker from restarting."""

@@ -107,56 +107,91 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
 
     Attributes:
         period_rounds: If set, the attack is on for the first half of each period only.
-        direction: For attacks that need one: a random vector, the model, or the gradient under
-            flipped labels.
+        direction: For attacks that need one: a random vector, the model, the gradient under flipped
+            labels, or the parameters with low curvature, which a small bias moves the farthest.
+        in_null_space: Removes the part of the direction that the defence's projection measures.
     """
 
     scale: Annotated[float, Meta(ge=-1e6, le=1e6)] = 1.0
     period_rounds: Annotated[int, Meta(ge=2)] | None = None
-    direction: Literal["random", "model", "flip"] = "random"
+    direction: Literal["random", "model", "flip", "low_curvature"] = "random"
+    in_null_space: bool = False
 
 
-class GradientScale(Attack, frozen=True, kw_only=True, tag="gradient_scale"):
+class GradientAttack(Attack, frozen=True, kw_only=True):
+    """Reports a false gradient, and keeps a truthful ledger."""
+
+
+class GradientScale(GradientAttack, frozen=True, kw_only=True, tag="gradient_scale"):
     """Reports `scale` times the gradient."""
 
 
-class LabelFlip(Attack, frozen=True, kw_only=True, tag="label_flip"):
+class LabelFlip(GradientAttack, frozen=True, kw_only=True, tag="label_flip"):
     """Reports `scale` times the gradient under flipped labels."""
 
 
-class StaleGradient(Attack, frozen=True, kw_only=True, tag="stale_gradient"):
+class StaleGradient(GradientAttack, frozen=True, kw_only=True, tag="stale_gradient"):
     lag_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 50
 
 
-class Alie(Attack, frozen=True, kw_only=True, tag="alie"):
+class Alie(GradientAttack, frozen=True, kw_only=True, tag="alie"):
     """Reports the mean of the honest gradients minus `scale` standard deviations."""
 
 
-class Ipm(Attack, frozen=True, kw_only=True, tag="ipm"):
+class Ipm(GradientAttack, frozen=True, kw_only=True, tag="ipm"):
     """Reports `-scale` times the mean of the honest gradients."""
 
 
-class Mimic(Attack, frozen=True, kw_only=True, tag="mimic"):
-    """Reports `scale` times the gradient of one honest worker."""
+class Mimic(GradientAttack, frozen=True, kw_only=True, tag="mimic"):
+    """Reports `scale` times the gradient of the honest worker with the largest one."""
 
 
-class GradientOffset(Attack, frozen=True, kw_only=True, tag="gradient_offset"):
-    """Reports a constant direction at `scale` times the size that leads to an accusation."""
+class GradientBias(GradientAttack, frozen=True, kw_only=True, tag="gradient_bias"):
+    """Adds `scale` gradient norms to the true gradient."""
 
 
-class LateCancel(Attack, frozen=True, kw_only=True, tag="late_cancel"):
-    """Pushes `scale` gradient norms after each snapshot, and takes them back before the next."""
+class GradientOffset(GradientAttack, frozen=True, kw_only=True, tag="gradient_offset"):
+    """Reports a constant direction at `scale` times the size that leads to an accusation.
+
+    Attributes:
+        has_decoy: Adds a component in which honest gradients vary, which raises that size.
+    """
+
+    has_decoy: bool = False
+
+
+class LateCancel(GradientAttack, frozen=True, kw_only=True, tag="late_cancel"):
+    """Is just under the limit at each snapshot, and at `scale` times the limit between them."""
+
+    cancel_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 12
+
+
+class ShrinkingExcess(GradientAttack, frozen=True, kw_only=True, tag="shrinking_excess"):
+    """Jumps to `scale` times the limit, and returns as slowly as the defence accepts."""
+
+
+class HoardedShare(Attack, frozen=True, kw_only=True, tag="hoarded_share"):
+    """Accepts every share with a truthful ledger, and pushes only `push_factor` of the usual."""
+
+    push_factor: Rate = 0.0
+
+
+class FalseAccusation(Attack, frozen=True, kw_only=True, tag="false_accusation"):
+    """Accuses every honest worker of a false statement."""
 
 
 class LedgerAttack(Attack, frozen=True, kw_only=True):
     """Creates or destroys mass.
 
     Attributes:
-        concealment: The attacker blames all its links or one link in its statement, publishes
-            only incomplete audit terms, or publishes none.
+        concealment: The attacker's statement attributes the mass to all its links, to one link, to
+            a link with another attacker or to a link that does not exist. Or the attacker
+            publishes only incomplete audit terms, or none.
     """
 
-    concealment: Literal["none", "all_links", "one_link", "incomplete", "silence"] = "none"
+    concealment: Literal[
+        "none", "all_links", "one_link", "colluder", "unknown_link", "incomplete", "silence"
+    ] = "none"
 
 
 class ForgedShare(LedgerAttack, frozen=True, kw_only=True, tag="forged_share"):
@@ -180,7 +215,7 @@ class FalseWeight(LedgerAttack, frozen=True, kw_only=True, tag="false_weight"):
 
 
 class ModelAttack(Attack, frozen=True, kw_only=True):
-    """Serves a changed copy of the last model that it pulled."""
+    """Serves a changed copy of its model, also in the consensus phase."""
 
 
 class ModelScale(ModelAttack, frozen=True, kw_only=True, tag="model_scale"):
@@ -188,11 +223,21 @@ class ModelScale(ModelAttack, frozen=True, kw_only=True, tag="model_scale"):
 
 
 class ModelOffset(ModelAttack, frozen=True, kw_only=True, tag="model_offset"):
-    """Adds an offset of `scale` times the norm of one round's steps."""
+    """Adds an offset of `scale` times the largest norm of one round's steps."""
+
+
+class ModelDrift(ModelAttack, frozen=True, kw_only=True, tag="model_drift"):
+    """Adds an offset of `scale` times the largest one that a single pull accepts in full."""
+
+
+class StaleModel(ModelAttack, frozen=True, kw_only=True, tag="stale_model"):
+    """Serves the model of `lag_rounds` ago as a current one."""
+
+    lag_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 50
 
 
 class Dissensus(ModelAttack, frozen=True, kw_only=True, tag="dissensus"):
-    """Adds `scale` times the difference between the last two pulled models."""
+    """Serves each victim a model `scale` times as far from the others as the victim's own."""
 
 
 class NonFinite(ModelAttack, frozen=True, kw_only=True, tag="non_finite"):
@@ -218,7 +263,11 @@ Fault = (
     | Ipm
     | Mimic
     | GradientOffset
+    | GradientBias
     | LateCancel
+    | ShrinkingExcess
+    | HoardedShare
+    | FalseAccusation
     | ForgedShare
     | SwallowedShare
     | RepeatedShare
@@ -226,6 +275,8 @@ Fault = (
     | FalseWeight
     | ModelScale
     | ModelOffset
+    | ModelDrift
+    | StaleModel
     | Dissensus
     | NonFinite
 )

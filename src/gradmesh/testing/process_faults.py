@@ -36,6 +36,7 @@ from gradmesh.testing.faults import (
     Partition,
     Pause,
 )
+from gradmesh.testing.process_attacks import install_attacker
 from gradmesh.testing.process_disks import copy_log, corrupt_log, erase_directory
 from gradmesh.testing.process_worker import FaultyDriver, FollowedSchedule, SharedClock
 
@@ -78,6 +79,7 @@ class ProcessFaultInjector(FaultInjector):
         self, plan: FaultPlan, job: Job, members: Sequence[Member], run: RunDirectory
     ) -> None:
         self.digest = xxhash.xxh3_64_intdigest(msgspec.json.encode(plan))
+        self.attacker_indexes = FaultSchedule(plan, members).attacker_indexes
         self._plan = plan
         self._members = members
         self._run = run
@@ -92,7 +94,10 @@ class ProcessFaultInjector(FaultInjector):
         self._advanced_at = self._measured_at = time.monotonic()
 
     def create_driver(self, components: WorkerComponents) -> WorkerDriver:
-        return FaultyDriver(components, self._follow_schedule())
+        schedule = self._follow_schedule()
+        if components.index in self.attacker_indexes:
+            components = install_attacker(components, schedule, self._run)
+        return FaultyDriver(components, schedule)
 
     def attach(self, processes: WorkerProcesses, listener: LaunchListener) -> None:
         self._processes, self._listener = processes, listener

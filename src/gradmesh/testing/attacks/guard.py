@@ -1,0 +1,59 @@
+"""An attacker's copy of the defence. It applies no limit, and tells where the limits are."""
+
+from typing import Any
+
+from gradmesh.arrays import FloatVector
+from gradmesh.kernels.shares import WHOLE_FRACTION
+from gradmesh.kernels.vectors import summarize_vector
+from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.influence.flow_limits import ACCUSATION_LIMIT
+from gradmesh.protocol.influence.guard import InfluenceGuard
+from gradmesh.protocol.influence.quarantine import Quarantine
+
+
+class UnlimitedGuard(InfluenceGuard):
+    """Publishes terms and statements as an honest worker does, but never excludes a worker."""
+
+    accepted_fraction = WHOLE_FRACTION
+    push_factor = 1.0
+
+    def __init__(self, context: WorkerContext) -> None:
+        super().__init__(context)
+        # A true accusation, or a reset for an excess, would undo a colluder's attack.
+        vars(self._declarations)["_handle_excess"] = lambda *_: None
+        vars(self._quarantine)["accuse"] = lambda *_: None
+        vars(context)["set_excluded_workers"] = lambda _: None
+
+    @property
+    def is_enabled(self) -> bool:
+        """The attacker tracks the limits without the defence too, so that it attacks alike."""
+        return True
+
+    def can_push_to(self, *_: Any) -> bool:
+        return True
+
+    def select_accepted_fraction(self, *_: Any) -> int:
+        return self.accepted_fraction
+
+    def limit_own_gradient(self) -> float:
+        return self.push_factor
+
+    def limit_pull(self, *_: Any) -> float:
+        return 1.0
+
+    def accuse_falsely(self, worker: int) -> None:
+        Quarantine.accuse(self._quarantine, worker, "false_statement")
+
+    def compute_tolerated_outflow(self, direction: FloatVector) -> float:
+        """Return the multiple of `direction` that is at the limit for an accusation."""
+        index, scale = self._context.index, self._flows.scale
+        if scale is None:
+            return 0.0
+        score = scale.compute_score(summarize_vector(direction).projection, index)
+        return ACCUSATION_LIMIT * self._flows.get_limit(index) / max(score, 1e-6)
+
+    def compute_tolerated_distance(self) -> float:
+        """Return the distance of the farthest model that one pull mixes with its full weight."""
+        settings = self._context.settings
+        displacement = settings.influence.limit * self._declarations.model_spread
+        return displacement / settings.tracking.mixing_weight

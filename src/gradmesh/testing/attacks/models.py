@@ -1,0 +1,60 @@
+"""The models that attackers serve in place of their own."""
+
+from collections import deque
+
+import numpy as np
+
+from gradmesh.arrays import FloatVector
+from gradmesh.protocol.steps import StepTask
+from gradmesh.testing import faults
+from gradmesh.testing.attacks.directions import DirectionSelector
+from gradmesh.testing.attacks.gradients import delay_vector
+from gradmesh.testing.attacks.guard import UnlimitedGuard
+
+_NON_FINITE_VALUES = (np.nan, np.inf, np.finfo(np.float32).max)
+
+
+class ModelForger:
+    """The attacker keeps a true model, so that it knows what the victims have."""
+
+    def __init__(self, guard: UnlimitedGuard, directions: DirectionSelector) -> None:
+        self._guard = guard
+        self._directions = directions
+        self._step_norm = 0.0
+        self._direction: FloatVector | float = 0.0
+        self._history: deque[FloatVector] = deque()
+        self._stale_model: FloatVector | None = None
+        self._deviations: dict[int, FloatVector] = {}
+        self._call_count = 0
+
+    def note_round(self, attack: faults.ModelAttack, task: StepTask, model: FloatVector) -> None:
+        self._step_norm = max(self._step_norm, float(np.linalg.norm(model - task.model)))
+        self._direction = self._directions.select_direction(attack, task)
+        if isinstance(attack, faults.StaleModel):
+            self._stale_model = delay_vector(self._history, model, attack.lag_rounds)
+
+    def note_deviation(self, peer: int, deviation: FloatVector) -> None:
+        """Store the difference between the model of `peer` and the attacker's own."""
+        self._deviations.pop(peer, None)
+        self._deviations[peer] = deviation
+
+    def forge_model(
+        self, attack: faults.ModelAttack, victim: int, model: FloatVector
+    ) -> FloatVector:
+        self._call_count += 1
+        match attack:
+            case faults.ModelScale():
+                return attack.scale * model
+            case faults.ModelOffset():
+                return model + attack.scale * self._step_norm * self._direction
+            case faults.ModelDrift():
+                distance = attack.scale * self._guard.compute_tolerated_distance()
+                return model + distance * self._direction
+            case faults.Dissensus():
+                # A victim that accepts no connection cannot be pulled from.
+                latest = next(reversed(self._deviations.values()), 0.0)
+                return model + attack.scale * self._deviations.get(victim, latest)
+            case faults.NonFinite():
+                value = _NON_FINITE_VALUES[self._call_count % len(_NON_FINITE_VALUES)]
+                return np.full_like(model, value)
+        return model if self._stale_model is None else self._stale_model

@@ -1,0 +1,38 @@
+"""Replaces the core of a real worker process by an attacker's."""
+
+import dataclasses
+import time
+
+from gradmesh.protocol.steps import LocalSolver
+from gradmesh.runtime.driver import WorkerComponents
+from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.runtime.worker import create_checked_trainer, create_sampler, create_worker_solver
+from gradmesh.testing.attacks.core import AttackerCore
+from gradmesh.testing.attacks.labels import FlippedLabels
+from gradmesh.testing.process_worker import FollowedSchedule
+
+
+def install_attacker(
+    components: WorkerComponents, schedule: FollowedSchedule, run: RunDirectory
+) -> WorkerComponents:
+    """Call this before `components.core` has handled any event."""
+    manifest = components.kit.manifest
+    trainer = create_checked_trainer(manifest)
+
+    def create_solver(index: int, is_flipped: bool) -> LocalSolver:
+        sampler = create_sampler(manifest, index, run.find_shard(index))
+        source = FlippedLabels(sampler) if is_flipped else sampler
+        return create_worker_solver(manifest, trainer, source, sampler.row_count)
+
+    context = components.core._context
+    core = AttackerCore(
+        schedule.get_current,
+        create_solver,
+        context.settings,
+        context.membership,
+        context.state,
+        context.signer,
+        context.nonce,
+        time.monotonic(),
+    )
+    return dataclasses.replace(components, core=core)
