@@ -15,6 +15,8 @@ from gradmesh.data.reader import read_all
 from gradmesh.data.shards import find_shards
 from gradmesh.data.statistics import compute_statistics, merge_statistics
 from gradmesh.data.transactions import TransactionModel
+from gradmesh.protocol.settings import InfluenceConfig
+from gradmesh.runtime.allowances import compute_allowances
 
 HOLDOUT_ROW_COUNT = 100_000
 SOURCE_POSITIVE_RATE = 0.2
@@ -34,6 +36,7 @@ class Dataset:
     shard_paths: list[Path]
     encoding: FeatureEncoding
     holdout: Batch
+    allowances: list[float]
 
 
 def compute_shard_sizes(name, worker_count):
@@ -82,5 +85,7 @@ def write_dataset(root, name, worker_count):
 def load_dataset(root, name, worker_count):
     directory, config = root / f"{name}-{worker_count}", DataConfig(shards="shards/*")
     paths = find_shards(config, directory)
-    encoding = merge_statistics([compute_statistics(path, config) for path in paths], config)
-    return Dataset(paths, encoding, read_all(directory / "holdout.parquet", encoding))
+    shards = [compute_statistics(path, config) for path in paths]
+    encoding = merge_statistics(shards, config)
+    allowances = compute_allowances(shards, [1.0] * worker_count, InfluenceConfig().limit)
+    return Dataset(paths, encoding, read_all(directory / "holdout.parquet", encoding), allowances)

@@ -34,7 +34,7 @@ class Trial(Struct, frozen=True, kw_only=True):
     """`attack` is a fault's kind and keys, as in "alie scale=3", or empty.
 
     Attributes:
-        allowance: Granted to the 5% of the workers with the largest gradients.
+        allowance: For the selected 5%, in place of the one derived from the shard statistics.
     """
 
     attack: str = ""
@@ -44,14 +44,14 @@ class Trial(Struct, frozen=True, kw_only=True):
     placement: str = "largest"
     is_half_outbound: bool = False
     is_defended: bool = True
-    allowance: float = 1.0
+    allowance: float | None = None
     rounds: int = 600
     seed: int = 0
 
     def create_baseline(self):
         """The fault-free run has no defence, so that no cost of the defence is hidden."""
         return msgspec.structs.replace(
-            self, attack="", placement="largest", is_defended=False, allowance=1.0
+            self, attack="", placement="largest", is_defended=False, allowance=None
         )
 
 
@@ -112,12 +112,16 @@ def create_scenario(trial, dataset, trainer):
         ShardSampler(path, dataset.encoding, training.batch_size, 1000 * trial.seed + index)
         for index, path in enumerate(dataset.shard_paths)
     ]
-    allowances = dict.fromkeys(selected, trial.allowance) if trial.allowance > 1 else {}
+    allowances = dict.fromkeys(selected, trial.allowance) if trial.allowance else {}
     influence = InfluenceConfig(enabled=trial.is_defended, allowances=allowances)
     site_count = SITE_COUNTS[trial.worker_count]
+    sites, members = create_topology(
+        [trial.worker_count // site_count] * site_count, None, outbound_only
+    )
     return Scenario(
         ProtocolSettings(rounds=trial.rounds, seed=trial.seed, influence=influence),
-        *create_topology([trial.worker_count // site_count] * site_count, None, outbound_only),
+        sites,
+        [msgspec.structs.replace(m, allowance=dataset.allowances[m.index]) for m in members],
         trainer.create_parameters(trial.seed),
         lambda index: create_solver(trainer, samplers[index], training),
         FaultPlan(faults=(parse_fault(trial.attack, selected),) if trial.attack else ()),
