@@ -19,6 +19,7 @@ from gradmesh.testing.faults import Fault, FaultPlan
 from gradmesh.testing.quadratic import create_topology
 from gradmesh.testing.scenario import Scenario
 from gradmesh.testing.simulator import Simulator
+from gradmesh.training.central import train_centrally
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.scoring import evaluate_parameters
@@ -47,11 +48,17 @@ class Trial(Struct, frozen=True, kw_only=True):
     allowance: float | None = None
     rounds: int = 600
     seed: int = 0
+    is_central: bool = False
 
     def create_baseline(self):
         """The fault-free run has no defence, so that no cost of the defence is hidden."""
         return msgspec.structs.replace(
             self, attack="", placement="largest", is_defended=False, allowance=None
+        )
+
+    def create_central_trial(self):
+        return msgspec.structs.replace(
+            self.create_baseline(), is_central=True, is_half_outbound=False, seed=0
         )
 
 
@@ -62,15 +69,15 @@ class Result(Struct, frozen=True, kw_only=True):
     commit: str
     loss: float
     predicted_rate: float
-    curve: list[float]
-    quarantined_attacker_count: int
-    quarantined_honest_count: int
-    accused_honest_count: int
-    limited_honest_count: int
-    min_honest_weight: float
-    reset_count: int
-    error: str
-    cpu_seconds: float
+    curve: list[float] = []
+    quarantined_attacker_count: int = 0
+    quarantined_honest_count: int = 0
+    accused_honest_count: int = 0
+    limited_honest_count: int = 0
+    min_honest_weight: float = 1.0
+    reset_count: int = 0
+    error: str = ""
+    cpu_seconds: float = 0.0
 
 
 def rank_by_gradient(dataset):
@@ -105,13 +112,18 @@ def parse_fault(text, workers):
     return msgspec.convert(document | dict(pair.split("=") for pair in pairs), Fault, strict=False)
 
 
-def create_scenario(trial, dataset, trainer):
-    selected, outbound_only = select_workers(trial, dataset)
+def create_training(trial, dataset):
     training = TrainingConfig(rounds=trial.rounds, seed=trial.seed)
     samplers = [
         ShardSampler(path, dataset.encoding, training.batch_size, 1000 * trial.seed + index)
         for index, path in enumerate(dataset.shard_paths)
     ]
+    return training, samplers
+
+
+def create_scenario(trial, dataset, trainer):
+    selected, outbound_only = select_workers(trial, dataset)
+    training, samplers = create_training(trial, dataset)
     allowances = dict.fromkeys(selected, trial.allowance) if trial.allowance else {}
     influence = InfluenceConfig(enabled=trial.is_defended, allowances=allowances)
     site_count = SITE_COUNTS[trial.worker_count]
@@ -142,6 +154,17 @@ def find_named_workers(workers, event):
 def run_trial(data_directory, commit, trial):
     dataset = load_dataset(data_directory, trial.data, trial.worker_count)
     trainer = create_trainer(ModelConfig(kind=trial.model), dataset.encoding)
+    if trial.is_central:
+        training, samplers = create_training(trial, dataset)
+        model = train_centrally(trainer, samplers, training)
+        metrics = evaluate_parameters(trainer, model, [dataset.holdout])
+        return Result(
+            trial=trial, commit=commit, loss=metrics.log_loss, predicted_rate=metrics.predicted_rate
+        )
+    return simulate_trial(trial, commit, dataset, trainer)
+
+
+def simulate_trial(trial, commit, dataset, trainer):
     simulator = Simulator(create_scenario(trial, dataset, trainer))
     honest = {i: w for i, w in simulator.workers.items() if not simulator.schedule.is_attacker(i)}
     faulty = {index for fault in simulator.scenario.faults.faults for index in fault.workers}
@@ -198,7 +221,7 @@ def read_results(directory):
 
 def run_trials(directory, trials, process_count):
     """Run the trials and their baselines, except those that `directory` has results for."""
-    baselines = [trial.create_baseline() for trial in trials]
+    baselines = [trial.create_baseline() for trial in trials if not trial.is_central]
     results = read_results(directory)
     pending = [trial for trial in dict.fromkeys([*baselines, *trials]) if trial not in results]
     for name, worker_count in {(trial.data, trial.worker_count) for trial in pending}:

@@ -1,0 +1,55 @@
+"""The attacks and strengths that the attack benchmark sweeps."""
+
+
+def sweep_scales(text, *scales):
+    return [f"{text} scale={scale}" for scale in scales]
+
+
+# The final loss must be within 2% under these, and within 5% under all others.
+SCALING_AND_LAG = ["gradient_scale scale=10", "stale_gradient", "stale_model", "slow speed=0.02"]
+CONCEALMENTS = ("all_links", "one_link", "colluder", "unknown_link", "incomplete", "silence")
+ATTACKS = [
+    *SCALING_AND_LAG,
+    *sweep_scales("gradient_scale", -10, -3),
+    "label_flip",
+    "label_flip start=0",
+    "label_flip period_rounds=60",
+    *sweep_scales("alie", -3, 1.5, 3, 10),
+    *sweep_scales("ipm", 3, 10, 30),
+    *sweep_scales("mimic", 1, 3, 10),
+    "gradient_offset scale=0.9 direction=flip",
+    "gradient_offset scale=0.9 direction=model has_decoy=true",
+    "gradient_offset scale=0.9 direction=low_curvature",
+    "gradient_offset scale=0.9 direction=low_curvature has_decoy=true",
+    *sweep_scales("gradient_bias direction=low_curvature in_null_space=true", 1, 10),
+    *sweep_scales("late_cancel direction=flip", 2, 5),
+    "shrinking_excess scale=10 direction=flip",
+    "shrinking_excess scale=10 direction=flip start=0.7",
+    "hoarded_share",
+    *sweep_scales("forged_share direction=flip", 0.05, 1),
+    "forged_share direction=flip scale=5 start=0.85",
+    "forged_share direction=low_curvature in_null_space=true",
+    *(f"forged_share direction=flip concealment={name}" for name in CONCEALMENTS),
+    "swallowed_share",
+    "repeated_share",
+    "false_refund",
+    "false_weight scale=5",
+    "false_accusation",
+    *sweep_scales("model_scale", 1.05, 10),
+    "model_offset scale=10 direction=flip",
+    "model_offset scale=10 direction=low_curvature in_null_space=true",
+    "model_drift scale=0.9 direction=model",
+    *sweep_scales("dissensus", 3, 10),
+    "non_finite",
+]
+# Ordinary faults and allowances, with no attacker.
+HONEST_CASES = [
+    {"data": "tenfold"},
+    {"data": "tenfold", "is_half_outbound": True},
+    {"data": "hotspots"},
+    {"data": "tiny"},
+    {"data": "tenfold", "attack": "partition start=0.15 end=0.7"},
+    {"data": "extreme", "allowance": 1.0},
+    {"data": "extreme"},
+    {"data": "extreme", "allowance": 50.0},
+]
