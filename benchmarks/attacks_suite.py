@@ -8,6 +8,7 @@ def sweep_scales(text, *scales):
 # The final loss must be within 2% under these, and within 5% under all others.
 SCALING_AND_LAG = ["gradient_scale scale=10", "stale_gradient", "stale_model", "slow speed=0.02"]
 CONCEALMENTS = ("all_links", "one_link", "colluder", "unknown_link", "incomplete", "silence")
+THROTTLED_FORGERY = "forged_share direction=flip scale=0.3 is_throttled=true"
 ATTACKS = [
     *SCALING_AND_LAG,
     *sweep_scales("gradient_scale", -10, -3),
@@ -30,6 +31,10 @@ ATTACKS = [
     "forged_share direction=flip scale=5 start=0.85",
     "forged_share direction=low_curvature in_null_space=true",
     *(f"forged_share direction=flip concealment={name}" for name in CONCEALMENTS),
+    *(
+        f"{THROTTLED_FORGERY} concealment={name}"
+        for name in ("colluder", "unknown_link", "incomplete")
+    ),
     "swallowed_share",
     "repeated_share",
     "false_refund",

@@ -195,7 +195,13 @@ class LedgerAttack(Attack, frozen=True, kw_only=True):
 
 
 class ForgedShare(LedgerAttack, frozen=True, kw_only=True, tag="forged_share"):
-    """Creates `scale` gradient norms of mass in every round."""
+    """Creates `scale` gradient norms of mass in every round.
+
+    Attributes:
+        is_throttled: Pauses while refused mass would make the attacker's own balance suspicious.
+    """
+
+    is_throttled: bool = False
 
 
 class SwallowedShare(LedgerAttack, frozen=True, kw_only=True, tag="swallowed_share"):

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector, view_bytes
-from gradmesh.kernels.shares import MAX_SHARE_VALUE, WHOLE_FRACTION
+from gradmesh.kernels.shares import FIXED_POINT_SCALE, MAX_SHARE_VALUE, WHOLE_FRACTION
 from gradmesh.kernels.vectors import PROJECTION_SIZE
 from gradmesh.protocol.actions import Action, Send
 from gradmesh.protocol.core import WorkerCore
@@ -93,7 +93,8 @@ class AttackerCore(WorkerCore):
         )
         if weight_attack := self._find_attack(faults.FalseWeight):
             self._ledgers.create_weight(weight_attack.scale)
-        if mass_attack := self._find_attack(faults.ForgedShare):
+        mass_attack = self._find_attack(faults.ForgedShare)
+        if mass_attack and not (mass_attack.is_throttled and self._is_balance_suspicious()):
             self._ledgers.create_mass(self._compute_offset(mass_attack, task))
         if model_attack := self._find_attack(faults.ModelAttack):
             self._models.note_round(model_attack, task, result.model)
@@ -134,6 +135,12 @@ class AttackerCore(WorkerCore):
             phase = self._context.state.progress.position % attack.period_rounds
             return attack if 2 * phase < attack.period_rounds else None
         return attack
+
+    def _is_balance_suspicious(self) -> bool:
+        """Return whether the balance is above half the limit for an accusation."""
+        state = self._context.state
+        balance = state.ledger.balance[: len(state.model)] / FIXED_POINT_SCALE
+        return self._guard.compute_tolerated_outflow(balance) < 2
 
     def _compute_offset(self, attack: faults.Attack, task: StepTask) -> FloatVector:
         return attack.scale * self._gradient_norm * self._directions.select_direction(attack, task)
