@@ -61,11 +61,21 @@ def measure_cluster(worker_count, seconds):
     with tempfile.TemporaryDirectory() as directory:
         job_path = write_job(Path(directory), worker_count)
         start = time.monotonic()
+
+        def report_stage(stage):
+            seconds = time.monotonic() - start
+            print(f"{worker_count} workers, {seconds:.0f} s: {stage}", file=sys.stderr)
+            return seconds
+
         with start_training(job_path) as (run, wait_until):
+            report_stage("the shards are checked and the kits are written")
             rows = run.process_table.rows[:worker_count]
+            wait_until(lambda: rows["port"].all())
+            report_stage("all listen")
             wait_until(lambda: (rows["phase"] >= Phase.TRAINING).all())
-            start_seconds = time.monotonic() - start
+            start_seconds = report_stage("all train")
             wait_until(lambda: np.median(rows["round"]) >= WARM_UP_ROUNDS)
+            report_stage(f"round {WARM_UP_ROUNDS}")
             pids = find_pids(run, worker_count)
             before = read_counters(rows, pids)
             time.sleep(seconds)

@@ -1,0 +1,89 @@
+# The effective node count
+
+Figures are from the simulator, one seed each, with a tenth of the workers at a third of the speed.
+
+## Problem
+
+More workers should mean proportionally less noise in the model. They do if every gradient has the
+same lifetime weight `b`. The effective node count is `(sum b)^2 / (rounds * sum b^2)`. The audit and
+the weight test cannot see a low one: the model is right on average, and only noisier. The target is
+0.6 n. Stragglers alone cap it at 0.83 n, because each gradient of a slow worker must count three times.
+
+## Three ways to measure it
+
+| Method | Sees | Cost |
+|---|---|---|
+| Planned: the backward recursion on the schedule | Routing and step scales, in lockstep | 0.1 s at 900 workers |
+| Traced: reverse differentiation through the operations that workers applied | Also delays, losses, stragglers and limited messages | 11 bytes an event, 4,096 events a worker. About 0.6 s of analysis for 96 workers and 400 rounds |
+| Noise: the variance of the time-averaged model on a noisy quadratic | Everything, as a black box | A simulation of its own; 3% sampling error with 2,048 coordinates |
+
+The planned method gives the three published two-worker values to five decimals. The traced method
+agrees within 0.1% with a run of the real cores in which every gradient has its own model coordinate.
+
+Not built: probe coordinates in the live model. A worker's own deviation from the consensus hides the
+common drift for about n rounds, so that also needs data from all workers, and it changes the messages.
+
+Two mistakes in measuring:
+
+- The planned method first ignored that gateways divide their steps by their push-sum weight. It then
+  gave rotating hubs 288 of 900, because unscaled hubs also multiply the step size. With the scales, a
+  schedule whose hubs change every 12 rounds gives 14 of 100 and 18 of 900.
+- The noise method first read 0.87 n, above the cap. The effective step size is well below the nominal
+  one, so a correction for the ends of the interval was too small: the reading fell from 0.85 n at 400
+  rounds to 0.75 n at 1,500. Now the noise stops 120 rounds early, and the sum has all of its effect.
+
+## Permutations are not enough
+
+I expected permutations in each slot to give nearly n. They gave 0.60 n with no straggler at all.
+Workers are not in step, so one version of a model is pulled twice and the next not at all, and a
+worker's influence on the consensus jumps by the mixing weight each time. A trace's timing does not
+depend on the coefficients, so one recorded run could be evaluated under each rule. 96 workers, first
+router, `n_eff / n`:
+
+| Rule | One site, no stragglers | One site | Six sites | Ring, half outbound-only | Star, half outbound-only |
+|---|---|---|---|---|---|
+| Mixing weight 0.5 | 0.60 | 0.44 | 0.36 | 0.36 | 0.28 |
+| No smoothing | 0.50 | 0.35 | 0.27 | 0.23 | 0.13 |
+| Smoothing 0.97 | 0.60 | 0.44 | 0.37 | 0.35 | 0.28 |
+| A slow worker mixes more for the rounds it skipped | 0.60 | 0.39 | 0.26 | 0.26 | 0.28 |
+| No division by the push-sum weight | 0.61 | 0.49 | 0.38 | 0.51 | 0.80 |
+| Mixing weight 0.33 | 0.81 | 0.63 | 0.55 | 0.53 | 0.50 |
+| **Mixing weight 0.25** | 0.89 | 0.71 | 0.65 | 0.61 | 0.61 |
+| 0.25 inside a site, 0.5 across | 0.89 | 0.71 | 0.46 | 0.42 | 0.61 |
+| Mixing weight 0.15 | 0.95 | 0.78 | 0.75 | 0.71 | 0.74 |
+
+0.25 is the largest value tried that clears 0.6 everywhere. Aligning the slots of all workers in time
+would keep 0.5, but needs agreement to within one round, which the cluster clock does not give. I did
+not build it.
+
+## Gateways
+
+A gateway divided its tracker by its push-sum weight, but not the noise of its own minibatch. With the
+weight of 12 workers, that noise counted 12 times too much. It now scales the whole direction
+(`StepTask.direction_scale`), by an average of the weight. New router, mixing weight 0.25:
+
+| Divisor | Six sites | Star, half outbound-only | 92 workers dial 4 |
+|---|---|---|---|
+| The momentary weight | 0.66 | 0.75 | 0.50 |
+| **Its average over 20 rounds, and at least half of it** | 0.68 | 0.82 | 0.71 |
+| None, which multiplies the step size by the weight | 0.69 | 0.83 | 0.82 |
+
+Scaling the whole direction by the momentary weight, at a mixing weight of 0.5, gave 0.71 in the star,
+against 0.28 before; that comparison includes the new router.
+
+## What it costs
+
+Weaker mixing leaves more of a worker's own noise in its model while the learning rate is high. 24
+workers in six sites on synthetic fraud data, Adam, 1,000 rounds; held-out loss after a quarter, half
+and all of the run. "After" has the mixing weight of 0.25 in the tiers too, which was raised later.
+
+| | Before | After |
+|---|---|---|
+| Logistic, all dial all | 0.10457, 0.10443, 0.10439 | 0.10454, 0.10440, 0.10439 |
+| Logistic, star | 0.10472, 0.10445, 0.10437 | 0.10563, 0.10487, 0.10441 |
+| MLP, all dial all | 0.09809, 0.09626, 0.09538 | 0.09935, 0.09660, 0.09541 |
+| MLP, star | 0.09836, 0.09645, 0.09541 | 0.10047, 0.09753, 0.09560 |
+| MLP, chain | 0.10125, 0.09818, 0.09533 | 0.09945, 0.09768, 0.09546 |
+
+So a small job is up to 2% worse early on and up to 0.2% worse at the end. Such a job is limited by
+its data rather than by gradient noise, and gains nothing from the higher node count.
