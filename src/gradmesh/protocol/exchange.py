@@ -220,7 +220,12 @@ class Exchange:
         self._send(peer, request)
 
     def _can_pull(self, peer: int, now: float) -> bool:
-        is_outstanding = self._context.neighborhood.links[peer].pull_request_id
+        context = self._context
+        is_early = context.commits.is_compressed and context.phase >= Phase.AVERAGING
+        if is_early and context.get_view(now).clock < context.settings.rounds:
+            # Most workers are still training, so averaging would only take their bandwidth.
+            return False
+        is_outstanding = context.neighborhood.links[peer].pull_request_id
         return not is_outstanding and self._pull_budget.is_available(peer, now)
 
     def _rotate_neighbors(self) -> list[int]:
