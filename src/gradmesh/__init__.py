@@ -1,1 +1,50 @@
-"""Decentralized training by push-pull gradient tracking."""
+"""Decentralized training by push-pull gradient tracking. docs/python-api.md is the reference.
+
+The functions load on first use, so that importing the package, as every command does, is instant.
+"""
+
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+from gradmesh.errors import GradmeshError, InputError
+
+__all__ = [
+    "GradmeshError",
+    "InputError",
+    "add_member",
+    "allow_member",
+    "audit_job",
+    "check_job",
+    "check_kit",
+    "convert_model",
+    "deliver_amendments",
+    "encode_file",
+    "evaluate_files",
+    "export_model",
+    "generate_dataset",
+    "get_job_status",
+    "measure_run_weights",
+    "merge_histogram_files",
+    "predict_file",
+    "provision_job",
+    "remove_member",
+    "renew_certificates",
+    "run_worker",
+    "simulate_job",
+    "stop_job",
+    "train_job",
+    "write_report",
+    "write_statistics",
+]
+
+if TYPE_CHECKING:
+    from gradmesh.api import *  # noqa: F403
+else:
+
+    def __getattr__(name: str) -> object:
+        if name not in __all__:
+            raise AttributeError(f"module 'gradmesh' has no attribute {name!r}")
+        return getattr(import_module("gradmesh.api"), name)
+
+    def __dir__() -> list[str]:
+        return __all__

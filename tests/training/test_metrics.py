@@ -2,6 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 from sklearn import metrics as reference
+from sklearn.calibration import calibration_curve
 
 from gradmesh.training.metrics import ScoreHistogram
 
@@ -41,10 +42,25 @@ def test_metrics_match_scikit_learn(mean_logit, decimal_count, tolerance):
     assert actual == pytest.approx(expected, abs=tolerance)
 
 
+@pytest.mark.parametrize("decimal_count", [15, 2])
+def test_calibration_matches_scikit_learn(decimal_count):
+    scores, labels = create_scores(50_000, -2)
+    scores = (scores**0.8).round(decimal_count)
+    histogram = create_histogram(scores, labels)
+    bins = histogram.compute_calibration()
+    counts = np.array([b.row_count for b in bins])
+    rates = np.array([(b.positive_rate, b.predicted_rate) for b in bins])
+    first_decile = np.average(rates[:-9], axis=0, weights=counts[:-9])
+    expected = np.transpose(calibration_curve(labels, scores, n_bins=10))
+    np.testing.assert_allclose([first_decile, *rates[-9:]], expected, rtol=1e-6)
+    expected_error = np.average(abs(rates[:, 0] - rates[:, 1]), weights=counts)
+    assert histogram.compute_metrics().calibration_error == pytest.approx(expected_error)
+
+
 def test_merged_histograms_equal_one_histogram():
     scores, labels = create_scores(5000, -2)
     merged = create_histogram(scores[:100], labels[:100])
-    merged.merge_histogram(create_histogram(scores[100:], labels[100:]))
+    merged.add_record(create_histogram(scores[100:], labels[100:]).create_record())
     expected = msgspec.structs.asdict(create_histogram(scores, labels).compute_metrics())
     assert msgspec.structs.asdict(merged.compute_metrics()) == pytest.approx(expected)
 

@@ -7,9 +7,10 @@ from sklearn.metrics import log_loss
 
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.training.config import ModelConfig
+from gradmesh.training.evaluation import evaluate_files
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.model_file import save_model
-from gradmesh.training.scoring import evaluate_file, evaluate_parameters, predict_file
+from gradmesh.training.scoring import evaluate_parameters, predict_file
 from tests.training.problems import create_batch, create_encoding
 
 ENCODING = create_encoding(numeric_count=1, categorical_count=0)
@@ -44,7 +45,7 @@ def test_scores_are_in_row_order(tmp_path, model_path, name, read_table, row_cou
 def test_evaluation_covers_every_row(tmp_path, model_path):
     labels = VALUES > 1
     data_path = write_data(tmp_path / "data.parquet", x0=VALUES, label=labels)
-    metrics = evaluate_file(model_path, data_path)
+    metrics = evaluate_files(model_path, [data_path])
     assert metrics.row_count == len(VALUES)
     assert metrics.log_loss == pytest.approx(log_loss(labels, EXPECTED_SCORES), rel=1e-5)
 
@@ -52,7 +53,7 @@ def test_evaluation_covers_every_row(tmp_path, model_path):
 def test_evaluation_refuses_a_file_without_rows(tmp_path, model_path):
     data_path = write_data(tmp_path / "empty.parquet", x0=VALUES[:0], label=VALUES[:0])
     with pytest.raises(InputError, match=r"empty\.parquet: no rows"):
-        evaluate_file(model_path, data_path)
+        evaluate_files(model_path, [data_path])
 
 
 def test_failed_prediction_keeps_the_previous_output(tmp_path, model_path):

@@ -7,7 +7,7 @@ import typer
 from typer import Argument, Option
 
 from gradmesh.cli import output
-from gradmesh.cli.parameters import IsJson, RunOrState
+from gradmesh.cli.parameters import IsJson
 
 app = typer.Typer()
 
@@ -20,15 +20,20 @@ _Factory = Annotated[
 
 @app.command("export")
 def run_export_command(
-    path: RunOrState,
-    output_path: Annotated[Path, Option("--output", help="The safetensors file to write.")],
+    path: Annotated[Path, Argument(metavar="RUN", help="A run, a state directory, or a model file.")],
+    output_path: Annotated[Path, Option("--output", help="A .safetensors or .onnx file to write.")],
     worker_index: Annotated[
         int | None, Option("--worker", help="By default, the worker with the most recent model.")
     ] = None,
 ) -> None:
     """Write a worker's current model, also while it trains."""
     from gradmesh.runtime.export import export_model
+    from gradmesh.training.onnx_file import convert_model
 
+    if path.is_file() and worker_index is None:
+        convert_model(path, output_path)
+        print(f"wrote the model of {path} to {output_path}")
+        return
     progress = export_model(path, output_path, worker_index)
     stage = "the final model" if progress.is_finished else f"the model of round {progress.round}"
     print(f"wrote {stage} to {output_path}")
@@ -52,15 +57,34 @@ def run_predict_command(
 
 @app.command("evaluate")
 def run_evaluate_command(
-    model_path: _ModelPath, data_path: _DataPath, is_json: IsJson = False, factory: _Factory = None
+    model_path: _ModelPath,
+    data_paths: Annotated[
+        list[Path], Argument(metavar="DATA...", help="Files or directories, each reported alone too.")
+    ],
+    group_column: Annotated[
+        str | None, Option("--by", help="Report each value of this column, such as the site.")
+    ] = None,
+    histogram_path: Annotated[
+        Path | None, Option("--histogram", help="A .json file to write, for `merge-histograms`.")
+    ] = None,
+    is_json: IsJson = False,
+    factory: _Factory = None,
 ) -> None:
-    """Measure a model on labelled rows."""
+    """Measure a model on labelled rows, overall and by group."""
     from gradmesh.runtime.factory_path import allow_factory_import
-    from gradmesh.training.scoring import evaluate_file
+    from gradmesh.training.evaluation import evaluate_files
 
     allow_factory_import(factory, Path.cwd())
-    metrics = evaluate_file(model_path, data_path, factory)
-    if is_json:
-        output.print_json(metrics)
-    else:
-        output.print_metrics({"value": metrics})
+    evaluation = evaluate_files(model_path, data_paths, group_column, histogram_path, factory)
+    output.print_evaluation(evaluation, is_json=is_json)
+
+
+@app.command("merge-histograms")
+def run_merge_histograms_command(
+    paths: Annotated[list[Path], Argument(metavar="FILE...", help="From `evaluate --histogram`.")],
+    is_json: IsJson = False,
+) -> None:
+    """Combine the evaluations of several sites, without their rows."""
+    from gradmesh.training.evaluation import merge_histogram_files
+
+    output.print_evaluation(merge_histogram_files(paths), is_json=is_json)

@@ -11,9 +11,19 @@ if TYPE_CHECKING:
     from gradmesh.audit.schedule_report import ScheduleReport
     from gradmesh.runtime.preflight import JobPlan
     from gradmesh.runtime.report import JobReport
+    from gradmesh.training.evaluation import Evaluation
     from gradmesh.training.metrics import Metrics
 
 _AUDIT_EXIT_CODES = {"passed": 0, "failed": 1, "incomplete": 3}
+_CALIBRATION_FIELDS = ("row_count", "predicted_rate", "positive_rate")
+_GROUP_FIELDS = (
+    *_CALIBRATION_FIELDS,
+    "log_loss",
+    "average_precision",
+    "roc_auc",
+    "recall_at_1_percent",
+    "calibration_error",
+)
 
 
 def print_json(value: object) -> None:
@@ -31,9 +41,35 @@ def print_table(rows: Sequence[Sequence[object]]) -> None:
 
 def print_metrics(columns: "dict[str, Metrics]") -> None:
     """Print one column for each model."""
-    names = next(iter(columns.values())).__struct_fields__
+    from gradmesh.training.metrics import Metrics
+
+    names = Metrics.__struct_fields__
     rows = [[name, *(format_number(getattr(m, name)) for m in columns.values())] for name in names]
     print_table([["metric", *columns], *rows])
+
+
+def print_evaluation(evaluation: "Evaluation", *, is_json: bool) -> None:
+    if is_json:
+        print_json(evaluation)
+        return
+    print_metrics({"overall": evaluation})
+    rows = [
+        [f"{b.min_score:g} to {b.max_score:g}", *_format_fields(b, _CALIBRATION_FIELDS)]
+        for b in evaluation.calibration
+    ]
+    print()
+    print_table([["score", *_CALIBRATION_FIELDS], *rows])
+    if evaluation.groups:
+        rows = [
+            [name if name.isprintable() else ascii(name), *_format_fields(group, _GROUP_FIELDS)]
+            for name, group in evaluation.groups.items()
+        ]
+        print()
+        print_table([["group", *_GROUP_FIELDS], *rows])
+
+
+def _format_fields(value: object, names: Sequence[str]) -> list[str | None]:
+    return [format_number(getattr(value, name)) for name in names]
 
 
 def format_number(value: float | None) -> str | None:

@@ -7,7 +7,6 @@ from typer import Argument, Option
 
 JobPath = Annotated[Path, Argument(metavar="JOB", help="The job file.")]
 RunOrKit = Annotated[Path, Argument(metavar="RUN", help="A run directory, or a kit.")]
-RunOrState = Annotated[Path, Argument(metavar="RUN", help="A run directory, or a state directory.")]
 FaultsPath = Annotated[Path | None, Option("--faults", help="A TOML file of faults to inject.")]
 IsJson = Annotated[bool, Option("--json", help="Print one JSON object.")]
 StatisticsDirectory = Annotated[

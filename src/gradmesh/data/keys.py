@@ -22,6 +22,13 @@ _DIGEST_BITS = 24
 
 def hash_keys(column: Column) -> tuple[NDArray[np.uint64], NDArray[np.int32]]:
     """Return the hashes of the distinct keys of `column`, and each row's index into them."""
+    text, key_indices = normalize_keys(column)
+    keys = text.cast(pa.binary()).to_numpy(zero_copy_only=False)
+    return np.fromiter(map(xxhash.xxh3_64_intdigest, keys), np.uint64, len(keys)), key_indices
+
+
+def normalize_keys(column: Column) -> tuple[pa.Array, NDArray[np.int32]]:
+    """Return the canonical text of each distinct value, and each row's index. A null gives ""."""
     try:
         encoded = column.values.dictionary_encode(null_encoding="encode")
         text = _format_keys(encoded.dictionary)
@@ -34,9 +41,7 @@ def hash_keys(column: Column) -> tuple[NDArray[np.uint64], NDArray[np.int32]]:
     text = replace_aliases(normalize_text(text, NULL_TOKENS), BOOLEAN_ALIASES).fill_null("")
     # Data frames and spreadsheets turn the key 0123 into 123 or 123.0.
     text = pc.replace_substring_regex(text, r"^(-?)0*(\d+)(\.0*)?$", r"\1\2")
-    keys = text.cast(pa.binary()).to_numpy(zero_copy_only=False)
-    hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, keys), np.uint64, len(keys))
-    return hashes, encoded.indices.to_numpy()
+    return text, encoded.indices.to_numpy()
 
 
 def compute_digests(hashes: NDArray[np.uint64]) -> NDArray[np.int64]:

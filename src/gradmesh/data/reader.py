@@ -45,18 +45,36 @@ def encode_file(
     row_groups: Sequence[int] | None = None,
 ) -> Iterator[Batch]:
     """Yield the encoded rows of one file, or of some of its Parquet `row_groups`."""
-    label = normalize_name(encoding.label)
-    names = encoding.get_column_names() + ([label] if with_labels else [])
+    names = encoding.get_column_names() + ([normalize_name(encoding.label)] if with_labels else [])
     for chunk in read_chunks(file, ColumnSelection(names), row_groups):
-        batch = _allocate_batch(encoding, len(chunk[names[0]].values))
-        for index, inputs in enumerate(_encode_numeric_inputs(chunk, encoding)):
-            batch.numeric[:, index] = inputs
-        bucket_offset = 0
-        for index, feature in enumerate(encoding.categorical_features):
-            batch.categorical[:, index] = _encode_keys(chunk[feature.name], feature) + bucket_offset
-            bucket_offset += feature.bucket_count
-        labels = values.parse_labels(chunk[label]) if with_labels else batch.labels
-        yield Batch(batch.numeric, batch.categorical, labels)
+        yield _encode_chunk(chunk, encoding, with_labels=with_labels)
+
+
+def iterate_batches_with_column(
+    path: Path, encoding: FeatureEncoding, column_name: str
+) -> Iterator[tuple[Batch, Column]]:
+    """Yield each labelled batch of `path` with its rows' values in another column."""
+    name = normalize_name(column_name)
+    names = dict.fromkeys([*encoding.get_column_names(), normalize_name(encoding.label), name])
+    for file in list_files(path):
+        for chunk in read_chunks(file, ColumnSelection(list(names))):
+            yield _encode_chunk(chunk, encoding, with_labels=True), chunk[name]
+
+
+def _encode_chunk(
+    chunk: dict[str, Column], encoding: FeatureEncoding, *, with_labels: bool
+) -> Batch:
+    batch = _allocate_batch(encoding, len(next(iter(chunk.values())).values))
+    for index, inputs in enumerate(_encode_numeric_inputs(chunk, encoding)):
+        batch.numeric[:, index] = inputs
+    bucket_offset = 0
+    for index, feature in enumerate(encoding.categorical_features):
+        batch.categorical[:, index] = _encode_keys(chunk[feature.name], feature) + bucket_offset
+        bucket_offset += feature.bucket_count
+    if not with_labels:
+        return batch
+    labels = values.parse_labels(chunk[normalize_name(encoding.label)])
+    return Batch(batch.numeric, batch.categorical, labels)
 
 
 def _allocate_batch(encoding: FeatureEncoding, row_count: int) -> Batch:

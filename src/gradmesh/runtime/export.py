@@ -13,10 +13,13 @@ from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.states import is_state_directory, read_progress, read_state
 from gradmesh.training.model_file import save_model
+from gradmesh.training.onnx_file import is_onnx_path, save_onnx_model
 
 
 def export_model(path: Path, output_path: Path, worker_index: int | None = None) -> Progress:
     """Export from a run or a state directory, and return the progress of the exported worker.
+
+    The output is ONNX if `output_path` ends in ".onnx", and safetensors otherwise.
 
     Without `worker_index`, a run gives its final model, or else its most recent one.
     """
@@ -51,7 +54,8 @@ def save_worker_model(
     }
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
     metadata["job_id"] = manifest.job_id
-    save_model(path, model, manifest.job.model, manifest.encoding, metadata)
+    save = save_onnx_model if is_onnx_path(path) else save_model
+    save(path, model, manifest.job.model, manifest.encoding, metadata)
 
 
 def _select_state_directory(run: RunDirectory, worker_index: int | None) -> Path:

@@ -1,7 +1,10 @@
 """Classification metrics from score histograms, which stream and merge in constant memory."""
 
+from itertools import pairwise
+from typing import Annotated
+
 import numpy as np
-from msgspec import Struct
+from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
 from gradmesh.arrays import FloatVector
@@ -10,6 +13,13 @@ _PROBABILITY_MARGIN = float(np.finfo(np.float64).eps)
 _MAXIMUM_LOGIT = 37.0  # Above the logit of 1 - _PROBABILITY_MARGIN.
 _BINS_PER_LOGIT = 2048
 _BIN_COUNT = int(2 * _MAXIMUM_LOGIT * _BINS_PER_LOGIT)
+# Deciles, with the first one divided further, because it holds nearly all scores of a fraud model.
+_CALIBRATION_EDGES = (0.0, 0.001, 0.003, 0.01, 0.03, *np.linspace(0, 1, 11)[1:].tolist())
+_CALIBRATION_BIN_COUNT = len(_CALIBRATION_EDGES) - 1
+
+_Count = Annotated[int, Meta(ge=0, le=2**50)]
+_Sum = Annotated[float, Meta(ge=0)]
+_CalibrationLength = Meta(min_length=_CALIBRATION_BIN_COUNT, max_length=_CALIBRATION_BIN_COUNT)
 
 
 class Metrics(Struct, frozen=True, kw_only=True):
@@ -17,6 +27,8 @@ class Metrics(Struct, frozen=True, kw_only=True):
 
     The ranking metrics treat scores in one histogram bin as tied, and are None unless both labels
     occur. `recall_at_1_percent` is the recall at a false-positive rate of at most 1%.
+    `calibration_error` is the mean over rows of |positive rate - predicted rate| in the row's
+    `CalibrationBin`.
     """
 
     row_count: int
@@ -24,11 +36,36 @@ class Metrics(Struct, frozen=True, kw_only=True):
     brier_score: float
     positive_rate: float
     predicted_rate: float
+    calibration_error: float
     average_precision: float | None = None
     roc_auc: float | None = None
     recall_at_0_1_percent: float | None = None
     recall_at_1_percent: float | None = None
     recall_at_5_percent: float | None = None
+
+
+class CalibrationBin(Struct, frozen=True, kw_only=True):
+    """The rows with a score above `min_score` and up to `max_score`."""
+
+    min_score: float
+    max_score: float
+    row_count: int
+    predicted_rate: float
+    positive_rate: float
+
+
+class HistogramRecord(Struct, frozen=True, kw_only=True):
+    """A `ScoreHistogram` without its empty bins. `bins` maps an index to its label counts."""
+
+    bins: dict[Annotated[int, Meta(ge=0, lt=_BIN_COUNT)], tuple[_Count, _Count]]
+    calibration: Annotated[list[tuple[_Sum, _Sum, _Sum]], _CalibrationLength]
+    log_loss_sum: _Sum
+    squared_error_sum: _Sum
+
+    def __post_init__(self) -> None:
+        row_count = sum(map(sum, self.bins.values()))
+        if not 0 < row_count == sum(count for count, _, _ in self.calibration):
+            raise ValueError("bins and calibration must have the same positive row count")
 
 
 class ScoreHistogram:
@@ -38,12 +75,13 @@ class ScoreHistogram:
         self._counts = np.zeros((2, _BIN_COUNT), dtype=np.int64)
         self._log_loss_sum = 0.0
         self._squared_error_sum = 0.0
-        self._score_sum = 0.0
+        # The row count, the score sum and the label sum of each calibration bin.
+        self._calibration = np.zeros((_CALIBRATION_BIN_COUNT, 3))
 
     @property
     def row_count(self) -> int:
         """The number of rows added."""
-        return int(self._counts.sum())
+        return int(self._calibration[:, 0].sum())
 
     def add_scores(self, scores: FloatVector, labels: FloatVector) -> None:
         """Add rows with the probabilities `scores` and the 0 or 1 `labels`."""
@@ -53,26 +91,56 @@ class ScoreHistogram:
         np.add.at(self._counts.ravel(), labels.astype(np.intp) * _BIN_COUNT + bins, 1)
         self._log_loss_sum -= float(np.where(labels, log_positive, log_negative).sum())
         self._squared_error_sum += float(np.square(scores - labels).sum())
-        self._score_sum += float(scores.sum())
+        indexes = np.searchsorted(_CALIBRATION_EDGES[1:-1], scores)
+        for sums, weights in zip(self._calibration.T, (None, scores, labels), strict=True):
+            sums += np.bincount(indexes, weights, _CALIBRATION_BIN_COUNT)
 
-    def merge_histogram(self, other: "ScoreHistogram") -> None:
-        """Add the rows of `other`."""
-        self._counts += other._counts
-        self._log_loss_sum += other._log_loss_sum
-        self._squared_error_sum += other._squared_error_sum
-        self._score_sum += other._score_sum
+    def create_record(self) -> HistogramRecord:
+        indexes = np.flatnonzero(self._counts.any(axis=0))
+        label_counts = map(tuple, self._counts[:, indexes].T.tolist())
+        return HistogramRecord(
+            bins=dict(zip(indexes.tolist(), label_counts, strict=True)),
+            calibration=list(map(tuple, self._calibration.tolist())),
+            log_loss_sum=self._log_loss_sum,
+            squared_error_sum=self._squared_error_sum,
+        )
+
+    def add_record(self, record: HistogramRecord) -> None:
+        """Add the rows of another histogram."""
+        self._counts[:, list(record.bins)] += np.array(list(record.bins.values())).T
+        self._calibration += record.calibration
+        self._log_loss_sum += record.log_loss_sum
+        self._squared_error_sum += record.squared_error_sum
+
+    def compute_calibration(self) -> list[CalibrationBin]:
+        """Return the bins that have rows."""
+        return [
+            CalibrationBin(
+                min_score=round(min_score, 3),
+                max_score=round(max_score, 3),
+                row_count=int(row_count),
+                predicted_rate=score_sum / row_count,
+                positive_rate=label_sum / row_count,
+            )
+            for (min_score, max_score), (row_count, score_sum, label_sum) in zip(
+                pairwise(_CALIBRATION_EDGES), self._calibration.tolist(), strict=True
+            )
+            if row_count
+        ]
 
     def compute_metrics(self) -> Metrics:
         """Return the metrics of the rows added, of which there must be at least one."""
         row_count = self.row_count
         negatives, positives = self._counts[:, self._counts.any(axis=0)][:, ::-1]
+        _, score_sums, label_sums = self._calibration.T
         has_both_labels = negatives.any() and positives.any()
         return Metrics(
             row_count=row_count,
             log_loss=self._log_loss_sum / row_count,
             brier_score=self._squared_error_sum / row_count,
             positive_rate=int(positives.sum()) / row_count,
-            predicted_rate=self._score_sum / row_count,
+            predicted_rate=float(score_sums.sum()) / row_count,
+            calibration_error=float(np.abs(score_sums - label_sums).sum()) / row_count,
             **(_compute_ranking_metrics(negatives, positives) if has_both_labels else {}),
         )
 

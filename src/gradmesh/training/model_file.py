@@ -35,6 +35,7 @@ class SavedModel:
     model_config: ModelConfig
     encoding: FeatureEncoding
     metadata: dict[str, str]
+    checksum: str
 
 
 def save_model(
@@ -89,7 +90,7 @@ def load_model(path: Path, trusted_factory: str | None = None) -> SavedModel:
     if header.get(_CHECKSUM_KEY) != _compute_checksum(header, parameters):
         raise InputError(f"{path}: the checksum differs, so the model is corrupt. {_REMEDY}")
     metadata = {key: value for key, value in header.items() if not key.startswith(_KEY_PREFIX)}
-    return SavedModel(trainer, parameters, model_config, encoding, metadata)
+    return SavedModel(trainer, parameters, model_config, encoding, metadata, header[_CHECKSUM_KEY])
 
 
 def _check_version(path: Path, header: dict[str, str]) -> None:

@@ -27,24 +27,17 @@ def predict_file(
 
     The output is CSV if `output_path` ends in ".csv", and Parquet otherwise.
     """
-    _check_output_path(output_path, model_path, data_path)
+    check_output_path(output_path, model_path, data_path)
     model = load_model(model_path, trusted_factory)
     is_csv = output_path.suffix.lower() == ".csv"
     writer_type = pyarrow.csv.CSVWriter if is_csv else pyarrow.parquet.ParquetWriter
     row_count = 0
     with open_output_file(output_path) as stream, writer_type(stream, _SCORE_SCHEMA) as writer:
         for batch in iterate_batches(data_path, model.encoding, with_labels=False):
-            scores = _predict_batch(model.trainer, model.parameters, batch)
+            scores = predict_batch(model.trainer, model.parameters, batch)
             writer.write_table(pa.table([scores], schema=_SCORE_SCHEMA))
             row_count += len(scores)
     return row_count
-
-
-def evaluate_file(model_path: Path, data_path: Path, trusted_factory: str | None = None) -> Metrics:
-    """Return the metrics of a model file on the labelled rows of `data_path`."""
-    model = load_model(model_path, trusted_factory)
-    batches = iterate_batches(data_path, model.encoding, with_labels=True)
-    return evaluate_parameters(model.trainer, model.parameters, batches, str(data_path))
 
 
 def evaluate_parameters(
@@ -56,13 +49,13 @@ def evaluate_parameters(
     """Return the metrics of `parameters` on `batches`. Errors call them `source_name`."""
     histogram = ScoreHistogram()
     for batch in batches:
-        histogram.add_scores(_predict_batch(trainer, parameters, batch), batch.labels)
+        histogram.add_scores(predict_batch(trainer, parameters, batch), batch.labels)
     if histogram.row_count == 0:
         raise InputError(f"{source_name}: no rows to evaluate. Name data with labelled rows.")
     return histogram.compute_metrics()
 
 
-def _predict_batch(trainer: Trainer, parameters: FloatVector, batch: Batch) -> FloatVector:
+def predict_batch(trainer: Trainer, parameters: FloatVector, batch: Batch) -> FloatVector:
     scores = np.asarray(trainer.predict(parameters, batch), dtype=np.float64)
     row_count = len(batch.numeric)
     if scores.shape != (row_count,) or not ((scores >= 0) & (scores <= 1)).all():
@@ -73,7 +66,7 @@ def _predict_batch(trainer: Trainer, parameters: FloatVector, batch: Batch) -> F
     return scores
 
 
-def _check_output_path(output_path: Path, *input_paths: Path) -> None:
+def check_output_path(output_path: Path, *input_paths: Path) -> None:
     """Refuse to overwrite an input, or to add a file to a directory that is read as data."""
     for input_path in input_paths:
         if output_path.resolve().is_relative_to(input_path.resolve()):

@@ -1,0 +1,106 @@
+"""The functions of `import gradmesh`: those behind the commands, with paths also as strings."""
+
+import inspect
+import os
+from collections.abc import Callable, Iterator, Sequence
+from functools import wraps
+from pathlib import Path
+from typing import Any, TypeVar
+
+from numpy.typing import NDArray
+
+from gradmesh.audit.schedule_report import ScheduleReport
+from gradmesh.data import reader, synthetic
+from gradmesh.monitoring import page
+from gradmesh.runtime import (
+    audit,
+    export,
+    kit_check,
+    members,
+    preflight,
+    provision,
+    simulation,
+    statistics_file,
+    status,
+    stop,
+    traces,
+    train,
+    worker,
+)
+from gradmesh.training import evaluation, model_file, onnx_file, scoring
+
+Result = TypeVar("Result")
+
+
+def _accept_strings(function: Callable[..., Result]) -> Callable[..., Result]:
+    signature = inspect.signature(function)
+
+    @wraps(function)
+    def call_with_paths(*arguments: Any, **keywords: Any) -> Result:
+        bound = signature.bind(*arguments, **keywords)
+        for name, value in bound.arguments.items():
+            annotation = signature.parameters[name].annotation
+            if annotation == Sequence[Path]:
+                values = [value] if isinstance(value, str | os.PathLike) else value
+                bound.arguments[name] = [Path(item) for item in values]
+            elif annotation in (Path, Path | None) and value is not None:
+                bound.arguments[name] = Path(value)
+        return function(*bound.args, **bound.kwargs)
+
+    return call_with_paths
+
+
+def _deliver_afterward(amend: Callable[..., Result]) -> Callable[..., Result]:
+    @wraps(amend)
+    def amend_and_deliver(path: Path, *arguments: Any, **keywords: Any) -> Result:
+        result = amend(path, *arguments, **keywords)
+        members.deliver_amendments(path)
+        return result
+
+    return _accept_strings(amend_and_deliver)
+
+
+@_accept_strings
+def check_job(
+    job_path: Path, statistics_directory: Path | None = None
+) -> tuple[preflight.JobPlan, ScheduleReport]:
+    """Validate the settings, the topology and every row, and analyze the routing."""
+    plan = preflight.check_job(job_path, statistics_directory, needs_addresses=None)
+    with preflight.prefix_errors(job_path):
+        return plan, preflight.check_schedule(plan.manifest)
+
+
+@_accept_strings
+def encode_file(
+    model_path: Path, data_path: Path, trusted_factory: str | None = None
+) -> Iterator[dict[str, NDArray[Any]]]:
+    """Yield the rows of `data_path` in order, as batches of inputs for the model's ONNX graph."""
+    encoding = model_file.load_model(model_path, trusted_factory).encoding
+    for batch in reader.iterate_batches(data_path, encoding, with_labels=False):
+        inputs: dict[str, NDArray[Any]] = {"numeric": batch.numeric}
+        inputs["categorical"] = batch.categorical
+        yield {name: values for name, values in inputs.items() if values.shape[1]}
+
+
+add_member = _deliver_afterward(members.add_member)
+allow_member = _deliver_afterward(members.allow_member)
+audit_job = _accept_strings(audit.audit_job)
+check_kit = _accept_strings(kit_check.check_kit)
+convert_model = _accept_strings(onnx_file.convert_model)
+deliver_amendments = _accept_strings(members.deliver_amendments)
+evaluate_files = _accept_strings(evaluation.evaluate_files)
+export_model = _accept_strings(export.export_model)
+generate_dataset = _accept_strings(synthetic.generate_dataset)
+get_job_status = _accept_strings(status.get_job_status)
+measure_run_weights = _accept_strings(traces.measure_run_weights)
+merge_histogram_files = _accept_strings(evaluation.merge_histogram_files)
+predict_file = _accept_strings(scoring.predict_file)
+provision_job = _accept_strings(provision.provision_job)
+remove_member = _deliver_afterward(members.remove_member)
+renew_certificates = _accept_strings(members.renew_certificates)
+run_worker = _accept_strings(worker.run_kit)
+simulate_job = _accept_strings(simulation.simulate_job)
+stop_job = _accept_strings(stop.stop_job)
+train_job = _accept_strings(train.train_job)
+write_report = _accept_strings(page.write_report)
+write_statistics = _accept_strings(statistics_file.write_statistics)

@@ -1,0 +1,83 @@
+"""`gradmesh status --watch`."""
+
+import shutil
+import statistics
+import sys
+import time
+from collections import Counter, defaultdict
+from contextlib import suppress
+from pathlib import Path
+
+import typer
+
+from gradmesh.cli import output
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.protocol.status import LIMITED_WEIGHT
+from gradmesh.runtime.status import JobStatus, WorkerSummary, get_job_status
+
+# The title, two headers, two blank lines, the count of omitted workers, and the cursor.
+_FIXED_LINE_COUNT = 7
+
+
+def watch_status(path: Path, interval_seconds: float, *, is_json: bool) -> None:
+    """Return on Ctrl-C, or once no worker runs. An outage of all workers does not end it."""
+    with suppress(KeyboardInterrupt):
+        while not _refresh_status(path, is_json=is_json):
+            time.sleep(interval_seconds)
+
+
+def print_overview(status: JobStatus, line_count: int) -> None:
+    """Print each site, and as many workers as fit in `line_count` lines, problems first."""
+    audit = f"; online audit: {status.audit}" if status.audit else ""
+    print(f"{time.strftime('%X')} job {status.job_id}: {status.total_rounds} rounds{audit}\n")
+    sites = defaultdict(list)
+    for worker in status.workers:
+        sites[worker.site].append(worker)
+    rows = [[site, *_summarize_site(workers)] for site, workers in sites.items()]
+    output.print_table([["site", "round", "loss", "workers"], *rows])
+    workers = sorted(status.workers, key=lambda w: _describe_state(w) in ("training", "finished"))
+    shown = workers[: max(1, line_count - len(sites) - _FIXED_LINE_COUNT)]
+    rows = [
+        [w.index, w.site, _describe_state(w), w.round, output.format_number(w.loss)] for w in shown
+    ]
+    print()
+    output.print_table([["worker", "site", "state", "round", "loss"], *rows])
+    if len(shown) < len(workers):
+        print(f"and {len(workers) - len(shown)} more workers")
+
+
+def _refresh_status(path: Path, *, is_json: bool) -> bool:
+    """Return whether the job has ended or stopped."""
+    try:
+        status = get_job_status(path)
+    except InputError:
+        raise
+    except GradmeshError as error:
+        print(f"{time.strftime('%X')} {error}", file=sys.stderr)
+        return False
+    if is_json:
+        output.print_json(status)
+    else:
+        typer.clear()
+        print_overview(status, shutil.get_terminal_size().lines)
+    sys.stdout.flush()
+    states = {worker.state for worker in status.workers}
+    return states == {"stopped"} or ("finished" in states and not states & {"training", "recovering"})
+
+
+def _summarize_site(workers: list[WorkerSummary]) -> list[object]:
+    losses = [worker.loss for worker in workers if worker.loss is not None]
+    states = Counter(_describe_state(worker).partition(" ")[0] for worker in workers)
+    return [
+        statistics.median_low(worker.round for worker in workers),
+        output.format_number(statistics.median(losses) if losses else None),
+        ", ".join(f"{count} {state}" for state, count in states.most_common()),
+    ]
+
+
+def _describe_state(worker: WorkerSummary) -> str:
+    if worker.quarantine_reason:
+        return f"quarantined ({worker.quarantine_reason})"
+    if worker.state == "training" and worker.effective_weight < LIMITED_WEIGHT:
+        return f"limited (weight {worker.effective_weight:.2f})"
+    return worker.state
