@@ -2,6 +2,7 @@
 
 The functions load on first use, so that importing the package, as every command does, is instant.
 """
+# ruff: noqa: F403, F405
 
 from importlib import import_module
 from typing import TYPE_CHECKING
@@ -38,7 +39,7 @@ __all__ = [
 ]
 
 if TYPE_CHECKING:
-    from gradmesh.api import *  # noqa: F403
+    from gradmesh.api import *
 else:
 
     def __getattr__(name: str) -> object:

@@ -16,6 +16,7 @@ from gradmesh.runtime import (
     audit,
     export,
     kit_check,
+    kit_worker,
     members,
     preflight,
     provision,
@@ -25,7 +26,6 @@ from gradmesh.runtime import (
     stop,
     traces,
     train,
-    worker,
 )
 from gradmesh.training import evaluation, model_file, onnx_file, scoring
 
@@ -65,7 +65,7 @@ def check_job(
     job_path: Path, statistics_directory: Path | None = None
 ) -> tuple[preflight.JobPlan, ScheduleReport]:
     """Validate the settings, the topology and every row, and analyze the routing."""
-    plan = preflight.check_job(job_path, statistics_directory, needs_addresses=None)
+    plan = preflight.check_job_as_written(job_path, statistics_directory)
     with preflight.prefix_errors(job_path):
         return plan, preflight.check_schedule(plan.manifest)
 
@@ -77,9 +77,7 @@ def encode_file(
     """Yield the rows of `data_path` in order, as batches of inputs for the model's ONNX graph."""
     encoding = model_file.load_model(model_path, trusted_factory).encoding
     for batch in reader.iterate_batches(data_path, encoding, with_labels=False):
-        inputs: dict[str, NDArray[Any]] = {"numeric": batch.numeric}
-        inputs["categorical"] = batch.categorical
-        yield {name: values for name, values in inputs.items() if values.shape[1]}
+        yield {"numeric": batch.numeric, "categorical": batch.categorical}
 
 
 add_member = _deliver_afterward(members.add_member)
@@ -98,7 +96,7 @@ predict_file = _accept_strings(scoring.predict_file)
 provision_job = _accept_strings(provision.provision_job)
 remove_member = _deliver_afterward(members.remove_member)
 renew_certificates = _accept_strings(members.renew_certificates)
-run_worker = _accept_strings(worker.run_kit)
+run_worker = _accept_strings(kit_worker.run_kit_worker)
 simulate_job = _accept_strings(simulation.simulate_job)
 stop_job = _accept_strings(stop.stop_job)
 train_job = _accept_strings(train.train_job)

@@ -10,14 +10,16 @@ import safetensors.torch
 import torch
 
 from examples.fraud_model import FraudModel
+from gradmesh import encode_file
 from gradmesh.data.reader import read_all
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.pytorch import TorchTrainer, load_module
 from gradmesh.runtime.export import export_model
 from gradmesh.runtime.simulation import simulate_job
 from gradmesh.training.config import ModelConfig
+from gradmesh.training.evaluation import evaluate_files
 from gradmesh.training.model_file import load_model
-from gradmesh.training.scoring import evaluate_file, predict_file
+from gradmesh.training.scoring import predict_file
 from tests.pytorch.models import MixedModule
 
 REPOSITORY = Path(__file__).parents[2]
@@ -59,11 +61,25 @@ def directory(tmp_path_factory):
 
 
 def test_module_trains_and_passes_the_audit(directory):
-    metrics = evaluate_file(
-        directory / "run/model.safetensors", directory / "holdout.parquet", FACTORY
+    metrics = evaluate_files(
+        directory / "run/model.safetensors",
+        [directory / "holdout.parquet"],
+        trusted_factory=FACTORY,
     )
     assert metrics.log_loss < MAX_LOG_LOSS
     assert json.loads(run_python("-m", "gradmesh", "audit", directory / "run", "--json"))["passed"]
+
+
+def test_onnx_export_of_a_run_has_the_scores_of_predict(directory, tmp_path):
+    onnxruntime = pytest.importorskip("onnxruntime")
+    pytest.importorskip("onnxscript")
+    model_path, data_path = directory / "run/model.safetensors", directory / "holdout.parquet"
+    run_python("-m", "gradmesh", "export", directory / "run", "--output", tmp_path / "model.onnx")
+    predict_file(model_path, data_path, tmp_path / "scores.parquet", FACTORY)
+    session = onnxruntime.InferenceSession(tmp_path / "model.onnx")
+    [inputs] = encode_file(model_path, data_path, FACTORY)
+    expected = pyarrow.parquet.read_table(tmp_path / "scores.parquet")["score"]
+    np.testing.assert_allclose(session.run(["score"], inputs)[0], expected, rtol=3e-5)
 
 
 @pytest.mark.parametrize("worker_index", [0, 1])

@@ -25,6 +25,7 @@ def write_model(path, config, encoding, scale=1.0):
     [(ModelConfig(), 1), (ModelConfig(), 10), (ModelConfig(kind="mlp", hidden_sizes=(8, 4)), 0.5)],
 )
 def test_onnx_scores_equal_those_of_predict(tmp_path, config, scale, column_counts):
+    pytest.importorskip("onnxscript")
     onnx, onnxruntime = pytest.importorskip("onnx"), pytest.importorskip("onnxruntime")
     encoding, generator = create_encoding(*column_counts), np.random.default_rng(1)
     model_path = write_model(tmp_path / "model.safetensors", config, encoding, scale)
@@ -43,8 +44,8 @@ def test_onnx_scores_equal_those_of_predict(tmp_path, config, scale, column_coun
     assert session.get_modelmeta().custom_metadata_map["round"] == "7"
     [scores] = session.run(["score"], inputs)
     expected = pq.read_table(tmp_path / "scores.parquet")["score"].to_numpy()
-    assert np.ptp(expected) > 0.01
-    np.testing.assert_allclose(scores, expected, rtol=3e-5)
+    assert len(np.unique(expected)) > 10
+    np.testing.assert_allclose(scores, expected, rtol=3e-5, atol=1e-15)
 
 
 def test_export_without_the_extra_names_it(tmp_path, monkeypatch):
@@ -55,7 +56,8 @@ def test_export_without_the_extra_names_it(tmp_path, monkeypatch):
 
 
 def test_a_custom_model_and_another_suffix_are_refused(tmp_path):
-    config = ModelConfig(factory="models:create")
+    config = ModelConfig(factory="gradmesh.training.mlp:MlpTrainer")
+    pytest.importorskip("onnxscript")
     with pytest.raises(InputError, match="built-in models"):
         onnx_file.save_onnx_model(tmp_path / "a.onnx", np.zeros(1), config, create_encoding(), {})
     with pytest.raises(InputError, match=r"suffix \.onnx"):

@@ -22,11 +22,9 @@ def run_check_command(
     if job_path.is_dir():
         _check_kit(job_path)
         return
-    from gradmesh.job import load_job
-    from gradmesh.runtime.preflight import check_job, check_schedule, prefix_errors
+    from gradmesh.runtime.preflight import check_job_as_written, check_schedule, prefix_errors
 
-    has_addresses = any(site.addresses for site in load_job(job_path).sites)
-    plan = check_job(job_path, statistics_directory, needs_addresses=has_addresses)
+    plan = check_job_as_written(job_path, statistics_directory)
     output.print_plan(plan)
     with prefix_errors(job_path):
         output.print_schedule(check_schedule(plan.manifest), len(plan.shards))
@@ -94,20 +92,10 @@ def run_worker_command(
     """Run one worker of a provisioned job."""
     import logging
 
-    from gradmesh.runtime.factory_path import allow_factory_import
-    from gradmesh.runtime.host import WorkerHost
-    from gradmesh.runtime.kit import load_kit
-    from gradmesh.runtime.run_directory import MODEL_FILE_NAME
-    from gradmesh.runtime.topology import parse_address, parse_metrics_address
-    from gradmesh.runtime.worker import run_worker
+    from gradmesh.runtime.kit_worker import run_kit_worker
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    kit = load_kit(kit_directory)
-    allow_factory_import(kit.manifest.job.model.factory, Path.cwd())
-    host = WorkerHost(
-        None if listen is None else parse_address(listen, "--listen"),
-        None if metrics is None else parse_metrics_address(metrics),
-    )
-    published = run_worker(kit, data_path, state_directory, host=host, thread_count=thread_count)
-    if published and published.progress.is_finished:
-        print(f"model: {state_directory / MODEL_FILE_NAME}")
+    paths = (kit_directory, data_path, state_directory)
+    model_path = run_kit_worker(*paths, listen=listen, metrics=metrics, thread_count=thread_count)
+    if model_path is not None:
+        print(f"model: {model_path}")

@@ -13,11 +13,22 @@ app = typer.Typer()
 
 
 @app.command("status")
-def run_status_command(path: RunOrKit, is_json: IsJson = False) -> None:
+def run_status_command(
+    path: RunOrKit,
+    is_json: IsJson = False,
+    is_watch: Annotated[bool, Option("--watch", help="Refresh until the job ends.")] = False,
+    interval_seconds: Annotated[
+        float, Option("--interval", min=0.1, max=86_400, help="Seconds between refreshes.")
+    ] = 2.0,
+) -> None:
     """Show each worker's round and state."""
+    from gradmesh.cli.watch import watch_status
     from gradmesh.protocol.status import LIMITED_WEIGHT
     from gradmesh.runtime.status import get_job_status
 
+    if is_watch:
+        watch_status(path, interval_seconds, is_json=is_json)
+        return
     status = get_job_status(path)
     if is_json:
         output.print_json(status)

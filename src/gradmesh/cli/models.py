@@ -20,18 +20,23 @@ _Factory = Annotated[
 
 @app.command("export")
 def run_export_command(
-    path: Annotated[Path, Argument(metavar="RUN", help="A run, a state directory, or a model file.")],
+    path: Annotated[
+        Path, Argument(metavar="RUN", help="A run, a state directory, or a model file.")
+    ],
     output_path: Annotated[Path, Option("--output", help="A .safetensors or .onnx file to write.")],
     worker_index: Annotated[
         int | None, Option("--worker", help="By default, the worker with the most recent model.")
     ] = None,
+    factory: _Factory = None,
 ) -> None:
     """Write a worker's current model, also while it trains."""
     from gradmesh.runtime.export import export_model
+    from gradmesh.runtime.factory_path import allow_factory_import
     from gradmesh.training.onnx_file import convert_model
 
     if path.is_file() and worker_index is None:
-        convert_model(path, output_path)
+        allow_factory_import(factory, Path.cwd())
+        convert_model(path, output_path, factory)
         print(f"wrote the model of {path} to {output_path}")
         return
     progress = export_model(path, output_path, worker_index)
@@ -59,7 +64,8 @@ def run_predict_command(
 def run_evaluate_command(
     model_path: _ModelPath,
     data_paths: Annotated[
-        list[Path], Argument(metavar="DATA...", help="Files or directories, each reported alone too.")
+        list[Path],
+        Argument(metavar="DATA...", help="Files or directories, each reported alone too."),
     ],
     group_column: Annotated[
         str | None, Option("--by", help="Report each value of this column, such as the site.")

@@ -8,8 +8,6 @@ from collections import Counter, defaultdict
 from contextlib import suppress
 from pathlib import Path
 
-import typer
-
 from gradmesh.cli import output
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.protocol.status import LIMITED_WEIGHT
@@ -17,6 +15,7 @@ from gradmesh.runtime.status import JobStatus, WorkerSummary, get_job_status
 
 # The title, two headers, two blank lines, the count of omitted workers, and the cursor.
 _FIXED_LINE_COUNT = 7
+_CLEAR_SCREEN = "\x1b[H\x1b[J"
 
 
 def watch_status(path: Path, interval_seconds: float, *, is_json: bool) -> None:
@@ -58,11 +57,13 @@ def _refresh_status(path: Path, *, is_json: bool) -> bool:
     if is_json:
         output.print_json(status)
     else:
-        typer.clear()
+        print(_CLEAR_SCREEN if sys.stdout.isatty() else "", end="")
         print_overview(status, shutil.get_terminal_size().lines)
     sys.stdout.flush()
     states = {worker.state for worker in status.workers}
-    return states == {"stopped"} or ("finished" in states and not states & {"training", "recovering"})
+    return states == {"stopped"} or (
+        "finished" in states and not states & {"training", "recovering"}
+    )
 
 
 def _summarize_site(workers: list[WorkerSummary]) -> list[object]:

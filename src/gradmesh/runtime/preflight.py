@@ -84,6 +84,12 @@ def check_job(
     return JobPlan(manifest, shards, layout.parameter_count)
 
 
+def check_job_as_written(job_path: Path, statistics_directory: Path | None) -> JobPlan:
+    """Check a job as a deployment if it names any address, and else as a local run."""
+    has_addresses = any(site.addresses for site in load_job(job_path).sites)
+    return check_job(job_path, statistics_directory, needs_addresses=has_addresses)
+
+
 def check_schedule(manifest: Manifest) -> ScheduleReport:
     """Analyze the routing, and raise InputError if it mixes too slowly for the job's rounds."""
     report = analyze_provisioned_schedule(manifest)

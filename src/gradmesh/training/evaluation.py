@@ -1,4 +1,4 @@
-"""Evaluation overall and by group. Overall metrics come from merged histograms, never from means."""
+"""Evaluation overall and by group. Overall metrics come from merged histograms, not from means."""
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence

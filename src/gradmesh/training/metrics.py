@@ -100,7 +100,9 @@ class ScoreHistogram:
         label_counts = map(tuple, self._counts[:, indexes].T.tolist())
         return HistogramRecord(
             bins=dict(zip(indexes.tolist(), label_counts, strict=True)),
-            calibration=list(map(tuple, self._calibration.tolist())),
+            calibration=[
+                (count, scores, labels) for count, scores, labels in self._calibration.tolist()
+            ],
             log_loss_sum=self._log_loss_sum,
             squared_error_sum=self._squared_error_sum,
         )

@@ -1,7 +1,8 @@
-"""ONNX export of the built-in models. `onnx_graph` needs the `onnx` extra, and this module does not."""
+"""ONNX export. It loads the packages of the `onnx` extra only when it writes a file."""
 
 from importlib.util import find_spec
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -13,19 +14,22 @@ from gradmesh.training.factory import create_trainer
 from gradmesh.training.model_file import load_model
 from gradmesh.training.output_file import open_output_file
 
+if TYPE_CHECKING:
+    from onnx import ModelProto
+
 
 def is_onnx_path(path: Path) -> bool:
     return path.suffix.lower() == ".onnx"
 
 
-def convert_model(model_path: Path, output_path: Path) -> None:
+def convert_model(model_path: Path, output_path: Path, trusted_factory: str | None = None) -> None:
     """Write a safetensors model file as ONNX."""
     if not is_onnx_path(output_path):
         raise InputError(
             f"{output_path}: the model file {model_path} can only be converted to ONNX; give the "
             "output the suffix .onnx"
         )
-    model = load_model(model_path)
+    model = load_model(model_path, trusted_factory)
     save_onnx_model(
         output_path, model.parameters, model.model_config, model.encoding, model.metadata
     )
@@ -39,18 +43,30 @@ def save_onnx_model(
     metadata: dict[str, str],
 ) -> None:
     """Write a graph from the arrays of a `Batch` to the scores of `Trainer.predict`."""
-    if model_config.factory is not None:
-        raise InputError(
-            f"{path}: ONNX export covers the built-in models, not model.factory = "
-            f"{model_config.factory!r}; export to .safetensors. For PyTorch, pass the result of "
-            "gradmesh.pytorch.load_module to torch.onnx.export"
-        )
-    if find_spec("onnx") is None:
+    if not all(map(find_spec, ("onnx", "onnxscript"))):
         raise InputError(f"{path}: ONNX export needs an extra; run: pip install 'gradmesh[onnx]'")
-    from gradmesh.training.onnx_graph import create_onnx_model
+    from onnx.helper import set_model_props
 
-    tensors = create_trainer(model_config, encoding).layout.split_vector(parameters)
-    metadata = metadata | {"gradmesh.encoding": msgspec.json.encode(encoding).decode()}
-    model = create_onnx_model(model_config, encoding, tensors, metadata)
+    model = _create_graph(parameters, model_config, encoding)
+    set_model_props(model, metadata | {"gradmesh.encoding": msgspec.json.encode(encoding).decode()})
     with open_output_file(path) as stream:
         stream.write(model.SerializeToString())
+
+
+def _create_graph(
+    parameters: FloatVector, model_config: ModelConfig, encoding: FeatureEncoding
+) -> "ModelProto":
+    trainer = create_trainer(model_config, encoding)
+    if model_config.factory is None:
+        from gradmesh.training.onnx_graph import create_onnx_model
+
+        return create_onnx_model(model_config, encoding, trainer.layout.split_vector(parameters))
+    # Only a `TorchTrainer` has this method, and a test of the type would import PyTorch.
+    if not hasattr(trainer, "create_module"):
+        raise InputError(
+            "ONNX export covers the built-in models and PyTorch modules, and model.factory = "
+            f"{model_config.factory!r} returns another Trainer; export to .safetensors"
+        )
+    from gradmesh.pytorch.onnx_export import trace_module
+
+    return trace_module(trainer.create_module(parameters), encoding)

@@ -40,9 +40,7 @@ def create_onnx_model(
     config: ModelConfig,
     encoding: FeatureEncoding,
     tensors: Mapping[str, FloatVector],
-    metadata: dict[str, str],
 ) -> ModelProto:
-    """An input without columns is left out."""
     builder = _GraphBuilder()
     tensors = {name: tensor.astype(np.float32, copy=False) for name, tensor in tensors.items()}
     if config.kind == "mlp":
@@ -54,7 +52,9 @@ def create_onnx_model(
         table, dense = categorical[:, None], [weight[:, None], bias]
     features = ["numeric"] if encoding.numeric_count else []
     if encoding.categorical_count:
-        features.append(builder.add_node("Flatten", builder.add_node("Gather", table, "categorical")))
+        features.append(
+            builder.add_node("Flatten", builder.add_node("Gather", table, "categorical"))
+        )
     values = builder.add_node("Concat", *features, axis=1)
     for index in range(0, len(dense), 2):
         values = builder.add_node("Relu", values) if index else values
@@ -68,14 +68,11 @@ def create_onnx_model(
             ("numeric", TensorProto.FLOAT, encoding.numeric_count),
             ("categorical", TensorProto.INT32, encoding.categorical_count),
         )
-        if column_count
     ]
     output = helper.make_tensor_value_info("score", TensorProto.DOUBLE, ["row_count"])
-    model = helper.make_model(
+    return helper.make_model(
         helper.make_graph(builder.nodes, config.kind, inputs, [output], builder.constants),
         producer_name="gradmesh",
         opset_imports=[helper.make_opsetid("", _OPSET_VERSION)],
         ir_version=_IR_VERSION,
     )
-    helper.set_model_props(model, metadata)
-    return model

@@ -1,0 +1,48 @@
+"""The ONNX graph of `TorchTrainer.predict`, traced by PyTorch's exporter."""
+
+import torch
+from onnx import ModelProto
+from torch import Tensor, nn
+
+from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.errors import GradmeshError
+
+# The exporter takes a dimension of size 0 or 1 for a constant.
+_EXAMPLE_ROW_COUNT = 3
+
+
+class _ScoringModule(nn.Module):
+    """Gives a module the inputs and the output of the built-in models' graphs."""
+
+    def __init__(self, module: nn.Module) -> None:
+        super().__init__()
+        self.module = module
+
+    def forward(self, numeric: Tensor, categorical: Tensor) -> Tensor:
+        logits: Tensor = self.module(numeric, categorical.long())
+        return logits.reshape(-1).double().sigmoid()
+
+
+def trace_module(module: nn.Module, encoding: FeatureEncoding) -> ModelProto:
+    inputs = (
+        torch.zeros(_EXAMPLE_ROW_COUNT, encoding.numeric_count),
+        torch.zeros(_EXAMPLE_ROW_COUNT, encoding.categorical_count, dtype=torch.int32),
+    )
+    row_count = torch.export.Dim("row_count")
+    try:
+        program = torch.onnx.export(
+            _ScoringModule(module).cpu().eval(),
+            inputs,
+            input_names=["numeric", "categorical"],
+            output_names=["score"],
+            dynamic_shapes=[{0: row_count}] * len(inputs),
+            dynamo=True,
+            verbose=False,
+        )
+    except torch.onnx.OnnxExporterError as error:
+        raise GradmeshError(
+            f"PyTorch cannot export {type(module).__name__} to ONNX; change its forward method, or "
+            f"export to .safetensors: {error}"
+        ) from error
+    assert program is not None
+    return program.model_proto

@@ -1,0 +1,31 @@
+"""`gradmesh worker`: one worker of a provisioned job, from paths and addresses."""
+
+from pathlib import Path
+
+from gradmesh.runtime.factory_path import allow_factory_import
+from gradmesh.runtime.host import WorkerHost
+from gradmesh.runtime.kit import load_kit
+from gradmesh.runtime.run_directory import MODEL_FILE_NAME
+from gradmesh.runtime.topology import parse_address, parse_metrics_address
+from gradmesh.runtime.worker import run_worker
+
+
+def run_kit_worker(
+    kit_directory: Path,
+    data_path: Path,
+    state_directory: Path,
+    *,
+    listen: str | None = None,
+    metrics: str | int | None = None,
+    thread_count: int = 1,
+) -> Path | None:
+    """Return the path of the final model, or None if the worker ended before the job did."""
+    kit = load_kit(kit_directory)
+    allow_factory_import(kit.manifest.job.model.factory, Path.cwd())
+    host = WorkerHost(
+        None if listen is None else parse_address(listen, "--listen"),
+        None if metrics is None else parse_metrics_address(str(metrics)),
+    )
+    published = run_worker(kit, data_path, state_directory, host=host, thread_count=thread_count)
+    is_finished = published is not None and published.progress.is_finished
+    return state_directory / MODEL_FILE_NAME if is_finished else None
