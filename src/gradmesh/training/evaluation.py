@@ -55,11 +55,11 @@ def evaluate_files(
     Args:
         histogram_path: Receives the input of `merge_histogram_files`.
     """
+    model = load_model(model_path, trusted_factory)
     _check_disjoint(data_paths)
     if histogram_path is not None:
         check_output_path(histogram_path, model_path, *data_paths)
     group_column = None if group_column is None else normalize_name(group_column)
-    model = load_model(model_path, trusted_factory)
     histograms: dict[str, ScoreHistogram] = defaultdict(ScoreHistogram)
     for path in data_paths:
         has_rows = False
