@@ -23,7 +23,7 @@ Each cell is one run with seed 0.
 | NeverConverger | unfinished | 5.44 s* | not run | 5.27 s |
 | ModelWithholder | unfinished | 5.18 s | not run | 5.25 s |
 | ReplacementPoisoner | model value 100 | 0.33* | 100 | 0.37* |
-| GenerationLiar | 335 resets, weights 40% | weights 0.35%* | 368 resets, 56% | **20%, 94%*** |
+| GenerationLiar | 335 resets, weights 40% | weights 0.35%* | 368 resets, 56% | **20%; 94%** with quarantine |
 | GenerationJumper | generation 2^31 - 1 | ignored | not run | ignored |
 | SnapshotJumper | 1 snapshot of 8 | 8 | 1 | 8 |
 | AbsenceFeigner | 22 resets, weights 17% | 4 resets, 0.67% | 22 resets, 36% | **13 resets, 9.5%** |
@@ -102,7 +102,9 @@ had gone stale during the wait for more sources (seed 69), so those are now refr
 ## What remains open
 
 - The reset back-off is for each worker, so `f` liars get `f` times the resets, and any liar can
-  place one reset just before the end. Five liars fail the weight test at 100 workers. A back-off
+  place one reset just before the end. Five liars fail the weight test at 100 workers. With three
+  liars among 60, the error was 6.9%, after a reset in round 378 of 400. The run with 94% was not
+  diagnosed, and is worse than the 56% before. A back-off
   for the whole cluster would also delay repairs after real losses and quarantines, and was not built.
 - Liars can give workers different proposers for one generation, and then move up to `f` honest
   workers into the next one early. Those exchange no mass until the others' back-off ends.
