@@ -5,7 +5,7 @@ from collections.abc import Collection
 from msgspec import Struct
 
 from gradmesh.kernels.sketches import Sketch
-from gradmesh.protocol.messages import Generation, Push, Receipt, ResetCause
+from gradmesh.protocol.messages import CommitStamp, Generation, Push, Receipt, ResetCause
 from gradmesh.protocol.status import AccusationReason
 
 
@@ -19,6 +19,7 @@ class OutboundLink(Struct):
         generation: The generation of the latest push.
         pending: The logged push that has no receipt yet.
         receipt_tag: The `tag` of the last receipt.
+        peer_stamp: The peer's commit that holds the last receipt.
     """
 
     sequence: int = 0
@@ -27,14 +28,21 @@ class OutboundLink(Struct):
     generation: int = 0
     pending: Push | None = None
     receipt_tag: int = 0
+    peer_stamp: CommitStamp = CommitStamp()
 
 
 class InboundLink(Struct):
-    """The receiver's end of a link. `generation` is that of the latest accepted mass."""
+    """The receiver's end of a link.
+
+    Attributes:
+        generation: The generation of the latest accepted mass.
+        peer_stamp: The peer's commit that holds the last push.
+    """
 
     receipt: Receipt = Receipt()
     accepted_checksum: int = 0
     generation: int = 0
+    peer_stamp: CommitStamp = CommitStamp()
 
 
 class Incident(Struct, frozen=True):
@@ -137,6 +145,7 @@ class PushReceived(Struct, frozen=True, array_like=True, tag=1):
     push: Push
     fraction: int
     receipt_tag: int = 0
+    receipt_stamp: CommitStamp = CommitStamp()
 
 
 class PushSettled(Struct, frozen=True, array_like=True, tag=2):

@@ -17,6 +17,7 @@ from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.influence.guard import InfluenceGuard
 from gradmesh.protocol.mixing import measure_distance
+from gradmesh.protocol.settlement import find_unsettled_workers
 
 # Neighbors must be this much closer than the tolerance, because distances add up along a path.
 _PATH_LENGTH_ALLOWANCE = 20
@@ -114,7 +115,7 @@ class Completion:
             since and not self._is_grace_over(max(since), now)
         ):
             self._last_needed_at = now
-        if is_unfinished[table.member_indexes].any() or context.delivery.durable.pushes:
+        if is_unfinished[table.member_indexes].any() or find_unsettled_workers(context):
             return now - self._last_needed_at >= context.settings.network.linger_seconds
         if self._all_finished_at == math.inf and not context.verify_live_rows(now):
             return False

@@ -55,6 +55,7 @@ class WorkerContext:
         self.index = state.ledger.index
         self.nonce = nonce
         self.signer = signer
+        state.start_nonce = nonce % 2**32
         self.tagger = Tagger(self.signer)
         seed = self.tagger.create_tag(TagKind.SEED, nonce)
         self.verifier = RowVerifier(self.signer, seed, self.report_liar)
@@ -71,7 +72,7 @@ class WorkerContext:
         self.commits = CommitWriter(state, settings.tracking.large_model_parameters)
         self.mixer = Mixer(state)
         self.heartbeats = HeartbeatTable(
-            self.index, self.verifier, nonce, state.progress.commit_index
+            self.index, self.verifier, state.start_nonce, state.progress.commit_index
         )
         self.audit_table = AuditTable(self.index, self.verifier)
         self._view_verifier = ViewVerifier(self.heartbeats)
@@ -163,6 +164,13 @@ class WorkerContext:
                 self.state.ledger.snapshot_index,
                 now,
             )
+
+    def restore_round(self, round_number: int, now: float) -> None:
+        """Take note of a round in an authentic heartbeat of an earlier start of this worker."""
+        if round_number > self.heartbeats.known_round:
+            self.heartbeats.known_round = round_number
+            self.state.progress.round = max(self.state.progress.round, round_number)
+            self.publish_heartbeat(now)
 
     def apply_amendments(self, signed_amendments: list[bytes]) -> None:
         """Raise ValueError if an amendment has no valid signature."""

@@ -115,11 +115,11 @@ class ControlPlane:
         table.merge(decoded, now)
         if offset is not None:
             row = decoded.rows[offset]
-            table.known_round = max(table.known_round, int(row["round"]))
+            context.restore_round(int(row["round"]), now)
             self._check_incarnation(context.index, int(row["incarnation"]), header, now)
             table.check_own_row(row, context.state.incarnation)
         for pair in self._contradictions.receive_contradictions(header.contradictions):
-            table.known_round = max(table.known_round, int(pair["round"].max()))
+            context.restore_round(int(pair["round"].max()), now)
             if find_forked_incarnation(pair) == context.state.incarnation:
                 raise StaleStateError("two starts have published different histories")
         if context.phase == Phase.RECOVERING and not context.verifier.is_distrusted(peer, now):

@@ -27,6 +27,7 @@ from gradmesh.protocol.messages import Message
 from gradmesh.protocol.reporting import create_status, get_reported_round
 from gradmesh.protocol.rounds import RoundRunner, is_model_stale, set_position
 from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol.settlement import find_unsettled_workers
 from gradmesh.protocol.signatures import Signer
 from gradmesh.protocol.state import WorkerState
 from gradmesh.protocol.status import WorkerStatus
@@ -99,6 +100,14 @@ class WorkerCore:
 
     def get_status(self, now: float) -> WorkerStatus:
         return create_status(self._context, self._guard.quarantined_workers, now)
+
+    def find_unsettled_workers(self) -> set[int]:
+        """Return the workers that a finished worker still needs, possibly including itself."""
+        return (
+            find_unsettled_workers(self._context)
+            if self._context.state.progress.is_finished
+            else set()
+        )
 
     def get_trace(self) -> bytes:
         """Return this worker's input to `measure_applied_weights`."""
@@ -205,6 +214,7 @@ class WorkerCore:
         context.check_tables(now)
         if context.phase != Phase.RECOVERING:
             self._control.resolver.reconcile_incarnations(now)
+            self._control.resolver.send_lost_commits(now)
         if context.phase >= Phase.TRAINING:
             view = context.get_view(now)
             absences = self._absence_detector.measure_absences(

@@ -22,7 +22,14 @@ from gradmesh.protocol.accounts import (
     PushSettled,
     SnapshotTaken,
 )
-from gradmesh.protocol.messages import Generation, ProtocolViolationError, Push, Receipt, ResetCause
+from gradmesh.protocol.messages import (
+    CommitStamp,
+    Generation,
+    ProtocolViolationError,
+    Push,
+    Receipt,
+    ResetCause,
+)
 from gradmesh.protocol.state import WorkerState
 from gradmesh.protocol.tags import Tagger, TagKind
 from gradmesh.protocol.trace import Operation
@@ -55,6 +62,7 @@ class Delivery:
         self._tagger = tagger
         self._ledger = state.ledger
         self._accounts = state.ledger.accounts
+        self._recovered_commit_index = state.progress.commit_index
         self._syncing = Outbox()
         self.durable = Outbox(
             {peer: link.pending for peer, link in self._accounts.outbound.items() if link.pending},
@@ -108,7 +116,8 @@ class Delivery:
         ledger = self._ledger
         sequence = link.sequence + 1
         tags = self._create_tag(TagKind.PUSH, peer, sequence, checksum), link.receipt_tag
-        push = Push(sequence, checksum, ledger.generation, ledger.snapshot_index, share, *tags)
+        generation, stamp = ledger.generation, self._create_stamp()
+        push = Push(sequence, checksum, generation, ledger.snapshot_index, share, *tags, stamp)
         ledger.record(PushSent(peer, push))
         self._state.trace.add_event(Operation.SEND, peer, push.sequence, factor)
 
@@ -149,7 +158,7 @@ class Delivery:
         else:
             fraction = WHOLE_FRACTION
         tag = self._create_tag(TagKind.RECEIPT, peer, push.sequence)
-        self._ledger.record(PushReceived(peer, push, fraction, tag))
+        self._ledger.record(PushReceived(peer, push, fraction, tag, self._create_stamp()))
         accepted = fraction / WHOLE_FRACTION
         self._state.trace.add_event(Operation.RECEIVE, peer, push.sequence, accepted)
 
@@ -177,6 +186,22 @@ class Delivery:
                 f"worker {peer} has applied push {receipt.sequence}, which is not in the log"
             )
 
+    def check_stamp(self, peer: int, stamp: CommitStamp) -> None:
+        """Compare a stamp of this worker, which `peer` has logged, with the recovered log.
+
+        Raises:
+            StaleStateError: An earlier start wrote a commit that this start did not recover.
+            ProtocolViolationError: The stamp has an invalid tag.
+        """
+        if stamp.tag != self._create_commit_tag(stamp.start_nonce, stamp.commit_index):
+            raise ProtocolViolationError(f"it cited commit {stamp.commit_index}, never written")
+        is_earlier_start = stamp.start_nonce != self._state.start_nonce
+        if is_earlier_start and stamp.commit_index > self._recovered_commit_index:
+            raise StaleStateError(
+                f"worker {peer} has seen commit {stamp.commit_index}, but the recovered log ended "
+                f"at commit {self._recovered_commit_index}"
+            )
+
     def begin_commit(self) -> None:
         """Note the pushes and receipts that the commit being written makes durable."""
         self._syncing = self._collect(self._ledger.uncommitted_entries)
@@ -192,6 +217,15 @@ class Delivery:
     def _create_tag(self, kind: TagKind, peer: int, *values: int) -> int:
         link_key = self._state.incarnation, peer, self.get_incarnation(peer)
         return self._tagger.create_tag(kind, *link_key, *values)
+
+    def _create_stamp(self) -> CommitStamp:
+        """Return the stamp of the next commit."""
+        values = self._state.start_nonce, self._state.progress.commit_index + 1
+        return CommitStamp(*values, self._create_commit_tag(*values))
+
+    def _create_commit_tag(self, start_nonce: int, commit_index: int) -> int:
+        incarnation = self._state.incarnation
+        return self._tagger.create_tag(TagKind.COMMIT, incarnation, start_nonce, commit_index)
 
     def _collect(self, entries: Iterable[object]) -> Outbox:
         outbox = Outbox()

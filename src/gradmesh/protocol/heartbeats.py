@@ -13,7 +13,7 @@ from gradmesh.kernels.rows import merge_routine_rows
 from gradmesh.protocol.delivery import StaleStateError
 from gradmesh.protocol.gossip import DecodedUpdate, GossipTable, Indexes
 from gradmesh.protocol.membership import Membership
-from gradmesh.protocol.messages import TableUpdate
+from gradmesh.protocol.messages import CommitStamp, TableUpdate
 from gradmesh.protocol.state import Progress
 from gradmesh.protocol.verification import RowVerifier
 
@@ -66,7 +66,7 @@ class HeartbeatTable(GossipTable):
         self, index: int, verifier: RowVerifier, start_nonce: int, start_commit_index: int
     ) -> None:
         super().__init__(_ROW_TYPE, index, verifier, "heartbeat")
-        self._start_nonce = start_nonce % 2**32
+        self._start_nonce = start_nonce
         self._start_version = (start_commit_index + 1) << _BEAT_BITS
         self._window_cursor = index
         self._signed_state: tuple[int, ...] = ()
@@ -96,7 +96,11 @@ class HeartbeatTable(GossipTable):
         now: float,
     ) -> None:
         """Write this worker's row from committed state."""
-        index, state = self._own_index, (incarnation, generation, phase, snapshot_index)
+        if progress.round < self.known_round:
+            # A lost disk had reached `known_round`, so no round may be shown until the log has it.
+            phase = Phase.JOINING
+        index = self._own_index
+        state = incarnation, generation, phase, snapshot_index, self.known_round
         if (
             state == self._signed_state
             and now - self.updated_at[index] < _SIGNING_INTERVAL_SECONDS
@@ -110,7 +114,7 @@ class HeartbeatTable(GossipTable):
             self._start_version,
             self._start_nonce,
             progress.position,
-            max(progress.round, self.known_round) if phase == Phase.JOINING else progress.round,
+            max(progress.round, self.known_round),
             progress.model_round,
             generation,
             max(-6e4, min(progress.loss, 6e4)),
@@ -152,6 +156,15 @@ class HeartbeatTable(GossipTable):
         if len(offsets) and rows["start_nonce"][offsets[0]] != self._start_nonce:
             return int(offsets[0]) if rows["incarnation"][offsets[0]] else None
         return None
+
+    def is_stamp_contradicted(self, index: int, incarnation: int, stamp: CommitStamp) -> bool:
+        """Return whether the row of `index` is from another start that lacked `stamp`'s commit."""
+        row = self.rows[index]
+        return (
+            int(row["incarnation"]) == incarnation
+            and int(row["start_nonce"]) != stamp.start_nonce
+            and int(row["start_version"]) >> _BEAT_BITS <= stamp.commit_index
+        )
 
     def check_own_row(self, row: np.void, incarnation: int) -> None:
         """Raise StaleStateError if `row`, from an earlier start, is not in the log."""

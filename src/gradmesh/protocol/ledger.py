@@ -155,7 +155,9 @@ class Ledger:
             self.snapshot_index,
             entry.receipt_tag,
             push.tag,
+            entry.receipt_stamp,
         )
+        link.peer_stamp = push.stamp
         if entry.fraction:
             link.generation = generation
         if generation == self.generation.number:
@@ -186,7 +188,7 @@ class Ledger:
         accepted_checksum = push.checksum - link.checksum - refund_sketch.checksum
         link.accepted_checksum = (link.accepted_checksum + accepted_checksum) & MASK_64
         link.sequence, link.checksum, link.pending = push.sequence, push.checksum, None
-        link.receipt_tag = receipt.tag
+        link.receipt_tag, link.peer_stamp = receipt.tag, receipt.stamp
 
     def _close_links(self, entry: PeerIdentified) -> None:
         # A pending push is not refunded, because the previous incarnation may have applied it.

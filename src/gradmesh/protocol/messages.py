@@ -39,6 +39,18 @@ class Generation(Struct, frozen=True, array_like=True):
     signature: bytes = b""
 
 
+class CommitStamp(Struct, frozen=True, array_like=True, tag=4):
+    """Names the commit that logged a push or a receipt, and the start that wrote the commit.
+
+    Attributes:
+        tag: The writer's tag of the other fields.
+    """
+
+    start_nonce: Unsigned = 0
+    commit_index: Unsigned = 0
+    tag: Unsigned = 0
+
+
 class Push(Struct, frozen=True, array_like=True, tag=0):
     """The unacknowledged part of a link's cumulative flow.
 
@@ -59,6 +71,7 @@ class Push(Struct, frozen=True, array_like=True, tag=0):
     share: Buffer
     tag: Unsigned = 0
     receipt_tag: Unsigned = 0
+    stamp: CommitStamp = CommitStamp()
 
 
 class Receipt(Struct, frozen=True, array_like=True, tag=1):
@@ -79,10 +92,11 @@ class Receipt(Struct, frozen=True, array_like=True, tag=1):
     snapshot_index: Counter = 0
     tag: Unsigned = 0
     push_tag: Unsigned = 0
+    stamp: CommitStamp = CommitStamp()
 
 
 class Notice(Struct, frozen=True, array_like=True):
-    """A query about a stranded push, or a receipt, signed by `origin` and relayed by others."""
+    """A query about a stranded push, a receipt or a stamp, signed by `origin` and relayed."""
 
     notice_id: Unsigned
     signature: bytes
@@ -90,7 +104,7 @@ class Notice(Struct, frozen=True, array_like=True):
     origin_incarnation: Unsigned
     target: Counter
     target_incarnation: Unsigned
-    body: Push | Receipt
+    body: Push | Receipt | CommitStamp
 
 
 class TableUpdate(Struct, frozen=True, array_like=True):

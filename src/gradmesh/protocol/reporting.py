@@ -5,7 +5,14 @@ from msgspec.structs import replace
 from gradmesh.protocol.accounts import find_unexplained_alarms
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.status import AccusationReason, MemberStatus, WorkerStateName, WorkerStatus
+from gradmesh.protocol.settlement import find_lost_commits
+from gradmesh.protocol.status import (
+    AccusationReason,
+    AuditVerdict,
+    MemberStatus,
+    WorkerStateName,
+    WorkerStatus,
+)
 
 
 def create_status(
@@ -18,6 +25,8 @@ def create_status(
     verdict = context.audit_table.get_verdict(context.heartbeats.member_indexes, live_indexes)
     if find_unexplained_alarms(accounts.incidents):
         verdict = replace(verdict, verdict="failed")
+    elif verdict.verdict == "passed" and _is_verdict_stale(context, verdict):
+        verdict = replace(verdict, verdict="incomplete")
     return WorkerStatus(
         index=context.index,
         state=_get_state_name(phase, is_live=True, is_quarantined=context.index in quarantined),
@@ -35,11 +44,22 @@ def create_status(
 
 
 def get_reported_round(context: WorkerContext) -> int | None:
-    published = context.commits.published
-    if published is None or published.phase < Phase.TRAINING:
+    row = context.heartbeats.rows[context.index]
+    if context.commits.published is None or row["phase"] < Phase.TRAINING.value:
         return None
     # The heartbeat may be a few rounds behind the log, and no later message may show less.
-    return int(context.heartbeats.rows["round"][context.index])
+    return int(row["round"])
+
+
+def _is_verdict_stale(context: WorkerContext, verdict: AuditVerdict) -> bool:
+    """Return whether `verdict` predates a possible loss of mass, or the end of a finished job."""
+    ledger = context.state.ledger
+    return (
+        verdict.generation < ledger.generation.number
+        or ledger.find_incident(verdict.generation) is not None
+        or bool(find_lost_commits(context))
+        or (context.state.progress.is_finished and verdict.snapshot_index < ledger.snapshot_index)
+    )
 
 
 def _describe_members(

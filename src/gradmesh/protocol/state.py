@@ -100,6 +100,7 @@ class WorkerState:
         gradient_projection: The projection of the latest local gradient.
         trace: The operations that this process has applied. No record holds it.
         effective_weight: Below 1 while the worker limits its own gradient. Not logged.
+        start_nonce: The `start_nonce` in the heartbeats of this process. Not logged.
     """
 
     job_id: str
@@ -113,6 +114,7 @@ class WorkerState:
     trace: Trace = field(default_factory=Trace)
     gradient_projection: tuple[float, ...] = (0.0,) * PROJECTION_SIZE
     effective_weight: float = 1.0
+    start_nonce: int = 0
 
     def encode_commit(self, model: Buffer | None, model_delta: Buffer | None) -> bytes | Chunks:
         commit = Commit(self.progress, self.ledger.uncommitted_entries, model, model_delta)

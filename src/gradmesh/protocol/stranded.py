@@ -3,6 +3,8 @@
 The sender's query travels through other workers. The receiver answers with its receipt. If it has
 not applied the push, it first logs a refusal, so a copy that arrives later is a duplicate. The
 sender then takes the refused mass back, and it leaves by another link.
+
+The same notices tell a worker that a peer has logged an incarnation or a commit that it has lost.
 """
 
 import math
@@ -13,8 +15,9 @@ from msgspec.structs import replace
 
 from gradmesh.protocol.admission import GenerationGate
 from gradmesh.protocol.context import WorkerContext
-from gradmesh.protocol.messages import Notice, ProtocolViolationError, Push, Receipt
+from gradmesh.protocol.messages import CommitStamp, Notice, ProtocolViolationError, Push, Receipt
 from gradmesh.protocol.relay import Relay
+from gradmesh.protocol.settlement import find_lost_commits
 from gradmesh.protocol.signatures import SIGNATURE_SIZE
 
 _SIGNATURE_DOMAIN = "notice"
@@ -31,7 +34,7 @@ class StrandedPushResolver:
         self._notice_id = 0
         self._waiting_since: dict[tuple[int, int], float] = {}
         self._unanswered_peers: set[int] = set()
-        self._receipt_sent_at: dict[int, float] = {}
+        self._evidence_sent_at: dict[int, float] = {}
         self.relay = Relay()
 
     def reconcile_incarnations(self, now: float) -> None:
@@ -46,7 +49,15 @@ class StrandedPushResolver:
                 return
             context.delivery.identify_peer(peer, gossiped[peer])
             if gossiped[peer] < incarnation and now - table.updated_at[peer] < timeout:
-                self._send_receipt(peer, Receipt(), now)
+                self._send_evidence(peer, Receipt(), now)
+
+    def send_lost_commits(self, now: float) -> None:
+        """Show each live worker with an old disk the stamp of a commit that it has lost."""
+        context = self._context
+        for peer, stamp in find_lost_commits(context).items():
+            is_live = now - context.heartbeats.updated_at[peer] < context.limits.liveness_seconds
+            if is_live and not context.is_excluded(peer):
+                self._send_evidence(peer, stamp, now)
 
     def send_queries(self, now: float) -> None:
         """Ask about each push that has waited for a liveness timeout on a link without replies."""
@@ -92,7 +103,7 @@ class StrandedPushResolver:
             receipt = delivery.get_receipt(peer)
             if receipt == delivery.durable.receipts.get(peer, Receipt()):
                 self._unanswered_peers.remove(peer)
-                self._send_receipt(peer, receipt, now)
+                self._send_evidence(peer, receipt, now)
 
     def _verify_notice(self, notice: Notice) -> None:
         if isinstance(notice.body, Push) and not _is_query(notice.body):
@@ -106,6 +117,9 @@ class StrandedPushResolver:
         delivery.identify_peer(origin, notice.origin_incarnation)
         if notice.origin_incarnation != delivery.get_incarnation(origin):
             return
+        if isinstance(body, CommitStamp):
+            delivery.check_stamp(origin, body)
+            return
         if not self._generation_gate.admit_transfer(origin, body, now):
             return
         if isinstance(body, Receipt):
@@ -115,14 +129,14 @@ class StrandedPushResolver:
             self._unanswered_peers.add(origin)
             self.send_answers(now)
 
-    def _send_receipt(self, peer: int, receipt: Receipt, now: float) -> None:
+    def _send_evidence(self, peer: int, body: Receipt | CommitStamp, now: float) -> None:
         # One peer must not use up this worker's quota at the relays.
         interval = self._context.limits.liveness_seconds / 2
-        if now - self._receipt_sent_at.get(peer, -math.inf) >= interval:
-            self._receipt_sent_at[peer] = now
-            self._send_notice(peer, receipt, now)
+        if now - self._evidence_sent_at.get(peer, -math.inf) >= interval:
+            self._evidence_sent_at[peer] = now
+            self._send_notice(peer, body, now)
 
-    def _send_notice(self, target: int, body: Push | Receipt, now: float) -> None:
+    def _send_notice(self, target: int, body: Push | Receipt | CommitStamp, now: float) -> None:
         context, published = self._context, self._context.commits.published
         if published is None:
             return

@@ -1,7 +1,7 @@
 """Tags with which a worker recognizes its own statements after it has lost them.
 
-A peer that claims to have seen a later incarnation, push or receipt than the log has makes the
-worker abandon its ledger. The claim must quote the tag, which needs the worker's key but no disk.
+A peer that claims to have seen a later incarnation, push, receipt or commit than the log has makes
+the worker abandon its ledger. The claim must quote the tag, which needs the worker's key only.
 """
 
 import hashlib
@@ -20,6 +20,7 @@ class TagKind(IntEnum):
     PUSH = 1
     RECEIPT = 2
     SEED = 3
+    COMMIT = 4
 
 
 class Tagger:

@@ -15,6 +15,7 @@ from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.gossip import Rows
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import (
+    CommitStamp,
     Generation,
     Header,
     Message,
@@ -231,6 +232,8 @@ class RefusalForger(Liar):
         message.header.notices = [self._forge_refusal(n) for n in message.header.notices]
 
     def _forge_refusal(self, notice: Notice) -> Notice:
+        if isinstance(notice.body, CommitStamp):
+            return notice
         refusal = Receipt(notice.body.sequence, notice.body.checksum, 0)
         if isinstance(notice.body, Receipt):
             return replace(notice, body=refusal)

@@ -14,7 +14,7 @@ from gradmesh.testing.history.fingerprints import fingerprint_vector
 # The incarnation under which a ledger files a removed member.
 REMOVED_INCARNATION = 2**64 - 1
 
-_PUSH_TAG, _REQUEST_TAG = 0, 2
+_PUSH_TAG, _REQUEST_TAG, _STAMP_TAG = 0, 2, 4
 _SENT_TAG, _RECEIVED_TAG, _SETTLED_TAG, _IDENTIFIED_TAG, _GENERATION_TAG = range(5)
 _unpack_round_and_phase = struct.Struct("<32xi10xH").unpack_from
 _TRAINING_PHASE = 2
@@ -94,7 +94,8 @@ class Checkpoint(NamedTuple):
 def read_message(payload: bytes, sender: int, recipient: int) -> Message:
     fields = decode(payload)
     header, is_request = fields[1], fields[0] == _REQUEST_TAG
-    transfers = [(n[2], n[3], n[4], n[5], _read_body(n[6])) for n in header[9]]
+    notices = [notice for notice in header[9] if notice[6][0] != _STAMP_TAG]
+    transfers = [(n[2], n[3], n[4], n[5], _read_body(n[6])) for n in notices]
     if body := fields[5 if is_request else 4]:
         transfers.append((sender, header[0], recipient, header[1], _read_body(body)))
     return Message(is_request, not is_request or fields[3], transfers, header[7])

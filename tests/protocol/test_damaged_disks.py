@@ -1,0 +1,144 @@
+"""Damaged disks together with a second fault that hides the damage from the worker."""
+
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.protocol.messages import ProtocolViolationError
+from gradmesh.testing.faults import DiskLoss, DiskRollback, Kill, Partition, Slow
+from gradmesh.testing.history import check_history
+from gradmesh.testing.quadratic import create_topology
+from tests.protocol.cluster import (
+    SHORT_NETWORK,
+    Cluster,
+    IndexedCore,
+    create_scenario,
+    create_settings,
+)
+
+
+def restrict_pushes(link):
+    """Return a core type that pushes only in rounds 370 to 390, and only on `link`."""
+
+    class RestrictedCore(IndexedCore):
+        def __init__(self, *arguments):
+            super().__init__(*arguments)
+            self._select_push_target = self._exchange.select_push_target
+            self._exchange.select_push_target = self.select_push_target
+
+        def select_push_target(self, now):
+            peer = self._select_push_target(now)
+            is_allowed = (self.index, peer) == link and 370 <= self.state.progress.position <= 390
+            return peer if is_allowed else None
+
+    return RestrictedCore
+
+
+def run_with_client(*faults, **options):
+    cluster = Cluster(create_scenario(*faults, **options))
+    cluster.run(cluster.get_statuses)
+    return cluster
+
+
+def find_lower_rounds(cluster):
+    """Return the checker's violations and exemptions that concern the order of rounds."""
+    report = check_history(cluster.history, damaged_disks=[0])
+    findings = report.violations + report.exemptions
+    return [finding for finding in findings if finding.rule.startswith("round_")]
+
+
+def isolate_with_stale_peer(start, end):
+    """Worker 1 misses the rounds before `start`, and is then the only peer of worker 0."""
+    return (
+        Partition(workers=(1,), start=start - 0.2, end=start),
+        Partition(workers=(0, 1), start=start, end=end),
+    )
+
+
+@pytest.mark.parametrize(
+    ("damage", "worker_count"),
+    [
+        (DiskLoss(workers=(0,), start=0.4), 3),
+        (DiskLoss(workers=(0,), start=0.4), 5),
+        (DiskRollback(workers=(0,), backup=0.3, start=0.4), 5),
+    ],
+    ids=["empty_in_a_majority", "empty_in_a_minority", "old_in_a_minority"],
+)
+def test_damaged_worker_publishes_no_round_while_its_only_peer_is_stale(damage, worker_count):
+    cluster = run_with_client(
+        damage, *isolate_with_stale_peer(0.4, 0.5), topology=create_topology([worker_count])
+    )
+    assert find_lower_rounds(cluster) == []
+    cluster.assert_promises()
+
+
+def test_round_that_a_peer_reports_late_is_never_followed_by_a_lower_one():
+    # Without a start timeout, worker 0 joins through its stale peer, so its round falls once.
+    settings = create_settings(network=replace(SHORT_NETWORK, start_timeout_seconds=0))
+    cluster = run_with_client(
+        DiskLoss(workers=(0,), start=0.4),
+        Kill(workers=(1,), start=0.1, end=0.4),
+        Partition(workers=(0, 1), start=0.4, end=0.45),
+        topology=create_topology([3]),
+        settings=settings,
+    )
+    assert len(find_lower_rounds(cluster)) == 1
+    cluster.assert_promises()
+
+
+def test_round_of_an_old_disk_does_not_fall_when_all_peers_restart():
+    # Worker 0 leads the clock, and no receipt contradicts its disk, because it exchanges no mass.
+    cluster = run_with_client(
+        Slow(workers=(1, 2, 3), speed=0.33, end=0.5),
+        Kill(workers=(1, 2, 3), start=0.4, end=0.4),
+        DiskRollback(workers=(0,), backup=0.35, start=0.4),
+        topology=create_topology([4]),
+        settings=create_settings(rounds=150),
+        core_type=restrict_pushes(link=None),
+    )
+    assert find_lower_rounds(cluster) == []
+
+
+@pytest.mark.parametrize("link", [(3, 0), (0, 1)], ids=["receiver", "sender"])
+def test_late_rollback_is_repaired_although_all_peers_restart(link):
+    # The backup has no record of the link, and no later message crosses it.
+    partition = Partition(workers=(0,), peers=(max(link),), start=1.0)
+    topology, core_type = create_topology([4]), restrict_pushes(link)
+    cluster = Cluster(create_scenario(partition, topology=topology, core_type=core_type))
+    cluster.run_until(0.9)
+    backup = cluster.workers[0].disk.copy()
+    cluster.run()
+    assert cluster.read_states()[link[0]].ledger.accounts.outbound[link[1]].sequence > 0
+    for worker in cluster.workers.values():
+        worker.kill(is_power_loss=False)
+    cluster.workers[0].disk = backup
+    while any(worker.last_status is None for worker in cluster.workers.values()):
+        cluster.step()
+        verdicts = [status.audit for status in cluster.get_statuses().values()]
+        assert not any(v.verdict == "passed" and v.generation == 0 for v in verdicts)
+    # The audit of the last snapshot may start a reset first.
+    assert cluster.get_resets()[-1] == ("lost_disk", 0)
+    assert cluster.audit().passed
+    report = check_history(cluster.history, damaged_disks=[0], expect_delivery=True)
+    assert report.passed, report
+
+
+def test_finished_worker_reports_passed_only_for_the_last_snapshot():
+    # The partition keeps a push in flight, so the last snapshot is incomplete when workers finish.
+    cluster = Cluster(create_scenario(Partition(workers=(0,), peers=(1,), start=0.97)))
+    passed_indexes = set()
+    while any(worker.last_status is None for worker in cluster.workers.values()):
+        cluster.step()
+        for status in cluster.get_statuses().values():
+            if status.state == "finished" and status.audit.verdict == "passed":
+                passed_indexes.add(status.audit.snapshot_index)
+    assert passed_indexes == {cluster.read_states()[0].ledger.snapshot_index}
+
+
+def test_forged_stamp_cannot_make_a_worker_abandon_its_ledger():
+    cluster = Cluster(create_scenario(core_type=IndexedCore))
+    cluster.run_until(0.1)
+    stamp = cluster.workers[1].core.state.ledger.accounts.inbound[0].peer_stamp
+    delivery = cluster.workers[0].core._context.delivery
+    delivery.check_stamp(1, stamp)
+    with pytest.raises(ProtocolViolationError, match="never written"):
+        delivery.check_stamp(1, replace(stamp, start_nonce=stamp.start_nonce + 1))
