@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 
+from gradmesh.protocol.delivery import Delivery
 from gradmesh.runtime.states import read_progress
 from gradmesh.runtime.train import train_job
 from gradmesh.testing.history import FileRecorder, check_history
@@ -121,3 +122,26 @@ def test_a_resumed_run_repeats_no_fault_and_ends_a_pause(workspace):
     assert report["audit"]["passed"]
     assert workspace.get_workers()[1].state == "finished"
     assert read_events(workspace, 0).count('"event":"start"') == 2
+
+
+def test_train_waits_for_pushes_that_are_unapplied_when_all_have_finished(workspace):
+    job_path = workspace.create_weight_job([2] * 3, rounds=100)
+    history_directory, receive_push = workspace.path / "history", Delivery.receive_push
+    ignored_pushes = []
+
+    def receive_push_late(delivery, *arguments):
+        """Ignore every push, until a few retransmissions have reached the finished worker."""
+        if delivery._state.progress.is_finished:
+            ignored_pushes.append(arguments)
+        if len(ignored_pushes) > 20:
+            receive_push(delivery, *arguments)
+
+    def create_observer(index):
+        if index == 2:
+            # This runs in the worker's process, so the test's process keeps the original.
+            Delivery.receive_push = receive_push_late
+        return FileRecorder(history_directory, index)
+
+    train_job(job_path, workspace.path / "run", create_observer=create_observer)
+    history = check_history([history_directory], expect_delivery=True)
+    assert history.passed, str(history)

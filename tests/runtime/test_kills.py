@@ -97,7 +97,7 @@ def test_status_never_goes_back_when_every_other_source_is_lost(workspace):
     before = workspace.wait_for_round(30)
     workspace.kill_everything()
     shutil.rmtree(workspace.path / "run/workers/1")
-    (workspace.path / "run/processes-1.table").unlink()
+    (workspace.path / "run/processes-2.table").unlink()
 
     worker = workspace.run_json("status", "run")["workers"][1]
     assert (worker["state"], worker["pid"]) == ("stopped", None)

@@ -265,6 +265,7 @@ class WorkerDriver:
     def _report_progress(self) -> None:
         round_number = self._core.reported_round
         self.components.observer.observe_status(round_number)
+        self.components.host.report_unsettled_workers(self._core.find_unsettled_workers())
         self.components.host.report_progress(self._core.published, round_number, time.monotonic())
 
     def _disconnect_revoked_peers(self) -> None:

@@ -50,6 +50,9 @@ class WorkerHost:
     ) -> None:
         """Called after every commit and timer. Clients may see `round_number` from then on."""
 
+    def report_unsettled_workers(self, indexes: set[int]) -> None:
+        """Called before `report_progress`, with `WorkerCore.find_unsettled_workers`."""
+
 
 def _is_loopback(host: str) -> bool:
     try:

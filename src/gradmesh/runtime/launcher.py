@@ -228,12 +228,17 @@ class Launcher:
             timeout = network.start_timeout_seconds + network.linger_seconds
             self._finished_count, self._give_up_time = len(finished), time.monotonic() + timeout
         return bool(finished) and (
-            self._injector.is_complete(finished, unfinished)
+            (self._injector.is_complete(finished, unfinished) and self._is_settled(finished))
             or time.monotonic() > self._give_up_time
         )
 
     def _list_honest_workers(self) -> list[int]:
         return [i for i in self._membership.members if i not in self._injector.attacker_indexes]
+
+    def _is_settled(self, finished: list[int]) -> bool:
+        """Return whether no push and no reset is pending among the finished workers that run."""
+        running = [index for index in finished if not self._injector.is_held_down(index)]
+        return self._run.process_table.find_unsettled_workers(running).isdisjoint(running)
 
     def _measure_progress(self) -> RunProgress:
         rows = self._rows[list(self._membership.members)]

@@ -38,13 +38,14 @@ _ROW_TYPE = np.dtype(
         ("is_finished", "?"),
         ("is_fatal", "?"),
         ("is_loaded", "?"),
+        ("unsettled_worker_bits", "u1", MAX_WORKER_COUNT // 8),
     ]
 )
 _HEADER_TYPE = np.dtype([("fault_digest", "<u8"), ("is_stop_requested", "<u8")])
 _TABLE_TYPE = np.dtype([("header", _HEADER_TYPE), ("rows", _ROW_TYPE, MAX_WORKER_COUNT)])
 # The number in both names is the format version.
-_TABLE_FILE_NAME = "processes-1.table"
-_LOCK_FILE_NAME = "processes-1.lock"
+_TABLE_FILE_NAME = "processes-2.table"
+_LOCK_FILE_NAME = "processes-2.lock"
 # The launcher locks this byte while the workers load. Its death releases them too.
 _START_LOCK_OFFSET = MAX_WORKER_COUNT
 # struct flock on 64-bit Linux: type, whence, start, length, process ID.
@@ -82,6 +83,11 @@ class ProcessTable:
         port = int(self.rows["port"][index])
         return (LOOPBACK_HOST, port) if port and self.find_pid(index) else None
 
+    def find_unsettled_workers(self, indexes: list[int]) -> set[int]:
+        """Return the workers that any of the finished workers `indexes` still needs."""
+        bits = np.bitwise_or.reduce(self.rows["unsettled_worker_bits"][indexes])
+        return set(np.flatnonzero(np.unpackbits(bits)).tolist())
+
     @contextmanager
     def hold_start_lock(self, *, is_exclusive: bool) -> Iterator[None]:
         mode = fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH
@@ -98,6 +104,7 @@ class LocalHost(WorkerHost):
     def __init__(self, table: ProcessTable, index: int) -> None:
         self._table = table
         self._row = table.rows[index]
+        self._unsettled_indexes: set[int] | None = None
 
     def get_address(self, member: Member) -> Address | None:
         return self._table.get_address(member.index)
@@ -112,6 +119,12 @@ class LocalHost(WorkerHost):
 
     def report_port(self, port: int) -> None:
         self._row["port"] = port
+
+    def report_unsettled_workers(self, indexes: set[int]) -> None:
+        if indexes != self._unsettled_indexes:
+            self._unsettled_indexes = indexes
+            is_unsettled = np.isin(np.arange(MAX_WORKER_COUNT), list(indexes))
+            self._row["unsettled_worker_bits"] = np.packbits(is_unsettled)
 
     def report_progress(
         self, published: Publication | None, round_number: int | None, now: float
