@@ -14,7 +14,15 @@ from msgspec.structs import replace
 
 from gradmesh.audit.links import audit_links, is_balance_explained
 from gradmesh.audit.offline import audit_states
-from gradmesh.testing.faults import DiskFault, FaultPlan
+from gradmesh.testing.faults import (
+    CrashPoints,
+    DiskFault,
+    DiskFull,
+    FaultPlan,
+    Kill,
+    Partition,
+    Pause,
+)
 from gradmesh.testing.history import History, check_history
 from gradmesh.testing.random_scenarios import create_random_scenario, extend_scenario
 from gradmesh.testing.scenario import Scenario
@@ -27,6 +35,9 @@ _AUDIT_PROBABILITY = 0.03
 _LENGTH_FACTORS = (1, 4, 16)
 # Faults and the resets that they cause must be over by this fraction of the standard length.
 _RECOVERED_FRACTION = 0.5
+_OUTAGE_TYPES = (Partition, Kill, Pause, DiskFull, CrashPoints)
+# A restarted worker has heard from its peers after this fraction of the standard length.
+_REJOIN_FRACTION = 0.05
 
 
 @dataclass(slots=True)
@@ -66,8 +77,30 @@ def run_weight_test(scenario: Scenario) -> Outcome:
         expect_delivery=len(survivors) == len(members),
     )
     outcome.violations += map(str, history_report.violations)
+    if not can_lose_published_round(simulator):
+        exemptions = history_report.exemptions
+        outcome.violations += [str(e) for e in exemptions if e.rule == "round_monotonicity"]
     _check_models(simulator, survivors, outcome)
     return outcome
+
+
+def can_lose_published_round(simulator: Simulator) -> bool:
+    """Return whether the faults can leave a damaged worker without a peer that kept up with it.
+
+    That takes a second damaged disk, a membership change, or an outage that begins before the
+    damaged worker is back. Immediate restarts, slow workers and message faults cannot do it.
+    """
+    schedule = simulator.schedule
+    disk_faults = list(schedule.iterate_targets(DiskFault))
+    if len({index for _, index in disk_faults}) > 1 or simulator.scenario.amendments:
+        return True
+    restart = max((fault.end or fault.start for fault, _ in disk_faults), default=0.0)
+    return any(
+        isinstance(fault, _OUTAGE_TYPES)
+        and fault.end != fault.start
+        and fault.start <= restart + _REJOIN_FRACTION
+        for fault in schedule.plan.faults
+    )
 
 
 def check_final_audit(

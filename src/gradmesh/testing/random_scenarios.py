@@ -1,7 +1,8 @@
 """Weight tests with a random topology, random timing and a random mix of all faults.
 
 Faults end in the first part of the run, apart from a few permanent ones that leave a connected
-majority.
+majority. Seeds from `FIRST_ROLLBACK_SEED` on instead have one rollback, mostly in the last rounds,
+at which other workers restart and so forget their heartbeat tables.
 """
 
 import dataclasses
@@ -18,6 +19,8 @@ from gradmesh.testing.quadratic import create_topology, create_weight_test
 from gradmesh.testing.scenario import Scenario, Timing, decode_amendment
 
 WindowType = TypeVar("WindowType", bound=faults.Window)
+
+FIRST_ROLLBACK_SEED = 1_000_000
 
 _ROUNDS = 700
 _FAULT_PERIOD = 0.35
@@ -43,8 +46,11 @@ _FAULT_TYPES: tuple[type[faults.Fault], ...] = (
 def create_random_scenario(seed: int) -> Scenario:
     rng = random.Random(seed)
     sites, members = _create_random_topology(rng, is_large=seed % _LARGE_SEED_INTERVAL == 9)
-    plan = [_create_random_fault(rng, members) for _ in range(rng.randint(1, 7))]
-    amendments = _add_permanent_change(rng, sites, members, plan)
+    if seed < FIRST_ROLLBACK_SEED:
+        plan = [_create_random_fault(rng, members) for _ in range(rng.randint(1, 7))]
+        amendments = _add_permanent_change(rng, sites, members, plan)
+    else:
+        plan, amendments = _create_rollback_with_restarts(rng, members), []
     settings = ProtocolSettings(
         rounds=_ROUNDS,
         seed=seed,
@@ -140,6 +146,17 @@ def _create_random_fault(rng: random.Random, members: list[Member]) -> faults.Fa
     elif fault_type is faults.Slow:
         options["speed"] = rng.choice((0.33, 0.05))
     return fault_type(**options)
+
+
+def _create_rollback_with_restarts(rng: random.Random, members: list[Member]) -> list[faults.Fault]:
+    index, *peers = rng.sample([member.index for member in members], len(members))
+    start = rng.choice((rng.uniform(0.1, _FAULT_PERIOD), 1.0, 1.0))
+    backup = start - rng.choice((1, 2, 4, 30)) / _ROUNDS
+    restarted = peers[: rng.choice((len(peers), rng.randint(1, len(peers))))]
+    return [
+        faults.DiskRollback(workers=(index,), start=start, backup=backup),
+        faults.Kill(workers=tuple(restarted), start=start, end=start),
+    ]
 
 
 def _add_permanent_change(
