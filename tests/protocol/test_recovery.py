@@ -97,10 +97,11 @@ def test_a_round_takes_one_sync():
 
 def test_log_size_does_not_grow_with_the_rounds():
     cluster = Cluster(
-        create_scenario(settings=create_settings(2000), topology=TOPOLOGIES["dialable"])
+        create_scenario(settings=create_settings(2500), topology=TOPOLOGIES["dialable"])
     )
     sizes = []
-    for progress in (0.25, 0.99):
+    # Both files must have been rewritten since the checkpoint reached its full size in round 200.
+    for progress in (0.4, 0.99):
         cluster.run_until(progress)
         sizes.append(sum(map(cluster.workers[0].disk.get_size, FILE_NAMES)))
-    assert sizes[1] < 1.1 * sizes[0]
+    assert sizes[1] < 1.05 * sizes[0]
