@@ -7,12 +7,15 @@ from gradmesh.protocol.messages import ProtocolViolationError
 from gradmesh.testing.faults import DiskLoss, DiskRollback, Kill, Partition, Slow
 from gradmesh.testing.history import check_history
 from gradmesh.testing.quadratic import create_topology
+from gradmesh.testing.scenario import Timing
 from tests.protocol.cluster import (
     SHORT_NETWORK,
+    WEIGHT_TOLERANCE,
     Cluster,
     IndexedCore,
     create_scenario,
     create_settings,
+    measure_weight_error,
 )
 
 
@@ -120,6 +123,11 @@ def test_late_rollback_is_repaired_although_all_peers_restart(link):
     assert cluster.audit().passed
     report = check_history(cluster.history, damaged_disks=[0], expect_delivery=True)
     assert report.passed, report
+
+
+def test_worker_that_loses_its_disk_in_the_last_rounds_does_not_bias_the_model():
+    cluster = run_with_client(DiskLoss(workers=(0,), start=0.99), timing=Timing(restart_seconds=0))
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
 
 
 def test_finished_worker_reports_passed_only_for_the_last_snapshot():

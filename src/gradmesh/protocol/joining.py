@@ -49,6 +49,9 @@ class JoinGate:
         view = context.get_view(now)
         lowest_round = self._bound_lost_round(now)
         progress.round = min(max(progress.round, lowest_round), context.settings.rounds)
+        if self._has_lost_disk and lowest_round >= context.settings.rounds:
+            # Steps with an empty ledger bias the model, and too few rounds remain to undo that.
+            progress.position = context.settings.rounds
         progress.has_joined = True
         set_position(context, max(progress.position, progress.model_round, view.clock))
 
