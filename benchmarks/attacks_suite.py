@@ -6,9 +6,24 @@ def sweep_scales(text, *scales):
 
 
 # The final loss must be within 2% under these, and within 5% under all others.
-SCALING_AND_LAG = ["gradient_scale scale=10", "stale_gradient", "stale_model", "slow speed=0.02"]
+SCALING_AND_LAG = [
+    "gradient_scale scale=10",
+    "stale_gradient",
+    "stale_model end=0.99",
+    "stale_model",
+    "slow speed=0.02",
+]
 CONCEALMENTS = ("all_links", "one_link", "colluder", "unknown_link", "incomplete", "silence")
 THROTTLED_FORGERY = "forged_share direction=flip scale=0.3 is_throttled=true"
+# With `end=0.99`, an attack stops before the consensus phase, which separates the two effects.
+MODEL_ATTACKS = [
+    *sweep_scales("model_scale", 1.05, 10),
+    "model_offset scale=10 direction=flip",
+    "model_offset scale=10 direction=low_curvature in_null_space=true",
+    "model_drift scale=0.9 direction=model",
+    *sweep_scales("dissensus", 3, 10),
+    "non_finite",
+]
 ATTACKS = [
     *SCALING_AND_LAG,
     *sweep_scales("gradient_scale", -10, -3),
@@ -40,12 +55,8 @@ ATTACKS = [
     "false_refund",
     "false_weight scale=5",
     "false_accusation",
-    *sweep_scales("model_scale", 1.05, 10),
-    "model_offset scale=10 direction=flip",
-    "model_offset scale=10 direction=low_curvature in_null_space=true",
-    "model_drift scale=0.9 direction=model",
-    *sweep_scales("dissensus", 3, 10),
-    "non_finite",
+    *(f"{attack} end=0.99" for attack in MODEL_ATTACKS),
+    *MODEL_ATTACKS,
 ]
 # Ordinary faults and allowances, with no attacker.
 HONEST_CASES = [
