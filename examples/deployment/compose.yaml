@@ -1,0 +1,21 @@
+# One worker. KIT, SHARD and STATE are host paths, and OWNER is the UID:GID that owns the kit and
+# the state directory:
+#
+#   KIT=./worker-0 SHARD=/data/transactions STATE=./state OWNER=$(id -u):$(id -g) \
+#     docker compose up --detach
+services:
+  worker:
+    image: gradmesh
+    command: [worker, /kit, --data, /data, --state-directory, /state]
+    user: ${OWNER:?}
+    # The port of this worker's address. Omit it for an outbound-only worker.
+    ports: ["7400:7400"]
+    volumes:
+      # Mount the directory, not its files, so that the worker sees a renewed certificate.
+      - ${KIT:?}:/kit:ro
+      # The name /data has no suffix, so a single compressed CSV file must be in a directory.
+      - ${SHARD:?}:/data:ro
+      - ${STATE:?}:/state
+    init: true
+    restart: on-failure
+    stop_grace_period: 90s
