@@ -1,8 +1,8 @@
 """Measure statistics, encoding and sampling on one core: python benchmarks/data_throughput.py.
 
 Each measurement runs in a new process, so that it has its own peak memory. Files are in the
-page cache. With --streaming, an MLP trains on ever larger directories of links to one file, with a
-second core for prefetching; the last is over ten times the process's peak memory.
+page cache. With --streaming, a worker trains on ever larger directories of links to one file,
+with a second core for prefetching; the last is over ten times the process's peak memory.
 """
 
 import argparse
@@ -26,14 +26,15 @@ from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.shards import list_files
 from gradmesh.data.statistics import compute_statistics, merge_statistics
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.training.config import ModelConfig
-from gradmesh.training.factory import create_trainer
+from gradmesh.runtime.kit import load_kit
+from gradmesh.runtime.preflight import check_job
+from gradmesh.runtime.provision import write_kits
+from gradmesh.runtime.worker import run_worker
 
 CONFIG = DataConfig(shards="*")
 BATCH_SIZE = 256
 STEP_COUNT = 10_000
-TRAINING_BATCH_SIZE = 512
-LINK_COUNTS = (2, 8, 32)
+LINK_COUNTS = (2, 32)
 
 
 def write_shards(directory, row_count):
@@ -81,25 +82,35 @@ def measure_sampling(path, encoding):
     }
 
 
-def measure_training(path, encoding, step_count, hidden_sizes):
-    trainer = create_trainer(ModelConfig(kind="mlp", hidden_sizes=tuple(hidden_sizes)), encoding)
-    parameters = trainer.create_parameters(0)
-    start = time.perf_counter()
-    sampler = ShardSampler(path, encoding, TRAINING_BATCH_SIZE, 0)
-    sampler.read_batch(0)
-    training_start, waits = time.perf_counter(), np.empty(step_count)
-    for step in range(step_count):
-        step_start = time.perf_counter()
-        batch = sampler.read_batch(step)
-        waits[step] = time.perf_counter() - step_start
-        parameters -= 0.01 * trainer.compute_gradient(parameters, batch)[1]
-    seconds = time.perf_counter() - training_start
-    sampler.close()
+def measure_worker(path, encoding, round_count):
+    """Run a real worker, alone in its job, with the default MLP and a synced commit each round."""
+    read_batch, start_times, waits = ShardSampler.read_batch, [], []
+
+    def time_batch(sampler, step_index):
+        start_times.append(time.perf_counter())
+        batch = read_batch(sampler, step_index)
+        waits.append(time.perf_counter() - start_times[-1])
+        return batch
+
+    with tempfile.TemporaryDirectory(dir=path.parent) as name:
+        directory = Path(name)
+        (directory / "job.toml").write_text(
+            '[data]\nshards = "../holdout.parquet"\n[model]\nkind = "mlp"\n'
+            f"[training]\nrounds = {round_count}\n"
+        )
+        manifest = check_job(directory / "job.toml").manifest
+        assert manifest.encoding == encoding
+        write_kits(manifest, directory)
+        ShardSampler.read_batch, start = time_batch, time.perf_counter()
+        result = run_worker(load_kit(directory / "worker-0"), path, directory / "state")
+    assert result.progress.is_finished
+    step_count = result.progress.step_index
+    seconds, waits = start_times[-1] - start_times[-step_count], waits[-step_count:]
     return {
-        "start, s": training_start - start,
+        "start, s": start_times[-step_count] - start,
         "steps/s": step_count / seconds,
-        "time in read_batch, %": 100 * waits.sum() / seconds,
-        "slowest batch, ms": waits.max() * 1e3,
+        "time in read_batch, %": 100 * sum(waits) / seconds,
+        "slowest batch, ms": max(waits) * 1e3,
         "peak memory, MiB": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024,
     }
 
@@ -122,16 +133,14 @@ def run_benchmark():
     parser.add_argument("--row-count", type=int, default=4_000_000)
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--streaming", action="store_true")
-    parser.add_argument("--step-count", type=int, default=8000, help="for --streaming")
-    parser.add_argument("--hidden-sizes", type=int, nargs="+", default=[128, 64])
+    parser.add_argument("--round-count", type=int, default=2000, help="for --streaming")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         paths, encoding = run_in_process(write_shards, Path(directory), arguments.row_count)
         measures = (measure_streaming, measure_sampling)
         if arguments.streaming:
             paths = [paths[0], *(link_shard(paths[1], count) for count in LINK_COUNTS)]
-            options = {"step_count": arguments.step_count, "hidden_sizes": arguments.hidden_sizes}
-            measures = (partial(measure_training, **options),)
+            measures = (partial(measure_worker, round_count=arguments.round_count),)
         for path in paths:
             size = sum(file.stat().st_size for file in list_files(path))
             print(f"{path.name} ({size / 2**20:.0f} MiB): median (range)")

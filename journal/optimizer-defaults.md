@@ -89,8 +89,15 @@ showed that it, and k = 0.006, fail to learn one. X is bistable at k = 0.004 too
 rate 0.1 ended at 0.169. Random initial embeddings (deviation 0.3) changed no result by more than
 0.8%, so they start at zero, which gives unseen keys no effect.
 
-Not built: the best values above fit `sqrt(p * (1 - p) / m)`, where `m = n^2 / sum(1 / rows_i)` is the
-effective row count. That would also scale to large data, but the encoding does not carry `m`.
+The best values above fit `sqrt(p * (1 - p) / m)`, where `m = n^2 / sum(1 / rows_i)` is the
+effective row count. The default now has the factor `sqrt(min(1, 250000 / m))`. The cap leaves the tuned
+range alone: `m` is 117,000 for the generator's default, and about 210,000 for its sets of a million
+rows with a size ratio of 100. Held-out loss of one central run each, on 8 shards that were not tuned on:
+
+| Rows | Positives | `m` | Without the factor | With it |
+|---|---|---|---|---|
+| 4,000,000 | 3% | 2,340,000 | 0.09225 | 0.09085 |
+| 2,000,000 | 0.3% | 1,170,000 | 0.01483 | 0.01425 |
 
 ## MLP: one change at a time
 

@@ -86,8 +86,7 @@ PyArrow.
   get one from the end of the file. I did not isolate it.
 - Segments do not mix a burst that is confined to a few row groups of a file whose labels are
   otherwise mixed (495 above). Each row still has equal weight in each epoch.
-- The next segment is decoded when it is needed, not ahead of time. That pause is 0.24 s for
-  16,384-row groups and 1.5 s for 131,072-row groups. Decoding a share of it in each step would
-  remove the pause without a thread, at twice the memory or cache size.
+- Decoding the next segment only when it was needed paused training for 0.24 s with 16,384-row
+  groups and 1.5 s with 131,072-row groups. growing-shards.md has the prefetch that replaced this.
 - Reading footers is linear in the file count, at 0.3 ms a file. Caching them would remove that
   from a restart.
