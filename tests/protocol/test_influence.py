@@ -155,3 +155,10 @@ def test_direction_without_honest_variation_has_a_higher_score():
     common, unusual = 2 * np.eye(64)[[0, 10]]
     assert scale.compute_score(common, owner=0) < 1
     assert scale.compute_score(unusual, owner=0) > 5
+
+
+def test_offset_model_cannot_move_or_prolong_the_consensus_phase():
+    attack = faults.ModelOffset(scale=10, workers=(ATTACKER,), start=0.9)
+    simulator = run_scenario(create_scenario(attack))
+    assert np.abs(get_weights(simulator) - 1).max() < 0.02
+    assert simulator.workers[0].core._completion._sweep_count < 200

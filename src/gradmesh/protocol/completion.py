@@ -51,12 +51,15 @@ class Completion:
     def run_averaging_round(self, guard: InfluenceGuard, now: float) -> None:
         context, state = self._context, self._context.state
         models = context.mixer.pulled_models
-        distance = max(
-            measure_distance(model.parameters, state.model, model.squared_error)
-            for model in models.values()
-        )
-        context.swept_peers.update(models)
         weights = context.mixer.compute_weights(guard.limit_pull)
+        # A peer that has used up its influence must not keep this worker from converging.
+        distances = (
+            measure_distance(model.parameters, state.model, model.squared_error)
+            for peer, model in models.items()
+            if not guard.has_exhausted_budget(peer)
+        )
+        distance = max(distances, default=0.0)
+        context.swept_peers.update(models)
         context.commits.update_model(
             context.mixer.mix_models(weights, context.commits.take_exact_model())
         )

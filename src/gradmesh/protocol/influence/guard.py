@@ -152,8 +152,16 @@ class InfluenceGuard:
         if not math.isfinite(distance):
             return 0.0
         return self._pulls.limit_pull(
-            peer, weight * difference.projection, distance, self._spread.distance
+            peer,
+            weight * difference.projection,
+            distance,
+            self._spread.distance,
+            is_consensus=context.state.progress.position >= context.settings.rounds,
         )
+
+    def has_exhausted_budget(self, peer: int) -> bool:
+        """Return whether the consensus phase no longer mixes the models of `peer`."""
+        return self._pulls.has_exhausted_budget(peer)
 
     def _check_audit(self, now: float) -> FailedSnapshot | None:
         context = self._context
@@ -180,4 +188,4 @@ class InfluenceGuard:
         context.log("quarantine", f"worker {worker}: {reason}", is_warning=True)
         links = (ledger.accounts.outbound.get(worker), ledger.accounts.inbound.get(worker))
         generation = max((link.generation for link in links if link), default=-1)
-        ledger.record(IncidentRecorded(Incident("quarantine", generation, worker)))
+        ledger.record(IncidentRecorded(Incident("quarantine", generation, worker, reason)))

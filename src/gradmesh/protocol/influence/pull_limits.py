@@ -16,6 +16,8 @@ _DECAY = 0.875
 _RECENT_PEER_COUNT = 3
 _MAX_REMEMBERED_PEERS = 32
 _STAGE_COUNT = 3
+# In the consensus phase, all pulls from one peer may add up to this many limits.
+_CONSENSUS_BUDGET = 4
 
 
 class PullLimiter:
@@ -25,9 +27,17 @@ class PullLimiter:
         self._limit = limit
         # The displacement and the latest distance of each peer, least recently pulled first.
         self._peers: dict[int, tuple[Projection, float]] = {}
+        self._consensus_totals: dict[int, float] = {}
+        self._consensus_limit = 0.0
 
     def limit_pull(
-        self, peer: int, displacement: Projection, distance: float, spread: float
+        self,
+        peer: int,
+        displacement: Projection,
+        distance: float,
+        spread: float,
+        *,
+        is_consensus: bool,
     ) -> float:
         """Return the fraction of a displacement to apply. `distance` is its exact norm."""
         total = _DECAY * self._peers.pop(peer, (np.zeros(PROJECTION_SIZE), 0.0))[0]
@@ -36,10 +46,20 @@ class PullLimiter:
         nearest = min(distance, *recent_distances) if recent_distances else 0.0
         limit = self._limit * max(spread, nearest)
         fraction = min(1.0, limit / max(distance, 1e-30), _fit_in_ball(total, displacement, limit))
+        if is_consensus:
+            # No gradient undoes a displacement now, so the total is limited as well.
+            self._consensus_limit = max(self._consensus_limit, limit)
+            fraction *= not self.has_exhausted_budget(peer)
+            self._consensus_totals[peer] = self._consensus_totals.get(peer, 0) + fraction * distance
+        else:
+            self._consensus_totals, self._consensus_limit = {}, 0.0
         self._peers[peer] = (total + fraction * displacement, distance)
         if len(self._peers) > _MAX_REMEMBERED_PEERS:
             del self._peers[next(iter(self._peers))]
         return fraction
+
+    def has_exhausted_budget(self, peer: int) -> bool:
+        return self._consensus_totals.get(peer, 0) > _CONSENSUS_BUDGET * self._consensus_limit
 
 
 class ModelSpread:
