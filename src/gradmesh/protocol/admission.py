@@ -19,6 +19,8 @@ from gradmesh.protocol.messages import Generation, ProtocolViolationError, Push,
 
 _SIGNATURE_DOMAIN = "generation"
 _COUNTED_RESET_COUNT = 6
+# A worker that cannot compute a proposer's back-off assumes this many reset intervals.
+_ASSUMED_BACKOFF = 2
 
 
 class GenerationGate:
@@ -26,6 +28,8 @@ class GenerationGate:
 
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
+        # The last generation that this worker could not judge, and its position at the time.
+        self._first_offer = (0, 0)
         self._joined_at = -math.inf
         self._ended_at = math.inf
 
@@ -52,7 +56,7 @@ class GenerationGate:
             return False
         if not context.is_confirmed("generation", generation.number, now) and not (
             generation.number == current_number + 1
-            and self._is_history_complete()
+            and (self._is_history_complete() or self._has_waited_for(generation))
             and self._may_propose(proposer, now)
         ):
             return False
@@ -101,6 +105,14 @@ class GenerationGate:
         history = self._context.state.ledger.accounts.history
         recent = [generation.number for generation, _ in history[-_COUNTED_RESET_COUNT:]]
         return recent[-1] - recent[0] == len(recent) - 1
+
+    def _has_waited_for(self, generation: Generation) -> bool:
+        """Never following would isolate a proposer whose peers all have gaps in their history."""
+        context, position = self._context, self._context.state.progress.position
+        if self._first_offer[0] != generation.number:
+            self._first_offer = (generation.number, position)
+        delay = _ASSUMED_BACKOFF * context.settings.generations.reset_interval_rounds
+        return position >= min(self._first_offer[1] + delay, context.settings.rounds)
 
     def _join(self, generation: Generation, now: float) -> None:
         self._context.delivery.join_generation(generation)
