@@ -44,7 +44,7 @@ TOPOLOGIES = {
     "star": ({site: [site, 0] for site in SITES}, True),
     "chain": ({site: [site, max(site - 1, 0)] for site in SITES}, True),
 }
-NOISE_DIMENSION = 2048
+NOISE_DIMENSION = 4096
 NOISE_STEP_SIZE = 0.05
 # Workers of a large cluster join over the first few dozen rounds.
 FIRST_MEASURED_ROUND = 80
@@ -72,14 +72,18 @@ def create_scenario(topology, worker_count, rounds, dimension, create_worker_sol
 
 
 class NoisySolver:
-    """Gradient descent on `|x|**2 / 2`, with unit noise in the gradients of `noisy_rounds`."""
+    """Gradient descent on `|x|**2 / 2`, with unit noise in one half of the coordinates.
+
+    That is the first half in `noisy_rounds`, and else the second, so that the gradient's norm stays
+    the same and the influence limits see no sudden change.
+    """
 
     def __init__(self, noisy_rounds, index):
         self._noisy_rounds, self._rng = noisy_rounds, np.random.default_rng(index)
 
     def run_steps(self, task):
         noise = self._rng.standard_normal(NOISE_DIMENSION, np.float32)
-        noise *= task.schedule_round in self._noisy_rounds
+        noise.reshape(2, -1)[int(task.schedule_round in self._noisy_rounds)] = 0
         return QuadraticSolver(noise, NOISE_STEP_SIZE).run_steps(task)
 
 
@@ -106,7 +110,7 @@ def measure_node_counts(topology, worker_count, rounds):
         measure_applied_weights(
             traces, scenario.settings.tracking, FIRST_MEASURED_ROUND
         ).effective_node_count,
-        1 / (len(noisy_rounds) * np.mean(average**2)),
+        1 / (len(noisy_rounds) * np.mean(average[: NOISE_DIMENSION // 2] ** 2)),
     )
 
 
