@@ -26,6 +26,11 @@ encode. Parquet and compressed files fail to decode when truncated. Plain CSV do
 the start of `0,2001`. So a new CSV file must end with a line break. A writer that pauses at the end
 of a line still passes; its rows are valid, and the file is replaced when it changes.
 
+Fuzzing the scanner with 2,300 damaged files found one escape: Arrow reads a Parquet string that is
+not UTF-8, and a later kernel raised an exception that would have ended the scanner's thread (13 of
+1,500 Parquet files). The reader now validates each chunk. A third of the damaged Parquet files were
+accepted, because they had no page checksums.
+
 ## Prefetching
 
 A thread loads the next window, and another the next segment. The prefetch starts at the second use

@@ -130,3 +130,10 @@ def test_prediction_needs_every_feature_but_no_label(write_file, fit_encoding):
         read_all(path, encoding)
     with pytest.raises(InputError, match="'amount', data row 1: the value is not a number"):
         read_all(write_file("comma.csv", CLEAN.replace("1.5", '"1,5"')), encoding)
+
+
+def test_parquet_string_that_is_not_utf8_is_rejected(write_file, fit_encoding):
+    path = write_file("a.parquet", {"key": ["a", "secret"], "label": [0, 1]}, compression="none")
+    path.write_bytes(path.read_bytes().replace(b"secret", b"secre\xff"))
+    with pytest.raises(InputError, match=r"a\.parquet: the file is corrupt"):
+        fit_encoding(path)

@@ -79,6 +79,8 @@ def _read_parquet(
             columns=[header[index] for index in indices.values()],
             use_threads=False,
         ):
+            # Arrow's reader does not check that strings are UTF-8, and later kernels would raise.
+            batch.validate(full=True)
             yield {name: _simplify_type(batch[header[index]]) for name, index in indices.items()}
 
 
