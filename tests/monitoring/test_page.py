@@ -47,6 +47,12 @@ def test_the_page_names_stragglers_restricted_workers_and_a_failed_audit():
     assert page.count_tags("loss", "polyline") == page.count_tags("disagreement", "polyline") == 2
 
 
+def test_an_earlier_alarm_is_shown_beside_a_passed_audit():
+    samples = [create_sample(8, verdict="failed"), create_sample(16)]
+    assert "earlier alarm" in render_report(create_source(samples=samples))
+    assert "earlier alarm" not in render_report(create_source(samples=samples[1:]))
+
+
 def test_a_site_name_stays_text():
     page, plain_page = (
         Page(render_report(create_source(MARKUP))),
