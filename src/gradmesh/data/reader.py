@@ -16,6 +16,7 @@ from gradmesh.data.encoding import (
     FeatureEncoding,
 )
 from gradmesh.data.files import read_chunks
+from gradmesh.data.read_ahead import read_ahead
 from gradmesh.data.shards import list_files
 
 
@@ -23,8 +24,8 @@ def iterate_batches(
     path: Path, encoding: FeatureEncoding, *, with_labels: bool = True
 ) -> Iterator[Batch]:
     """Yield the rows of the file or directory `path` in order, in non-empty batches."""
-    for file in list_files(path):
-        yield from encode_file(file, encoding, with_labels=with_labels)
+    chunks = _read_path(path, _list_columns(encoding, with_labels=with_labels))
+    return read_ahead(_encode_chunk(chunk, encoding, with_labels=with_labels) for chunk in chunks)
 
 
 def read_all(path: Path, encoding: FeatureEncoding) -> Batch:
@@ -45,7 +46,7 @@ def encode_file(
     row_groups: Sequence[int] | None = None,
 ) -> Iterator[Batch]:
     """Yield the encoded rows of one file, or of some of its Parquet `row_groups`."""
-    names = encoding.get_column_names() + ([normalize_name(encoding.label)] if with_labels else [])
+    names = _list_columns(encoding, with_labels=with_labels)
     for chunk in read_chunks(file, ColumnSelection(names), row_groups):
         yield _encode_chunk(chunk, encoding, with_labels=with_labels)
 
@@ -55,10 +56,19 @@ def iterate_batches_with_column(
 ) -> Iterator[tuple[Batch, Column]]:
     """Yield each labelled batch of `path` with its rows' values in another column."""
     name = normalize_name(column_name)
-    names = dict.fromkeys([*encoding.get_column_names(), normalize_name(encoding.label), name])
-    for file in list_files(path):
-        for chunk in read_chunks(file, ColumnSelection(list(names))):
-            yield _encode_chunk(chunk, encoding, with_labels=True), chunk[name]
+    chunks = _read_path(path, [*_list_columns(encoding, with_labels=True), name])
+    return read_ahead(
+        (_encode_chunk(chunk, encoding, with_labels=True), chunk[name]) for chunk in chunks
+    )
+
+
+def _list_columns(encoding: FeatureEncoding, *, with_labels: bool) -> list[str]:
+    return encoding.get_column_names() + ([normalize_name(encoding.label)] if with_labels else [])
+
+
+def _read_path(path: Path, names: list[str]) -> Iterator[dict[str, Column]]:
+    selection = ColumnSelection(dict.fromkeys(names))
+    return read_ahead(chunk for file in list_files(path) for chunk in read_chunks(file, selection))
 
 
 def _encode_chunk(

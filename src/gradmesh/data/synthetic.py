@@ -8,6 +8,7 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from gradmesh.data.read_ahead import read_ahead
 from gradmesh.data.transactions import TransactionModel
 from gradmesh.errors import InputError
 
@@ -118,5 +119,6 @@ def _write_rows(
     writer_type = pq.ParquetWriter if path.suffix == ".parquet" else arrow_csv.CSVWriter
     with writer_type(str(path), first_chunk.schema) as writer:
         writer.write_table(first_chunk)
-        for start in range(_CHUNK_ROW_COUNT, row_count, _CHUNK_ROW_COUNT):
-            writer.write_table(sample_chunk(start))
+        starts = range(_CHUNK_ROW_COUNT, row_count, _CHUNK_ROW_COUNT)
+        for chunk in read_ahead(map(sample_chunk, starts)):
+            writer.write_table(chunk)

@@ -1,6 +1,7 @@
 """Streaming prediction and evaluation."""
 
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -30,7 +31,9 @@ def predict_file(
     check_output_path(output_path, model_path, data_path)
     model = load_model(model_path, trusted_factory)
     is_csv = output_path.suffix.lower() == ".csv"
-    writer_type = pyarrow.csv.CSVWriter if is_csv else pyarrow.parquet.ParquetWriter
+    # Scores are nearly all distinct, so a dictionary would only cost time.
+    parquet_writer = partial(pyarrow.parquet.ParquetWriter, use_dictionary=False)
+    writer_type = pyarrow.csv.CSVWriter if is_csv else parquet_writer
     row_count = 0
     with open_output_file(output_path) as stream, writer_type(stream, _SCORE_SCHEMA) as writer:
         for batch in iterate_batches(data_path, model.encoding, with_labels=False):
