@@ -102,7 +102,9 @@ def soak_processes(seconds, samples):
 def run_benchmark():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("mode", choices=("simulator", "processes"))
-    parser.add_argument("--rounds", type=int, default=1_020_000, help="workers skip about 1% of them")
+    parser.add_argument(
+        "--rounds", type=int, default=1_020_000, help="workers skip about 1% of them"
+    )
     parser.add_argument("--seconds", type=float, default=3600)
     arguments, samples = parser.parse_args(), []
     if arguments.mode == "simulator":

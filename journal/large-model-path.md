@@ -82,7 +82,7 @@ their defaults were tuned for. Weights stay within 2% when step counts differ 16
 
 **Early finishers.** A run on paced links sent 104 MB a round. The likely cause was that workers
 past their last round averaged without pause against those still training. With a large model they
-now wait until the cluster clock has reached the end. AFTER_EARLY
+now wait until the cluster clock has reached the end. A second run then sent 73 MB a round.
 
 **Cross-site cap.** Pushes and pulls have a token bucket each, because in a shared one the push,
 which comes first in a round, would starve the pull. A skipped push leaves its mass in the tracker,
