@@ -38,7 +38,9 @@ the function names.
 
 ## What the tests do not show
 
-- The upgrade test restarts the same release, because there is only one.
+- The upgrade test restarts the same release, because there is only one. By hand I upgraded six
+  one-worker sites on loopback, one of them outbound-only, between two commits with different protocol
+  code, and renewed their certificates halfway: no reset, a passing audit, and weights within 1e-6.
 - The large-message test moves 80 MB through the real transport, but not through two real cores. That
   a retransmitted push is applied once is tested with small models. `benchmarks/large_model.py`
   runs the real 40M state and measures memory.
