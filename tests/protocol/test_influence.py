@@ -84,9 +84,17 @@ def test_honest_workers_keep_equal_weights_and_are_not_accused(topology):
         (faults.ForgedShare(scale=0.05, **ATTACK), "false_statement"),
         (faults.ForgedShare(scale=0.05, concealment="all_links", **ATTACK), "false_statement"),
         (faults.ForgedShare(scale=0.05, concealment="silence", **ATTACK), "withheld_statement"),
+        (faults.ForgedShare(scale=0.05, concealment="unknown_link", **ATTACK), "false_statement"),
         (faults.FalseWeight(**ATTACK), "false_statement"),
     ],
-    ids=["scale", "forged", "forged_blames_links", "forged_silent", "false_weight"],
+    ids=[
+        "scale",
+        "forged",
+        "forged_blames_links",
+        "forged_silent",
+        "forged_unknown_link",
+        "false_weight",
+    ],
 )
 def test_attacker_is_quarantined_and_its_influence_removed(attack, reason):
     simulator = run_scenario(create_scenario(attack, rounds=600))

@@ -85,6 +85,9 @@ def find_suspended_workers(settings: ProtocolSettings, state: WorkerState) -> se
 def _compute_backoff(
     settings: ProtocolSettings, state: WorkerState, worker: int | None, *, is_proposer: bool = False
 ) -> int:
+    if worker is None:
+        # A remainder without a culprit changes the objective for as long as it stays.
+        return 1
     memory_rounds = _BACKOFF_MEMORY_PERIODS * settings.generations.absence_rounds
     reset_count = sum(
         (generation.worker == worker or (is_proposer and generation.proposer == worker))

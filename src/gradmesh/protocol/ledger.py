@@ -61,6 +61,7 @@ class Ledger:
     Attributes:
         balance_bits: The bit length of the largest balance value, or 0 until a share is applied.
         balance_sketch: The running sum of the sketches of what was added to the balance.
+        pending_sketches: The shares of this generation, since the checkpoint, that may be refunded.
     """
 
     def __init__(self, index: int, balance: FixedVector, accounts: Accounts) -> None:
@@ -70,6 +71,7 @@ class Ledger:
         self._deferred_parts: list[tuple[Buffer, Part]] = []
         self.balance_bits = 0
         self.balance_sketch = compute_sketch(balance)
+        self.pending_sketches: dict[int, Sketch] = {}
         self._last_sketch: tuple[object, Sketch] = (None, Sketch())
         self.accounts = accounts
         self.uncommitted_entries: list[Entry] = []
@@ -124,7 +126,7 @@ class Ledger:
             case PushSent(peer, push):
                 link = self.accounts.outbound.setdefault(peer, OutboundLink())
                 link.pending, link.generation = push, push.generation.number
-                self._credit(peer, push, NEGATED_SHARE)
+                self.pending_sketches[peer] = -self._credit(peer, push, NEGATED_SHARE)
             case PushReceived():
                 self._receive(entry)
             case PushSettled(peer, receipt):
@@ -135,6 +137,7 @@ class Ledger:
                 self.accounts.retired[self.generation.number] = compute_sketch(self.balance)
                 self.accounts.history.append((generation, position))
                 self.accounts.link_digest, self.accounts.link_flows = 0, {}
+                self.pending_sketches.clear()
                 self._balance, self._loan = np.zeros(len(self._balance), np.int64), None
                 self.balance_bits, self.balance_sketch = 0, Sketch()
             case SnapshotTaken():
@@ -168,6 +171,7 @@ class Ledger:
         link = self.accounts.outbound[peer]
         push = link.pending
         assert push is not None and push.sequence == receipt.sequence
+        self.pending_sketches.pop(peer, None)
         refund_sketch = Sketch()
         if receipt.fraction != WHOLE_FRACTION:
             refund_sketch = self._credit(peer, push, get_refunded_part(receipt.fraction))
@@ -194,6 +198,7 @@ class Ledger:
         # A pending push is not refunded, because the previous incarnation may have applied it.
         accounts = self.accounts
         accounts.incarnations[entry.peer] = entry.incarnation
+        self.pending_sketches.pop(entry.peer, None)
         net_inflow = accounts.closed_link_checksum
         generations = []
         if inbound := accounts.inbound.pop(entry.peer, None):

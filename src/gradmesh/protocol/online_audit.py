@@ -69,10 +69,13 @@ class Expectation(NamedTuple):
 
 
 class FailedSnapshot(NamedTuple):
+    """`is_closed` says that the link digests of `workers` cancel."""
+
     snapshot_index: int
     generation: int
     workers: Indexes
     terms: Rows
+    is_closed: bool
 
 
 def create_report(
@@ -220,7 +223,8 @@ class AuditTable(GossipTable):
         error = remainder / max(gradient, 1 / FIXED_POINT_SCALE)
         self._verdict = AuditVerdict("failed", snapshot_index, generation, error, missing_workers)
         self._failed_generation = generation
-        return FailedSnapshot(snapshot_index, generation, workers, terms)
+        is_closed = is_zero is not None and int(terms["link_digest"].sum()) == 0
+        return FailedSnapshot(snapshot_index, generation, workers, terms, is_closed)
 
 
 def _check_exactly(terms: Rows, member_count: int) -> bool | None:

@@ -18,6 +18,7 @@ _SCALE_HISTORY_LENGTH = 6
 # An honest worker that is over the limit at least halves its excess in each of its rounds.
 _REQUIRED_SHRINKAGE = 0.9
 _ADMITTED_GROWTH = 1.2
+_NEW_GENERATION_ROUNDS = 60
 # A worker that keeps up with the clock is accused if its term is overdue for this long.
 _SILENCE_PERIODS = 2
 # Forged rows can move a percentile only if there are many, so a small sample finds them.
@@ -45,6 +46,13 @@ class DeclarationMonitor:
         self._admitted_norms: dict[int, float] = {}
         self._overdue_since: dict[int, tuple[int, float]] = {}
         self.excessive_outflows: dict[int, Projection] = {}
+
+    @property
+    def is_generation_new(self) -> bool:
+        """Whether honest workers may still be pushing their whole gradients."""
+        state = self._context.state
+        age_rounds = state.progress.position - state.ledger.accounts.history[-1][1]
+        return abs(age_rounds) < _NEW_GENERATION_ROUNDS
 
     @property
     def max_outflow_norm(self) -> float:
@@ -137,8 +145,8 @@ class DeclarationMonitor:
         reported = np.setdiff1d(reported, list(self._quarantine.reasons))
         terms = context.audit_table.take(reported)
         gradients = np.nan_to_num(terms["gradient_projection"]).astype(np.float64)
-        self._limiter.scale = InfluenceScale(reported, gradients)
-        self._scales.append(self._limiter.scale)
+        self._scales.append(InfluenceScale(reported, gradients))
+        self._limiter.set_scale(self._scales[-1], is_generation_new=self.is_generation_new)
         self._largest_limit = ACCUSATION_LIMIT * max(map(self._limiter.get_limit, members.tolist()))
 
     def _handle_excess(self, worker: int, outflow: Projection, snapshot_index: int) -> None:

@@ -4,6 +4,8 @@ Mass that a limit holds back stays in the sender's tracker, so the first two onl
 the limit on the gradient changes the objective, and the worker reports it when it does.
 """
 
+import math
+
 import numpy as np
 
 from gradmesh.kernels.vectors import PROJECTION_SIZE
@@ -12,9 +14,14 @@ from gradmesh.protocol.membership import Membership
 from gradmesh.protocol.settings import InfluenceConfig
 
 # Each limit is a multiple of `influence.limit`, the score to which a worker limits its gradient.
-_LINK_LIMIT = 1.0
+_LINK_LIMIT = 0.25
 _OUTFLOW_LIMIT = 1.25
 ACCUSATION_LIMIT = 1.5
+# A link into a gateway, or in a new generation, may carry up to this multiple of that.
+MAX_LINK_LOAD = 4.0
+# The scale for links grows by at most this factor in one snapshot, because an attack that
+# displaces the model makes every honest gradient larger.
+_MAX_LINK_SCALE_GROWTH = 1.1
 # Rounding can make an honest push-sum weight slightly negative, but never less than this.
 MIN_WEIGHT = -0.25
 # The recent flow on a link decays with this time constant.
@@ -38,17 +45,30 @@ class FlowLimiter:
         self._recent_flows: dict[int, tuple[Projection, int]] = {}
         self._largest_gradient_norm = 0.0
         self._mean_clip_factor = 1.0
+        self._link_norm = math.inf
         self.scale: InfluenceScale | None = None
+
+    def set_scale(self, scale: InfluenceScale, *, is_generation_new: bool) -> None:
+        limit = math.inf if is_generation_new else _MAX_LINK_SCALE_GROWTH * self._link_norm
+        self.scale, self._link_norm = scale, min(scale.norm, limit)
 
     def get_limit(self, worker: int) -> float:
         return self._config.limit * self._membership.get_allowance(worker, self._config.allowances)
 
-    def limit_link(self, peer: int, share: Projection, position: int, max_fraction: float) -> float:
-        """Return the fraction of `share` to accept from `peer`, and count that as accepted."""
+    def limit_link(
+        self, peer: int, share: Projection, position: int, load: float, max_fraction: float
+    ) -> float:
+        """Return the fraction of `share` to accept from `peer`, and count that as accepted.
+
+        `load` is the number of workers whose mass the link is expected to carry.
+        """
         flow, updated_at = self._recent_flows.get(peer, (np.zeros(PROJECTION_SIZE), position))
         flow = flow * np.exp(-abs(position - updated_at) / _LINK_MEMORY_ROUNDS)
         if self.scale:
-            fraction = self._fit(flow, share, _LINK_LIMIT * self.get_limit(peer), peer, self.scale)
+            limit = _LINK_LIMIT * self.get_limit(peer) * min(load, MAX_LINK_LOAD)
+            fraction = self._fit(
+                flow, share, limit * self._link_norm / self.scale.norm, peer, self.scale
+            )
         else:
             room = _INITIAL_LINK_LIMIT * self._largest_gradient_norm - float(np.linalg.norm(flow))
             fraction = max(0.0, room) / max(float(np.linalg.norm(share)), 1e-30)

@@ -10,7 +10,7 @@ from gradmesh.protocol.accounts import Incident, IncidentRecorded
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.influence.bulletins import BulletinBoard
 from gradmesh.protocol.influence.declarations import DeclarationMonitor
-from gradmesh.protocol.influence.flow_limits import MIN_WEIGHT, FlowLimiter
+from gradmesh.protocol.influence.flow_limits import MAX_LINK_LOAD, MIN_WEIGHT, FlowLimiter
 from gradmesh.protocol.influence.pull_limits import ModelSpread, PullLimiter
 from gradmesh.protocol.influence.quarantine import Quarantine
 from gradmesh.protocol.influence.statements import StatementChecker
@@ -113,8 +113,15 @@ class InfluenceGuard:
         if total_weight < MIN_WEIGHT or total_weight > len(self._context.membership.members) + 1:
             return 0
         fraction = self._flows.limit_outflow(-own_values[:-1], -share)
+        if pending := self._context.state.ledger.pending_sketches:
+            # The limit must still hold if the pending pushes are refunded.
+            refunded = sum(pending.values(), own).convert_values()
+            fraction = min(fraction, self._flows.limit_outflow(-refunded[:-1], -share))
         position = self._context.state.progress.position
-        return int(WHOLE_FRACTION * self._flows.limit_link(peer, share, position, fraction))
+        load = max(1.0, 1 + own_values[-1], self._context.neighborhood.router.relayed_count)
+        if self._declarations.is_generation_new:
+            load = MAX_LINK_LOAD
+        return int(WHOLE_FRACTION * self._flows.limit_link(peer, share, position, load, fraction))
 
     def limit_own_gradient(self) -> float:
         """Clip the smoothed gradient in place. Return the factor for this round's push fraction."""

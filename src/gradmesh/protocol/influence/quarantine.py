@@ -59,6 +59,9 @@ class Quarantine:
         self._has_changed = True
         context.log("accusation", f"worker {worker}: {reason}", is_warning=True)
 
+    def has_accused(self, accuser: int, worker: int) -> bool:
+        return worker in self._by_accuser.get(accuser, ())
+
     def receive(self, bulletin: Bulletin) -> None:
         accusations = _decode_accusations(bulletin.body)
         self._by_accuser[bulletin.author] = accusations

@@ -2,9 +2,10 @@
 
 Every worker publishes its net inflow on each link at that snapshot. The two ends of a link have
 exactly opposite values, and a worker's values add up to the term that it declared. A worker that
-forged or swallowed mass must therefore contradict either its own term or an honest peer.
+forged or swallowed mass must therefore contradict either its own term or the other end of a link.
 """
 
+import math
 from dataclasses import dataclass
 
 import msgspec
@@ -57,12 +58,19 @@ class StatementChecker:
         self._requested_indexes: set[int] = set()
         self._failed_index = 0
         self._demands: dict[int, _Demand] = {}
+        self._statements: dict[int, Statement] = {}
+        self._comparison_deadline = math.inf
+        self._participants: dict[int, int] = {}
+        self._is_closed = self._has_new_statement = False
 
     def demand_statements(self, failure: FailedSnapshot, now: float) -> None:
         """Expect a statement from each worker whose complete term is in the failed snapshot."""
         position = self._context.state.progress.position
         self._requested_indexes.add(failure.snapshot_index)
         self._failed_index = failure.snapshot_index
+        self._statements, self._is_closed = {}, failure.is_closed
+        incarnations = failure.terms["incarnation"].tolist()
+        self._participants = dict(zip(incarnations, failure.workers.tolist(), strict=True))
         self._demands = {
             worker: _Demand(term, now, position)
             for worker, term in zip(failure.workers.tolist(), failure.terms, strict=True)
@@ -83,6 +91,13 @@ class StatementChecker:
         context, position = self._context, self._context.state.progress.position
         if self._requested_indexes:
             self._publish_statements()
+        if self._has_new_statement:
+            # The honest end of a disputed link needs time to see the statement and to object.
+            self._has_new_statement = False
+            self._comparison_deadline = now + context.limits.liveness_seconds / 2
+        if now >= self._comparison_deadline:
+            self._comparison_deadline = math.inf
+            self._compare_statements(now)
         if not self._demands:
             return
         live = set(context.get_view(now).live_indexes.tolist())
@@ -121,9 +136,33 @@ class StatementChecker:
             demand = self._demands.pop(author, None) if index == self._failed_index else None
             if demand and not _explains_term(statement, demand.term):
                 self._quarantine.accuse(author, "false_statement")
-            elif snapshot := snapshots.get(index):
+                continue
+            if demand:
+                self._statements[author] = statement
+                self._has_new_statement = True
+            if snapshot := snapshots.get(index):
                 self._requested_indexes.add(index)
                 if self._contradicts(statement, snapshot):
+                    self._quarantine.accuse(author, "false_statement")
+
+    def _compare_statements(self, now: float) -> None:
+        """Accuse the authors of link flows that no honest worker is in a position to dispute."""
+        context, has_accused = self._context, self._quarantine.has_accused
+        has_had_time = context.heartbeats.updated_at > now - context.limits.liveness_seconds / 4
+        for author, statement in self._statements.items():
+            for incarnation, flow in statement.link_flows.items():
+                peer = self._participants.get(incarnation)
+                if peer is None or peer == author:
+                    # In a closed snapshot, all mass moved between the workers that have terms.
+                    is_false = flow != 0 and self._is_closed
+                elif (other := self._statements.get(peer)) and has_had_time[[author, peer]].all():
+                    is_false = (
+                        flow + other.link_flows.get(statement.incarnation, 0)
+                    ) & MASK_64 != 0
+                    is_false &= not (has_accused(author, peer) or has_accused(peer, author))
+                else:
+                    is_false = False
+                if is_false:
                     self._quarantine.accuse(author, "false_statement")
 
     def _contradicts(self, statement: Statement, snapshot: Snapshot) -> bool:
