@@ -52,10 +52,12 @@ class InfluenceGuard:
     def update(self, now: float, *, is_forced: bool) -> bool:
         """Check new audit terms and accusations. Return whether a reset may have become due."""
         context, position = self._context, self._context.state.progress.position
-        if abs(position - self._updated_at_position) < _UPDATE_INTERVAL_ROUNDS and not is_forced:
+        has_new_terms = self._audit_revision != context.audit_table.revision
+        # The position stands still after the last round, while the last snapshot completes.
+        is_due = is_forced or (has_new_terms and position == context.settings.rounds)
+        if abs(position - self._updated_at_position) < _UPDATE_INTERVAL_ROUNDS and not is_due:
             return False
         self._updated_at_position = position
-        has_new_terms = self._audit_revision != context.audit_table.revision
         self._audit_revision = context.audit_table.revision
         failure = self._check_audit(now) if has_new_terms or is_forced else None
         if not self.is_enabled:
