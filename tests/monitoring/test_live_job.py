@@ -67,6 +67,18 @@ def test_a_deployed_job_is_visible_from_any_worker(workspace):
     assert len(create_page(workspace, "state/2").get_rows("workers")) == 3
 
 
+def test_the_report_of_a_running_run_asks_its_workers(workspace):
+    workspace.create_weight_job([2] * 2, ENDLESS_ROUNDS)
+    workspace.set_step_seconds(0.002)
+    launcher = workspace.start(*TRAIN)
+    workspace.wait_for_round(30)
+    page = create_page(workspace, "run")
+    workspace.run("stop", "run")
+    workspace.finish(launcher, exit_code=1)
+    assert "histories of 2 and the traces of 2 of 2" in page.get_text(None)
+    assert "online audit" in page.get_text("audit")
+
+
 def test_the_report_of_a_finished_run_finds_the_slow_worker(workspace):
     workspace.create_weight_job([2] * 4, rounds=300)
     workspace.set_step_seconds(0.002)

@@ -207,6 +207,8 @@ class WorkerDriver:
         if self._membership_version != self.components.membership.version:
             self._disconnect_revoked_peers()
         if core.is_done:
+            # The file must exist before queries fail, or a report would find neither.
+            self.components.history_recorder.write_history()
             self._outcome.set_result(None)
             return
         if task := core.start_round(now):

@@ -166,7 +166,6 @@ def run_solver(
                 "start", f"step {state.progress.step_index}, job {manifest.job_id}"
             )
             uvloop.run(_drive_core(components, create_driver))
-            components.history_recorder.write_history()
         except Exception as error:
             event_log.write_event("error", f"{type(error).__name__}: {error}", logging.ERROR)
             raise
