@@ -87,3 +87,40 @@ and all of the run. "After" has the mixing weight of 0.25 in the tiers too, whic
 
 So a small job is up to 2% worse early on and up to 0.2% worse at the end. Such a job is limited by
 its data rather than by gradient noise, and gains nothing from the higher node count.
+
+## At 900 workers
+
+[docs/scaling.md](../docs/scaling.md) has the current figures (commit `525bf43`). Two earlier runs misled:
+
+- With the first rounds included, six open sites gave 0.67, 0.64 and **0.55** n at 100, 300 and 900
+  workers (commit `b158e01`). A cluster of 1,000 takes about 40 rounds to join, and the workers that
+  start first count far more. The benchmark now measures from round 80.
+- With the influence limits, the star gave **0.04** n at 900 workers (commit `b330f76`). The benchmark
+  switched its noise on after 80 rounds of zero gradients, from which the limits had been derived. A
+  constant norm gave 0.82 n at 100 workers, against 0.29. A real job whose gradients all grow suddenly
+  would presumably lose its speedup in the same way until the next audit snapshot.
+
+## The rotating-hub baseline
+
+I expected hubs to gain nothing from more workers, and did not get that. Excess loss at the best of
+five learning rates (commit `b158e01`):
+
+| Schedule | Planned `n_eff` at 100, 900 | Excess loss at 100 | At 900 |
+|---|---|---|---|
+| gradmesh routing | 81, 781 | 2.7e-4 | 3.8e-5 |
+| Hubs that change every 60 rounds | 31, 88 | 3.6e-4 | 7.9e-5 |
+| Hubs that change every 12 rounds | 14, 18 | 5.6e-4 | 1.3e-4 |
+
+The lockstep calculation shows the cap, but the real core is far better than it predicts. A likely
+cause, not checked: workers are up to 20 rounds apart on the clock, so hubs take over gradually.
+
+## 1,000 processes
+
+Measured on commit `d07d41d`; docs/scaling.md has the table. Nothing was optimized afterward.
+
+- A round costs 5.2 ms of CPU at 100 workers, so 32 cores cannot reach 10,000 a second at any size.
+- A simulator profile at 1,000 workers against 100 gave 2.7 against 1.8 ms a round. The largest
+  increases were `measure_absences` (110 against 4 us), `compute_view` (146 against 51 us) and routing
+  (82 against 25 us).
+- A worker in a job of six already has 25.1 MiB of private memory. Arrow's system allocator gave 22.3,
+  one malloc arena 24.4, and both 21.7. That is not enough to bring 37.5 MiB under 24.5.
