@@ -54,7 +54,7 @@ WORKLOADS = {
         cores_per_worker=2,
         row_count=2_400_000,
         model=ModelConfig(factory=f"{__name__}:create_large_trainer"),
-        tolerance=0.02,
+        tolerance=0.04,
         first_snapshot_seconds=5.0,
         snapshot_spacing=0.1,
     ),

@@ -4,13 +4,14 @@ import os
 
 import torch
 import torch.distributed as dist
-from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
+from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
 
 from benchmarks.peers.learner import ShardLearner
 from benchmarks.peers.trial import Worker
 
 RESTARTS_ALL_WORKERS = True
+_MAX_GATHERED_VALUES = 50_000
 _CHECKPOINT_COUNT = {"small": 20, "large": 5}
 
 
@@ -26,8 +27,7 @@ def run_worker(worker: Worker) -> None:
         module = DistributedDataParallel(
             learner.module, gradient_as_bucket_view=True, init_sync=False
         )
-        if trial.system == "ddp-fp16":
-            module.register_comm_hook(None, fp16_compress_hook)
+        module.register_comm_hook(trial.system == "ddp-fp16", _average_bucket)
     worker.wait_for_start()
     checkpoint_rounds = max(
         1, settings.round_count // _CHECKPOINT_COUNT[trial.dataset.workload_name]
@@ -36,13 +36,35 @@ def run_worker(worker: Worker) -> None:
         for offset in range(settings.period):
             learner.run_step(round_index * settings.period + offset, module)
         if module is None:
-            # One all-reduce in place saves the two copies that PeriodicModelAverager makes.
-            dist.all_reduce(torch.from_numpy(learner.get_vector()).div_(trial.worker_count))
+            # Averaging in place saves the two copies that PeriodicModelAverager makes.
+            _average_tensor(torch.from_numpy(learner.get_vector())).wait()
         is_final = round_index + 1 == settings.round_count
         learner.record_model(is_final=is_final)
         if trial.has_faults and worker.index == 0 and (round_index + 1) % checkpoint_rounds == 0:
             _save_checkpoint(learner, round_index + 1)
     dist.barrier()
+
+
+def _average_tensor(tensor: torch.Tensor) -> Future[torch.Tensor]:
+    """Average in place. gloo's ring takes 2 * (workers - 1) hops, so a small tensor takes two."""
+    count, is_root = dist.get_world_size(), dist.get_rank() == 0
+    if tensor.numel() > _MAX_GATHERED_VALUES:
+        work = dist.all_reduce(tensor.div_(count), async_op=True)
+        return work.get_future().then(lambda future: future.value()[0])
+    parts = [torch.empty_like(tensor) for _ in range(count)] if is_root else None
+    dist.gather(tensor, parts, dst=0)
+    dist.scatter(tensor, [torch.stack(parts).mean(dim=0)] * count if is_root else None, src=0)
+    future = Future()
+    future.set_result(tensor)
+    return future
+
+
+def _average_bucket(is_compressed: bool, bucket: dist.GradBucket) -> Future[torch.Tensor]:
+    """PyTorch's own fp16 hook fails on a sparse gradient, which is sent uncompressed here."""
+    buffer = bucket.buffer()
+    if buffer.is_sparse or not is_compressed:
+        return _average_tensor(buffer)
+    return _average_tensor(buffer.half()).then(lambda future: buffer.copy_(future.value()))
 
 
 def _save_checkpoint(learner: ShardLearner, round_count: int) -> None:

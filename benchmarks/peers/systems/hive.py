@@ -67,6 +67,7 @@ def run_worker(worker: Worker) -> None:
             final_epoch_count += position >= settings.steps
         # A worker whose peers have left would wait for them until its timeouts expire.
         if final_epoch_count == 2 or position > 1.5 * settings.steps + 3000:
+            learner.record_model(is_final=True)
             return
 
 
