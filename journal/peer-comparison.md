@@ -1,0 +1,67 @@
+# Time to a target loss, beside the peers
+
+The goals were 3x the best peer under faults, 2x over slow links, and parity on loopback. **None is met.**
+`benchmarks/peers/README.md` has the method and the results on the reporting seeds.
+
+## Tuning (seed 100, single runs, two trials at a time on 16 cores each)
+
+The search is local, with moves of 1.5x to 10x. Learning rate, batch size, steps and period:
+
+| Small model | Trials | Best trial | Seconds | Margin |
+| --- | --- | --- | --- | --- |
+| gradmesh, loopback | 11 | 0.06, 512, 762, 4 | 1.00 | 0.22% |
+| gradmesh-torch, loopback | 12 | 0.03, 1024, 711, 8 | 1.40 | 0.05% |
+| Local SGD (ring), loopback | 15 | 0.06, 1024, 600, 16 | 1.55 | 0.18% |
+| DDP (ring), loopback | 9 | 0.12, 4096, 150, 1 | 1.58 | 0.73% |
+| Flower, loopback | 12 | 0.06, 2048, 800, 32 | 1.70 | 0.40% |
+| gradmesh, wan | 6 | 0.06, 512, 1600, 8 | 2.38 | 0.12% |
+| gradmesh-torch, wan | 5 | 0.06, 1024, 1067, 8 | 2.26 | 0.12% |
+| Flower, wan | 8 | 0.06, 2048, 800, 32 | 2.79 | 0.40% |
+| Local SGD (ring), wan | 1 | 0.06, 1024, 600, 16 | 47.6 | 0.18% |
+
+Where a neighboring setting had a larger margin, `settings.toml` has that one. The fault scenario reuses
+the loopback settings, with gradmesh's longer first trial. For the large model, local SGD had two trials
+(13.6 s at 512 steps and a period of 64), and gradmesh had no completed trial.
+
+## What changed the comparison
+
+- **The peers' collective.** gloo's ring takes 30 hops for 16 workers: 1.6 s for each all-reduce at 50 ms.
+  Gather and scatter took local SGD from 47.6 s to 2.6 s over slow links (with a period of 32 instead of 16,
+  on other seeds) and DDP from 1.58 s to 0.69 s on loopback. Against the stock ring we would have reported
+  a gain of 20x that was only the peer's handicap.
+- **Warm restarts.** All systems restart by fork. With `torchrun`, DDP would lose several more seconds to
+  imports, which says nothing about the algorithms.
+- **The large target.** Central training for 2,000 steps of 1,024 rows overfitted (0.0960), and DDP beat it by
+  2% in 400 steps. The reference is now that shorter run. The tolerance went from 2% to 4%, which keeps the
+  target where the tuning had it.
+
+## What limits gradmesh
+
+Measured:
+
+- It needs 5 times DDP's steps (762 of 512 rows against 150 of 4,096), and DDP crosses the target
+  at about 40% of its run, with a margin of 0.6% to spare.
+- Under faults and over slow links it ends 0.1% to 1.5% above the target, with settings that had margins
+  of 0.5% (without faults) and 0.27% on the tuning seed. That is lost accuracy, and not only lost time.
+- Over slow links it first stayed below the target at 2.4 s and published its final model at 8 s.
+- The large model's 32 rounds did not finish in 130 s under faults, although a round computes for 0.5 s.
+  The exchange and the log are dense, while the peers touch only the rows of a minibatch between averages.
+
+Not tested:
+
+- A run lasts about a second, so the 2 s liveness timeout and the influence limits act on a schedule of
+  200 rounds, during most of which the trackers are still converging. A restarted or cut-off worker
+  misses a large share of them, and the clock does not wait.
+- The main branch changed between tuning and reporting, so the seeds may not be the only difference.
+
+Runs of hours, with many faults, would favor a system that does not stall. This benchmark does not show that.
+
+## Wrong guesses and failures
+
+- A tuning margin of 0.1% was too small. Seed 1 is harder by 0.3% to 0.5% for every system that averages
+  periodically. Next time require 0.5%, tune under faults, and lengthen a run that misses.
+- PyTorch's fp16 hook fails on a sparse bucket, so the benchmark has its own.
+- hivemind's worst worker ended 160% to 200% above the target with 0.3 s of matchmaking, and its log showed
+  groups that never formed. One run with 1.5 s, on an overloaded machine, left a worker without a
+  usable model. This is probably the configuration, so it is no result.
+- Killing the benchmark left its process groups running. They now exit with their parent.
