@@ -74,7 +74,7 @@ def run_job(job_path, name):
         job_path, run.path, faults_path, listener=recorder, create_observer=create_observer
     )
     history = check_history([history_directory], expect_delivery=name != "5% gone")
-    local_steps = read_manifest(run.kits_directory).job.training.local_steps
+    local_steps = read_manifest(run.kits_directory).job.training.min_local_steps
     return report, recorder.measure_step_rate() / local_steps, history
 
 

@@ -18,8 +18,10 @@ from gradmesh.protocol.membership import Membership
 from gradmesh.protocol.routing import Router
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.state import create_state
+from gradmesh.protocol.tags import Tagger
 from gradmesh.testing.quadratic import create_topology
 from gradmesh.testing.scenario import decode_amendment
+from gradmesh.testing.signer import KeyedHashSigner
 
 COMPACTION_RATIO = 8
 REPETITION_COUNT = 3
@@ -31,10 +33,12 @@ class RebasedEndpoint:
 
     def __init__(self, index, parameter_count):
         state = create_state("benchmark", index, np.zeros(parameter_count, np.float32))
-        self._ledger, self._delivery = state.ledger, Delivery(state)
+        self._ledger = state.ledger
+        self._delivery = Delivery(state, Tagger(KeyedHashSigner(index)))
         self.balance = state.ledger.balance
 
     def push_share(self, peer, share):
+        self._delivery.identify_peer(peer, peer + 1)
         if not self._delivery.has_pending_push(peer):
             self._delivery.log_push(peer, share)
 
@@ -51,6 +55,7 @@ class RebasedEndpoint:
                 yield target, push
 
     def receive_message(self, peer, push):
+        self._delivery.identify_peer(peer, peer + 1)
         self._delivery.receive_push(peer, push)
 
     def get_receipt(self, peer):

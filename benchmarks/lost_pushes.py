@@ -20,7 +20,7 @@ from gradmesh.protocol.actions import Send
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.delivery import Delivery
 from gradmesh.protocol.messages import Receipt, Request
-from gradmesh.protocol.settings import NetworkConfig, ProtocolSettings
+from gradmesh.protocol.settings import InfluenceConfig, NetworkConfig, ProtocolSettings
 from gradmesh.testing.faults import FaultPlan, MessageFaults
 from gradmesh.testing.quadratic import QuadraticSolver, create_topology
 from gradmesh.testing.scenario import Scenario, Timing
@@ -53,11 +53,14 @@ class CountingCore(WorkerCore):
 class PlainDelivery(Delivery):
     """Neither deduplicates nor retransmits."""
 
-    def receive_push(self, peer, push):
+    def receive_push(self, peer, push, select_fraction):
         self._ledger.record(PushReceived(peer, push, WHOLE_FRACTION))
 
     def receive_receipt(self, peer, receipt):
         """The push was settled when it was sent."""
+
+    def join_snapshot(self, snapshot_index):
+        """The audit and the influence limits need real receipts, so plain pushes have neither."""
 
     def settle_sent_pushes(self):
         for peer, push in list(self.durable.pushes.items()):
@@ -67,7 +70,7 @@ class PlainDelivery(Delivery):
 class PlainCore(CountingCore):
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self._context.delivery = PlainDelivery(self._context.state)
+        self._context.delivery = PlainDelivery(self._context.state, self._context.tagger)
 
     def handle_commit(self, now):
         super().handle_commit(now)
@@ -92,7 +95,8 @@ def run_variant(worker_count, round_count, name):
     centers = np.random.default_rng(0).normal(1, 1, (worker_count, 8))
     optimum = centers.mean(axis=0)
     # The job is longer than the measurement, which therefore excludes the consensus phase.
-    settings = ProtocolSettings(rounds=2 * round_count, network=NETWORK)
+    influence = InfluenceConfig(enabled=core_type is not PlainCore)
+    settings = ProtocolSettings(rounds=2 * round_count, network=NETWORK, influence=influence)
     simulator = Simulator(
         Scenario(
             settings,
