@@ -4,8 +4,8 @@
 
 The audit reads the state that the protocol wrote, with the protocol's own code, and it only adds up
 mass. It cannot see the order of a send and a sync, or a round number. The checker records what each
-process wrote, synced, sent and published, and tests that record. It was written by a helper that
-did not write the protocol. A test asserts that it imports nothing from `protocol`, `kernels` or
+process wrote, synced, sent and published, and tests that record. It was written independently of
+the protocol. A test asserts that it imports nothing from `protocol`, `kernels` or
 `audit`.
 
 ## What is promised, and what checks it

@@ -106,7 +106,6 @@ class Launcher:
         self._restarts: dict[int, _Restart] = {}
         self._finished_count = 0
         self._give_up_time = math.inf
-        self.restart_count = 0
 
     def run(self) -> None:
         """Return when every worker that can finish has. No worker outlives this call."""
@@ -211,7 +210,6 @@ class Launcher:
                 f"{self._read_output(index)}"
             )
         if exit_code != 0 or not row["is_finished"]:
-            self.restart_count += 1
             self._listener.show_event(f"worker {index} {cause} at round {row['round']}")
         delay = min(_FIRST_RESTART_SECONDS * 2**restart.failure_count, _MAX_RESTART_SECONDS)
         restart.step_index, restart.earliest_time = None, time.monotonic() + delay
