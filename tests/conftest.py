@@ -1,4 +1,5 @@
 import os
+import signal
 
 # OpenBLAS reads this when NumPy is first imported. Its threads would slow parallel tests down.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -8,6 +9,14 @@ import pytest
 pytest.register_assert_rewrite("tests.runtime.workspace")
 
 from tests.runtime.workspace import Workspace  # noqa: E402
+
+# A shell starts background jobs with SIGINT ignored, and commands under test would inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def pytest_xdist_auto_num_workers():
+    """Count the usable cores. With psutil installed, xdist would count those of the machine."""
+    return len(os.sched_getaffinity(0))
 
 
 @pytest.fixture
