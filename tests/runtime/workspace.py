@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
+from multiprocessing.connection import wait
 from pathlib import Path
 
 import numpy as np
@@ -16,7 +17,6 @@ import safetensors.numpy
 
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.runtime.status import get_job_status
-from gradmesh.runtime.stop import send_signal
 
 TRAIN = ("train", "job.toml", "--output-directory", "run")
 TIMEOUT_SECONDS = 180
@@ -145,10 +145,19 @@ class Workspace:
         return [pid for pid in pids if pid != os.getpid()]
 
     def kill_everything(self):
+        """Return once the kernel has released the ports and the locks of every process.
+
+        A dying process loses its working directory earlier, so `find_pids` cannot tell that.
+        """
         while pids := self.find_pids():
+            descriptors = []
             for pid in pids:
-                send_signal(pid, signal.SIGKILL)
-            time.sleep(0.01)
+                with suppress(ProcessLookupError):
+                    descriptors.append(os.pidfd_open(pid))
+                    os.kill(pid, signal.SIGKILL)
+            for descriptor in descriptors:
+                assert wait([descriptor], TIMEOUT_SECONDS), "a process survived SIGKILL"
+                os.close(descriptor)
 
     def close(self):
         # The fork server of a killed launcher exits by itself.
