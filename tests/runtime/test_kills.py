@@ -39,7 +39,9 @@ class RoundWatcher:
 @pytest.mark.parametrize("seed", range(3))
 def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(workspace, seed):
     rng, watcher = random.Random(seed), RoundWatcher(workspace)
-    workspace.create_weight_job([2] * 5, rounds=1500, tables="[network]\noutbound_only = [4]")
+    # A restart may take any number of rounds, and the weights recover only from an early reset.
+    tables = f"[generations]\nabsence_rounds = {ENDLESS_ROUNDS}\n[network]\noutbound_only = [4]"
+    workspace.create_weight_job([2] * 5, rounds=1500, tables=tables)
     workspace.set_step_seconds(0.001)
     launcher = workspace.start(*TRAIN, "--json")
     victims = rng.sample(["worker", "worker", "launcher", "everything", "everything"], 5)
@@ -66,7 +68,8 @@ def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(workspace,
 
     assert (report["audit"]["verdict"], report["audit"]["relative_error"]) == ("passed", 0)
     assert {(w.state, w.round) for w in watcher.check_workers()} == {("finished", 1500)}
-    np.testing.assert_allclose(workspace.read_weights(), 1 / 5, rtol=0.02)
+    assert report["resets"] == []
+    np.testing.assert_allclose(workspace.read_weights(), 1 / 5, rtol=0.002)
 
 
 def test_workers_outlive_the_launcher_and_the_next_one_adopts_them(workspace):
