@@ -81,8 +81,13 @@ def soak_processes(seconds, samples):
         )
         faults_path = job_path.with_name("faults.toml")
         faults_path.write_text(format_faults(PROCESS_ROUNDS))
-        with start_training(job_path, "--faults", faults_path) as (run, _):
-            start, rows = time.monotonic(), run.process_table.rows[:PROCESS_COUNT]
+        with start_training(job_path, "--faults", faults_path) as (run, wait_until):
+            rows = run.process_table.rows[:PROCESS_COUNT]
+            # A sample cannot read a process that is being killed.
+            wait_until(
+                lambda: rows["round"].max() > KILL_ROUND and not run.process_table.find_pid(0)
+            )
+            start = time.monotonic()
             for index in range(1, SAMPLE_COUNT + 1):
                 time.sleep(max(0, start + seconds * index / SAMPLE_COUNT - time.monotonic()))
                 pids = find_pids(run, PROCESS_COUNT)
