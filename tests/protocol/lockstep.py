@@ -55,13 +55,13 @@ class LockstepCluster:
     def exchange_messages(self):
         delivered = []
         for _ in range(MAX_HOP_COUNT):
-            messages = [m for index in range(len(self.cores)) for m in self._drain(index)]
+            messages = [m for index in range(len(self.cores)) for m in self._drain_actions(index)]
             for sender, receiver, message in messages:
                 self.cores[receiver].handle_message(sender, message, self.now)
             delivered += messages
         return delivered
 
-    def _drain(self, index):
+    def _drain_actions(self, index):
         core = self.cores[index]
         while actions := core.poll(self.now):
             for action in actions:

@@ -64,7 +64,7 @@ def audit_states(states: Mapping[int, WorkerState], member_indexes: Collection[i
     }
     if report.passed or not quarantined:
         return report
-    # The others exchange no mass with a quarantined worker, whatever its own books say.
+    # The others exchange no mass with a quarantined worker, whatever its own ledger records.
     report = _audit_members(states, set(member_indexes) - quarantined)
     return replace(report, quarantined_workers=tuple(sorted(quarantined)))
 

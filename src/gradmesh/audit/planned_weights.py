@@ -39,7 +39,7 @@ def scale_directions(period: Sequence[PlannedRound], relayed_counts: Values) -> 
     scaler, weights, scaled = DirectionScaler(), np.ones(len(relayed_counts)), []
     for step in (*period, *period):
         scaled.append(replace(step, direction_scales=scaler.update_scale(weights, relayed_counts)))
-        weights = _push(weights, step.peers, step.push_fractions)
+        weights = _push_values(weights, step.peers, step.push_fractions)
     return scaled[len(period) :]
 
 
@@ -53,11 +53,11 @@ def compute_effective_node_count(period: Sequence[PlannedRound]) -> float:
         total = square_sum = 0.0
         for step in reversed(period):
             later = remaining_weights - remaining_weights.mean()
-            remaining_weights = _pull(later, step.peers, step.push_fractions)
+            remaining_weights = _pull_values(later, step.peers, step.push_fractions)
             remaining_weights += step.direction_scales * influence
             weights = remaining_weights - later
             total, square_sum = total + weights.sum(), square_sum + weights @ weights
-            influence = _push(influence, step.peers, step.mixing_weights)
+            influence = _push_values(influence, step.peers, step.mixing_weights)
         previous, node_count = node_count, total * total / (square_sum * len(period))
         if math.isclose(node_count, previous, rel_tol=1e-9):
             break
@@ -75,7 +75,7 @@ def compute_mixing_rounds(period: Sequence[PlannedRound], workers: Sequence[int]
         if distances.max() <= _MIXED_DISTANCE:
             return round_count
         fractions = np.minimum(step.mixing_weights, step.push_fractions)
-        distributions = _push(distributions, step.peers, fractions)
+        distributions = _push_values(distributions, step.peers, fractions)
     return MAX_ROUND_COUNT
 
 
@@ -92,21 +92,21 @@ def compute_required_rounds(
     for round_count, step in enumerate(islice(cycle(period), MAX_ROUND_COUNT)):
         if np.abs(models - 1).max() <= WEIGHT_TOLERANCE:
             return round_count
-        models = _pull(models, step.peers, step.mixing_weights)
+        models = _pull_values(models, step.peers, step.mixing_weights)
         gradients = models - centers
         models -= _STEP_SIZE * step.direction_scales * (gradients + balances)
         smoothed = smoothing * smoothed + (1 - smoothing) * gradients
-        balances = _push(smoothed + balances, step.peers, step.push_fractions) - smoothed
+        balances = _push_values(smoothed + balances, step.peers, step.push_fractions) - smoothed
     return MAX_ROUND_COUNT
 
 
-def _pull(values: Values, peers: Indexes, weights: Values | float) -> Values:
+def _pull_values(values: Values, peers: Indexes, weights: Values | float) -> Values:
     """Apply a row-stochastic matrix along the last axis."""
     return values + weights * (values[..., peers] - values)
 
 
-def _push(values: Values, peers: Indexes, fractions: Values | float) -> Values:
-    """Apply the transpose of the matrix in `_pull`."""
+def _push_values(values: Values, peers: Indexes, fractions: Values | float) -> Values:
+    """Apply the transpose of the matrix in `_pull_values`."""
     shares = fractions * values
     destinations = np.arange(0, values.size, len(peers))[:, None] + peers
     received = np.bincount(destinations.ravel(), shares.ravel(), values.size)

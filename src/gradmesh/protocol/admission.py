@@ -42,7 +42,7 @@ class GenerationGate:
         if context.heartbeats.verify_rows(causes, now) and context.verify_live_rows(now):
             generation = replace(generation, proposer=context.index)
             signature = context.signer.sign(_SIGNATURE_DOMAIN, encode(generation))
-            self._join(replace(generation, signature=signature), now)
+            self._join_generation(replace(generation, signature=signature), now)
             message = f"cause: {generation.cause}, worker: {generation.worker}"
             context.log("reset", f"started generation {generation.number}; {message}")
 
@@ -63,7 +63,7 @@ class GenerationGate:
         data = encode(replace(generation, signature=b""))
         if not context.signer.verify(proposer, _SIGNATURE_DOMAIN, data, generation.signature):
             raise ProtocolViolationError("its generation has an invalid signature")
-        self._join(generation, now)
+        self._join_generation(generation, now)
         return True
 
     def admit_transfer(self, peer: int, body: Push | Receipt, now: float) -> bool:
@@ -114,7 +114,7 @@ class GenerationGate:
         delay = _ASSUMED_BACKOFF * context.settings.generations.reset_interval_rounds
         return position >= min(self._first_offer[1] + delay, context.settings.rounds)
 
-    def _join(self, generation: Generation, now: float) -> None:
+    def _join_generation(self, generation: Generation, now: float) -> None:
         self._context.delivery.join_generation(generation)
         self._context.update_exclusions()
         self._joined_at = now

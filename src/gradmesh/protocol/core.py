@@ -188,7 +188,7 @@ class WorkerCore:
             self.request_stop()
         is_tick_due = now >= self._tick_deadline
         if context.phase != Phase.RECOVERING:
-            is_tick_due |= self._guard.update(now, is_forced=is_tick_due)
+            is_tick_due |= self._guard.run_checks(now, is_forced=is_tick_due)
         if is_tick_due:
             self._tick_deadline = now + context.limits.tick_seconds
             if not self._is_stopping:
@@ -271,7 +271,7 @@ class WorkerCore:
             self._has_uncommitted_round = True
         is_stale = is_model_stale(context, context.get_view(now))
         if completion.can_finish(now) and not is_stale:
-            self._finish(now)
+            self._finish_job(now)
         else:
             has_converged = completion.has_converged(now) and not is_stale
             context.phase = Phase.CONVERGED if has_converged else Phase.AVERAGING
@@ -280,9 +280,9 @@ class WorkerCore:
         if adopted := self._control.replacements.adopt_models(now):
             self._completion.restart(now)
             if adopted.is_final:
-                self._finish(now)
+                self._finish_job(now)
 
-    def _finish(self, now: float) -> None:
+    def _finish_job(self, now: float) -> None:
         context, progress = self._context, self._context.state.progress
         set_position(context, context.settings.rounds)
         progress.is_finished = context.commits.is_checkpoint_required = True

@@ -204,7 +204,7 @@ class Delivery:
 
     def begin_commit(self) -> None:
         """Note the pushes and receipts that the commit being written makes durable."""
-        self._syncing = self._collect(self._ledger.uncommitted_entries)
+        self._syncing = self._collect_outbox(self._ledger.uncommitted_entries)
         self._ledger.uncommitted_entries = []
 
     def finish_commit(self) -> Outbox:
@@ -227,7 +227,7 @@ class Delivery:
         incarnation = self._state.incarnation
         return self._tagger.create_tag(TagKind.COMMIT, incarnation, start_nonce, commit_index)
 
-    def _collect(self, entries: Iterable[object]) -> Outbox:
+    def _collect_outbox(self, entries: Iterable[object]) -> Outbox:
         outbox = Outbox()
         for entry in entries:
             if isinstance(entry, PushSent):

@@ -34,7 +34,9 @@ class Exchange:
         try:
             if not self._control.receive_membership(peer, message.header):
                 if isinstance(message, Request):
-                    self._send(peer, Reply(self._control.create_header(peer), message.request_id))
+                    self._send_message(
+                        peer, Reply(self._control.create_header(peer), message.request_id)
+                    )
             elif isinstance(message, Request):
                 self._handle_request(peer, message, now)
             elif peer in self._context.neighborhood.links:
@@ -65,7 +67,7 @@ class Exchange:
     def send_committed(self, released: Outbox, now: float, *, is_pull_due: bool) -> None:
         """Acknowledge and push what a commit made durable, and start the next round's pull."""
         for peer, receipt in released.receipts.items():
-            self._send(peer, Reply(self._control.create_header(peer), 0, receipt=receipt))
+            self._send_message(peer, Reply(self._control.create_header(peer), 0, receipt=receipt))
         self._control.resolver.send_answers(now)
         if is_pull_due:
             self.send_next_requests(now, is_pull=True, push_peers=set(released.pushes))
@@ -144,7 +146,7 @@ class Exchange:
             reply.needs_model = replacements.request_model(peer, header, now)
             if request.is_pull:
                 self._pulls.encode_model(request, reply, published)
-        self._send(peer, reply)
+        self._send_message(peer, reply)
 
     def _handle_reply(self, peer: int, reply: Reply, now: float) -> None:
         context, header = self._context, reply.header
@@ -217,7 +219,7 @@ class Exchange:
         if has_model and published:
             request.model, link.model_request_id = view_bytes(published.model), request.request_id
         neighborhood.note_request(peer, now)
-        self._send(peer, request)
+        self._send_message(peer, request)
 
     def _can_pull(self, peer: int, now: float) -> bool:
         context = self._context
@@ -233,5 +235,5 @@ class Exchange:
         start = self._slot_cursor % len(neighbors) if neighbors else 0
         return neighbors[start:] + neighbors[:start]
 
-    def _send(self, peer: int, message: Message) -> None:
+    def _send_message(self, peer: int, message: Message) -> None:
         self._context.actions.append(Send(peer, message))

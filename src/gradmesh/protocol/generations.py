@@ -86,7 +86,7 @@ def _compute_backoff(
     settings: ProtocolSettings, state: WorkerState, worker: int | None, *, is_proposer: bool = False
 ) -> int:
     if worker is None:
-        # A remainder without a culprit changes the objective for as long as it stays.
+        # A remainder with no responsible worker changes the objective until the next reset.
         return 1
     memory_rounds = _BACKOFF_MEMORY_PERIODS * settings.generations.absence_rounds
     reset_count = sum(

@@ -126,11 +126,11 @@ class Ledger:
             case PushSent(peer, push):
                 link = self.accounts.outbound.setdefault(peer, OutboundLink())
                 link.pending, link.generation = push, push.generation.number
-                self.pending_sketches[peer] = -self._credit(peer, push, NEGATED_SHARE)
+                self.pending_sketches[peer] = -self._credit_share(peer, push, NEGATED_SHARE)
             case PushReceived():
-                self._receive(entry)
+                self._receive_push(entry)
             case PushSettled(peer, receipt):
-                self._settle(peer, receipt)
+                self._settle_push(peer, receipt)
             case PeerIdentified():
                 self._close_links(entry)
             case GenerationStarted(generation, position):
@@ -145,11 +145,11 @@ class Ledger:
             case IncidentRecorded(incident):
                 self._add_incident(incident)
 
-    def _receive(self, entry: PushReceived) -> None:
+    def _receive_push(self, entry: PushReceived) -> None:
         push, generation = entry.push, entry.push.generation.number
         link = self.accounts.inbound.setdefault(entry.peer, InboundLink())
         if entry.fraction:
-            accepted = self._credit(entry.peer, push, get_accepted_part(entry.fraction))
+            accepted = self._credit_share(entry.peer, push, get_accepted_part(entry.fraction))
             link.accepted_checksum = (link.accepted_checksum + accepted.checksum) & MASK_64
         link.receipt = Receipt(
             push.sequence,
@@ -167,14 +167,14 @@ class Ledger:
             digest = _compute_push_digest(entry.peer, self.index, link.receipt)
             self.accounts.link_digest = (self.accounts.link_digest + digest) & MASK_64
 
-    def _settle(self, peer: int, receipt: Receipt) -> None:
+    def _settle_push(self, peer: int, receipt: Receipt) -> None:
         link = self.accounts.outbound[peer]
         push = link.pending
         assert push is not None and push.sequence == receipt.sequence
         self.pending_sketches.pop(peer, None)
         refund_sketch = Sketch()
         if receipt.fraction != WHOLE_FRACTION:
-            refund_sketch = self._credit(peer, push, get_refunded_part(receipt.fraction))
+            refund_sketch = self._credit_share(peer, push, get_refunded_part(receipt.fraction))
         digest = _compute_push_digest(self.index, peer, receipt)
         if push.generation.number == self.generation.number:
             self.accounts.link_digest = (self.accounts.link_digest - digest) & MASK_64
@@ -249,7 +249,7 @@ class Ledger:
             self.balance_bits = add_share(self._balance, share, part)
         self._loan, self._deferred_parts = None, []
 
-    def _credit(self, peer: int, push: Push, part: Part) -> Sketch:
+    def _credit_share(self, peer: int, push: Push, part: Part) -> Sketch:
         """Add `part` of a share to the balance of its generation, and return the part's sketch."""
         generation, retired = push.generation.number, self.accounts.retired
         sketch = self.sketch_share(push.share, part)

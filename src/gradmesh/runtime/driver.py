@@ -98,8 +98,8 @@ class WorkerDriver:
         self._loop.set_exception_handler(self._handle_exception)
         try:
             self.certificate_watcher.start()
-            await self._listen()
-            self._advance()
+            await self._start_listening()
+            self._advance_core()
             await self._outcome
         finally:
             self.certificate_watcher.close()
@@ -109,14 +109,14 @@ class WorkerDriver:
 
     def request_stop(self) -> None:
         self._core.request_stop()
-        self._advance()
+        self._advance_core()
 
     def finish_round(self, result: StepResult) -> None:
         now = time.monotonic()
         self._core.finish_round(result, now)
         if self._planner:
             self._planner.note_round_end(result.step_count, now, time.monotonic())
-        self._advance()
+        self._advance_core()
 
     def get_address(self, peer: int) -> Address | None:
         membership = self.components.membership
@@ -137,7 +137,7 @@ class WorkerDriver:
     def handle_link_failure(self, peer: int, reason: str) -> None:
         self.components.event_log.write_peer_warning("link_failure", peer, reason)
         self._core.handle_link_failure(peer, time.monotonic())
-        self._advance()
+        self._advance_core()
 
     def handle_control(self, identity: Identity, payload: bytes) -> bytes:
         if self._outcome.done():
@@ -153,7 +153,7 @@ class WorkerDriver:
             self.components.event_log.write_peer_warning(
                 "invalid_query", -1, f"{identity}: {error}"
             )
-        self._advance()
+        self._advance_core()
         status = self._core.get_status(time.monotonic())
         self.components.observer.observe_status(status.round)
         expiry_time = self.certificate_watcher.expiry_time
@@ -168,7 +168,7 @@ class WorkerDriver:
         )
         return msgspec.msgpack.encode(answer)
 
-    async def _listen(self) -> None:
+    async def _start_listening(self) -> None:
         host = self.components.host
         member = self.components.membership.members.get(self.components.index)
         if member and member.is_dialable and (address := host.get_listen_address(member)):
@@ -189,9 +189,9 @@ class WorkerDriver:
             self.components.history_recorder.note_pulled_model()
             if self._planner:
                 self._planner.note_pulled_model(peer, time.monotonic())
-        self._advance()
+        self._advance_core()
 
-    def _advance(self) -> None:
+    def _advance_core(self) -> None:
         """Follow an event with the steps of the driver contract."""
         if self._outcome.done():
             return
@@ -262,7 +262,7 @@ class WorkerDriver:
         self.components.trace_writer.write_if_due()
         self.components.history_recorder.record_if_due()
         self._report_progress()
-        self._advance()
+        self._advance_core()
 
     def _report_progress(self) -> None:
         round_number = self._core.reported_round
@@ -285,7 +285,7 @@ class WorkerDriver:
     def _expire_timer(self) -> None:
         self._timer, self._timer_deadline = None, math.inf
         self._report_progress()
-        self._advance()
+        self._advance_core()
 
     def _handle_exception(self, _: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         if not self._outcome.done():

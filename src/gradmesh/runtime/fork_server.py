@@ -51,7 +51,7 @@ class ForkServer:
         self._socket, server_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._pid = os.fork()
         if self._pid == 0:
-            _exit_with_result(lambda: self._serve(server_socket))
+            _exit_with_result(lambda: self._serve_requests(server_socket))
         server_socket.close()
 
     def _request_child(self, index: int) -> int | None:
@@ -61,7 +61,7 @@ class ForkServer:
                 return int(_INTEGER.unpack(reply)[0])
         return None
 
-    def _serve(self, connection: socket.socket) -> int:
+    def _serve_requests(self, connection: socket.socket) -> int:
         _detach_process(connection.fileno())
         # The kernel then reaps the children. They report their outcome in the process table.
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)

@@ -105,7 +105,7 @@ class Launcher:
         self._membership = kit.create_membership()
         self._restarts: dict[int, _Restart] = {}
         self._finished_count = 0
-        self._give_up_time = math.inf
+        self._finish_deadline = math.inf
 
     def run(self) -> None:
         """Return when every worker that can finish has. No worker outlives this call."""
@@ -216,7 +216,7 @@ class Launcher:
         self._run.process_table.clear_row(index)
 
     def _is_job_over(self) -> bool:
-        """Also give up on workers that stay unfinished for long, such as suspended ones."""
+        """Workers still unfinished at `_finish_deadline`, such as suspended ones, are ignored."""
         is_finished = self._rows["is_finished"].tolist()
         honest_indexes = self._list_honest_workers()
         finished = [index for index in honest_indexes if is_finished[index]]
@@ -224,10 +224,10 @@ class Launcher:
         if len(finished) != self._finished_count:
             network = self._job.network
             timeout = network.start_timeout_seconds + network.linger_seconds
-            self._finished_count, self._give_up_time = len(finished), time.monotonic() + timeout
+            self._finished_count, self._finish_deadline = len(finished), time.monotonic() + timeout
         return bool(finished) and (
             (self._injector.is_complete(finished, unfinished) and self._is_settled(finished))
-            or time.monotonic() > self._give_up_time
+            or time.monotonic() > self._finish_deadline
         )
 
     def _list_honest_workers(self) -> list[int]:

@@ -46,7 +46,7 @@ class Liar(WorkerCore):
     def alter_message(self, peer: int, message: Message) -> None:
         """Replace fields of `message` or of its header. Deeper objects belong to the core."""
 
-    def _sign(self, domain: str, data: bytes) -> bytes:
+    def _sign_data(self, domain: str, data: bytes) -> bytes:
         return self._context.signer.sign(domain, data)
 
     def _alter_own_row(
@@ -58,7 +58,9 @@ class Liar(WorkerCore):
         for offset in np.flatnonzero(np.frombuffer(update.indexes, "<u2") == self._context.index):
             for column, value in values.items():
                 rows[column][offset] = value
-            rows["signature"][offset] = self._sign(domain, rows[offset].tobytes()[:-SIGNATURE_SIZE])
+            rows["signature"][offset] = self._sign_data(
+                domain, rows[offset].tobytes()[:-SIGNATURE_SIZE]
+            )
         return replace(update, rows=rows.tobytes())
 
     def _alter_heartbeat(self, header: Header, **values: int) -> None:
@@ -174,7 +176,7 @@ class GenerationLiar(Liar):
         number = self._select_number(message.header.generation.number)
         blamed = number % len(self._context.membership.members)
         generation = Generation(number, "absent", blamed, self._context.index)
-        signature = self._sign("generation", encode(generation))
+        signature = self._sign_data("generation", encode(generation))
         message.header.generation = replace(generation, signature=signature)
 
     def _select_number(self, current_number: int) -> int:
@@ -258,7 +260,7 @@ class RelayFlooder(Liar):
         for _ in range(16):
             self._notice_count += 1
             notice = Notice(self._notice_count, b"", index, incarnation, index, 0, Receipt())
-            signature = self._sign("notice", encode(notice))
+            signature = self._sign_data("notice", encode(notice))
             message.header.notices.append(replace(notice, signature=signature))
 
 

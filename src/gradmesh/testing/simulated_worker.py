@@ -80,7 +80,9 @@ class SimulatedWorker:
     def schedule_start(self) -> None:
         if self.core is None and not self._is_start_scheduled:
             self._is_start_scheduled = True
-            self._queue.schedule(self._sample(self._scenario.timing.restart_seconds), self._start)
+            self._queue.schedule(
+                self._sample_duration(self._scenario.timing.restart_seconds), self._start_process
+            )
 
     def kill(self, *, is_power_loss: bool) -> None:
         self.core = self.last_status = None
@@ -130,7 +132,7 @@ class SimulatedWorker:
     def _now(self) -> float:
         return self._clock_offset + self._clock_rate * self._queue.now
 
-    def _start(self) -> None:
+    def _start_process(self) -> None:
         self._is_start_scheduled = False
         if self._schedule.is_held_down(self.index):
             return
@@ -171,7 +173,8 @@ class SimulatedWorker:
                 )
             elif isinstance(action, Persist):
                 self._call_later(
-                    self._sample(timing.sync_seconds / 2), partial(self._write, action)
+                    self._sample_duration(timing.sync_seconds / 2),
+                    partial(self._write_record, action),
                 )
             else:
                 self.events.append((self._queue.now, action))
@@ -181,7 +184,9 @@ class SimulatedWorker:
         if task := core.start_round(now):
             self.round_count += 1
             result = self._solver.run_steps(task)
-            duration = self._sample(timing.round_seconds) / self._schedule.get_speed(self.index)
+            duration = self._sample_duration(timing.round_seconds) / self._schedule.get_speed(
+                self.index
+            )
             self._call_later(duration, lambda _: core.finish_round(result, self._now))
         if core.deadline < self._timer_deadline:
             self._timer_deadline = core.deadline
@@ -192,10 +197,10 @@ class SimulatedWorker:
         if deadline == self._timer_deadline:
             self._timer_deadline = math.inf
 
-    def _write(self, action: Persist, core: WorkerCore) -> None:
+    def _write_record(self, action: Persist, core: WorkerCore) -> None:
         self._arm_crash_point(operation_count=3)
         persist_record(self._log, action, self._observer)
-        delay = self._sample(self._scenario.timing.sync_seconds / 2)
+        delay = self._sample_duration(self._scenario.timing.sync_seconds / 2)
         self._call_later(delay, lambda _: core.handle_commit(self._now))
 
     def _arm_crash_point(self, operation_count: int) -> None:
@@ -207,5 +212,5 @@ class SimulatedWorker:
         core = self.core
         self._queue.schedule(delay, lambda: self.dispatch(event) if self.core is core else None)
 
-    def _sample(self, mean: float) -> float:
+    def _sample_duration(self, mean: float) -> float:
         return mean * (1 + self._scenario.timing.jitter * self._rng.uniform(-1, 1))

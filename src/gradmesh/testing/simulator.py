@@ -182,10 +182,12 @@ class Simulator:
         arrival_time = max(now + latency, self._arrival_times.get(connection, 0) + 1e-9)
         self._arrival_times[connection] = arrival_time
         for delay in self.schedule.sample_delays(sender, receiver, self._rng):
-            deliver = partial(self._deliver, sender, receiver, is_request, payload)
+            deliver = partial(self._deliver_message, sender, receiver, is_request, payload)
             self.queue.schedule(arrival_time - now + delay, deliver)
 
-    def _deliver(self, sender: int, receiver: int, is_request: bool, payload: bytes) -> None:
+    def _deliver_message(
+        self, sender: int, receiver: int, is_request: bool, payload: bytes
+    ) -> None:
         worker = self.workers[receiver]
         if worker.core:
             worker.receive(sender, payload)

@@ -101,7 +101,7 @@ class Endpoint:
         """Accept connections, and return the port, which the kernel chooses if `port` is 0."""
         try:
             self._server = await asyncio.get_running_loop().create_server(
-                self._accept, host, port, reuse_address=True, backlog=1024
+                self._accept_connection, host, port, reuse_address=True, backlog=1024
             )
         except OSError as error:
             raise GradmeshError(
@@ -183,7 +183,7 @@ class Endpoint:
             connection.close()
         self._handler.handle_link_failure(peer, reason)
 
-    def _accept(self) -> Connection:
+    def _accept_connection(self) -> Connection:
         context = create_ssl_context(self._credentials, is_server=True)
         connection = self.create_connection(context, self._max_frame_bytes)
         self._transient.add(connection, asyncio.create_task(self._run_inbound(connection)))

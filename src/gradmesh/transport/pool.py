@@ -24,7 +24,9 @@ class ConnectionPool:
             self.close_peer(peer)
             self._connections_by_peer[peer] = connection
         if len(self._entries) >= self._max_count:
-            self._close(min(self._entries, key=lambda candidate: candidate.last_active_time))
+            self._close_connection(
+                min(self._entries, key=lambda candidate: candidate.last_active_time)
+            )
         self._entries[connection] = (task, peer)
 
     def transfer(self, connection: Connection, destination: "ConnectionPool", peer: int) -> None:
@@ -40,13 +42,13 @@ class ConnectionPool:
 
     def close_peer(self, peer: int) -> None:
         if (connection := self.get_connection(peer)) is not None:
-            self._close(connection)
+            self._close_connection(connection)
 
     def close_all(self) -> None:
         for connection in list(self._entries):
-            self._close(connection)
+            self._close_connection(connection)
 
-    def _close(self, connection: Connection) -> None:
+    def _close_connection(self, connection: Connection) -> None:
         task, _ = self._entries[connection]
         self.remove(connection)
         task.cancel()

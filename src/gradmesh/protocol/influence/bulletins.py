@@ -32,7 +32,7 @@ class BulletinBoard:
         version = previous.version + 1 if previous else 1
         signature = signer.sign(_DOMAIN, _get_signed_bytes(kind, version, body))
         bulletin = Bulletin(self._index, kind, version, body, signature)
-        self._store(bulletin)
+        self._store_bulletin(bulletin)
         return bulletin
 
     def create_gossip(self, peer: int) -> BulletinGossip:
@@ -59,11 +59,11 @@ class BulletinBoard:
                 continue
             signed = _get_signed_bytes(kind, bulletin.version, bulletin.body)
             if signer.verify(author, _DOMAIN, signed, bulletin.signature):
-                self._store(bulletin)
+                self._store_bulletin(bulletin)
                 new_bulletins.append(bulletin)
         return new_bulletins
 
-    def _store(self, bulletin: Bulletin) -> None:
+    def _store_bulletin(self, bulletin: Bulletin) -> None:
         key, rank = _get_key(bulletin.author, bulletin.kind), _compute_rank(bulletin)
         for value in (self._ranks.get(key), rank):
             if value is not None:

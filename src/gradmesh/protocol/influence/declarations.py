@@ -92,7 +92,7 @@ class DeclarationMonitor:
             ):
                 self._quarantine.accuse(worker, "withheld_statement")
 
-    def update(self, now: float) -> None:
+    def check_declarations(self, now: float) -> None:
         context, rows = self._context, self._context.audit_table.rows
         members = context.heartbeats.member_indexes
         snapshot_indexes = rows["snapshot_index"].astype(np.int64)

@@ -66,7 +66,7 @@ class FlowLimiter:
         flow = flow * np.exp(-abs(position - updated_at) / _LINK_MEMORY_ROUNDS)
         if self.scale:
             limit = _LINK_LIMIT * self.get_limit(peer) * min(load, MAX_LINK_LOAD)
-            fraction = self._fit(
+            fraction = self._compute_fraction(
                 flow, share, limit * self._link_norm / self.scale.norm, peer, self.scale
             )
         else:
@@ -81,7 +81,7 @@ class FlowLimiter:
         if self.scale is None:
             return 1.0
         limit = _OUTFLOW_LIMIT * self.get_limit(self._index)
-        return self._fit(outflow, change, limit, self._index, self.scale)
+        return self._compute_fraction(outflow, change, limit, self._index, self.scale)
 
     def limit_gradient(self, smoothed_gradient: Projection) -> float:
         """Return the factor that brings this worker's smoothed gradient within its limit."""
@@ -107,7 +107,7 @@ class FlowLimiter:
         }
 
     @staticmethod
-    def _fit(
+    def _compute_fraction(
         total: Projection, change: Projection, limit: float, owner: int, scale: InfluenceScale
     ) -> float:
         proposed = total + change

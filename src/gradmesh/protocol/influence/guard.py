@@ -49,7 +49,7 @@ class InfluenceGuard:
     def quarantined_workers(self) -> dict[int, AccusationReason]:
         return self._quarantine.reasons
 
-    def update(self, now: float, *, is_forced: bool) -> bool:
+    def run_checks(self, now: float, *, is_forced: bool) -> bool:
         """Check new audit terms and accusations. Return whether a reset may have become due."""
         context, position = self._context, self._context.state.progress.position
         has_new_terms = self._audit_revision != context.audit_table.revision
@@ -65,16 +65,16 @@ class InfluenceGuard:
         if failure:
             self._statements.demand_statements(failure, now)
         if has_new_terms:
-            self._declarations.update(now)
+            self._declarations.check_declarations(now)
         if has_new_terms or is_forced:
-            self._spread.update(context)
+            self._spread.measure_spread(context)
         if is_forced:
             self._flows.forget_links(position)
             self._declarations.accuse_silent_workers(now)
         while context.proven_liars:
             self._quarantine.accuse(context.proven_liars.pop(), "protocol_violation")
-        self._statements.update(now)
-        quarantined = self._quarantine.update()
+        self._statements.exchange_statements(now)
+        quarantined = self._quarantine.process_accusations()
         for worker in sorted(quarantined):
             self._record_quarantine(worker)
         return bool(failure or quarantined)
@@ -89,9 +89,9 @@ class InfluenceGuard:
         for bulletin in self._board.receive_gossip(self._context.signer, peer, header.bulletins):
             try:
                 if bulletin.kind == BulletinKind.ACCUSATIONS:
-                    self._quarantine.receive(bulletin)
+                    self._quarantine.receive_bulletin(bulletin)
                 else:
-                    self._statements.receive(bulletin)
+                    self._statements.receive_bulletin(bulletin)
             except ValueError:
                 self._quarantine.accuse(bulletin.author, "protocol_violation")
 

@@ -70,7 +70,7 @@ class ModelSpread:
         self._previous_distance = self._latest_distance = 0.0
         self.distance = 0.0
 
-    def update(self, context: WorkerContext) -> None:
+    def measure_spread(self, context: WorkerContext) -> None:
         """Measure the spread again if the snapshot has settled or many more terms have arrived."""
         table, liar_count = context.audit_table, context.limits.tolerated_count
         snapshot_index = int(table.rows["snapshot_index"][context.index])

@@ -62,7 +62,7 @@ class Quarantine:
     def has_accused(self, accuser: int, worker: int) -> bool:
         return worker in self._by_accuser.get(accuser, ())
 
-    def receive(self, bulletin: Bulletin) -> None:
+    def receive_bulletin(self, bulletin: Bulletin) -> None:
         accusations = _decode_accusations(bulletin.body)
         self._by_accuser[bulletin.author] = accusations
         if bulletin.author == self._context.index:
@@ -70,7 +70,7 @@ class Quarantine:
             self._own = accusations | self._own
         self._has_changed = True
 
-    def update(self) -> set[int]:
+    def process_accusations(self) -> set[int]:
         """Publish and count accusations, and return the workers that are newly quarantined."""
         context, position = self._context, self._context.state.progress.position
         if not self._has_changed and position < self._next_expiry:

@@ -80,13 +80,13 @@ class StatementChecker:
             if body := self._board.get_body(worker, BulletinKind.STATEMENTS):
                 self._check_statements(worker, body)
 
-    def receive(self, bulletin: Bulletin) -> None:
+    def receive_bulletin(self, bulletin: Bulletin) -> None:
         if bulletin.author == self._context.index:
             self._published = _decode_statements(bulletin.body)
         else:
             self._check_statements(bulletin.author, bulletin.body)
 
-    def update(self, now: float) -> None:
+    def exchange_statements(self, now: float) -> None:
         """Publish the statements that others have begun, and accuse those who withhold theirs."""
         context, position = self._context, self._context.state.progress.position
         if self._requested_indexes:
@@ -142,7 +142,7 @@ class StatementChecker:
                 self._has_new_statement = True
             if snapshot := snapshots.get(index):
                 self._requested_indexes.add(index)
-                if self._contradicts(statement, snapshot):
+                if self._contradicts_snapshot(statement, snapshot):
                     self._quarantine.accuse(author, "false_statement")
 
     def _compare_statements(self, now: float) -> None:
@@ -165,7 +165,7 @@ class StatementChecker:
                 if is_false:
                     self._quarantine.accuse(author, "false_statement")
 
-    def _contradicts(self, statement: Statement, snapshot: Snapshot) -> bool:
+    def _contradicts_snapshot(self, statement: Statement, snapshot: Snapshot) -> bool:
         claimed_flow = statement.link_flows.get(self._context.state.incarnation, 0)
         own_flow = snapshot.link_flows.get(statement.incarnation, 0)
         is_comparable = statement.generation == snapshot.generation
