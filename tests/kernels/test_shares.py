@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
@@ -16,6 +16,7 @@ from gradmesh.kernels.shares import (
     encode_share,
     take_fraction,
 )
+from tests.hypothesis_settings import seeded
 
 SIZE = 2 * BLOCK_SIZE
 NOISE = np.random.default_rng(0).normal(size=SIZE)
@@ -30,7 +31,6 @@ TENSORS = {
     "mixed_blocks": NOISE * np.repeat([1e-6, 1e4], BLOCK_SIZE),
 }
 with_every_width = pytest.mark.parametrize("mantissa_bits", [8, 16, 64])
-seeded = settings(derandomize=True, database=None, deadline=None)
 
 
 def assert_round_trip(values, mantissa_bits):

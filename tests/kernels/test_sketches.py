@@ -1,17 +1,17 @@
 """Checksums and sketches. Their golden values are part of the state format."""
 
 import numpy as np
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from gradmesh.kernels.hashing import generate_integers
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.kernels.sketches import Sketch, compute_checksum, compute_sketch
+from tests.hypothesis_settings import seeded
 
 SIZE = 192
 vectors = arrays(np.int64, SIZE)
-seeded = settings(derandomize=True, database=None, deadline=None)
 
 
 def test_generator_matches_the_splitmix64_reference_outputs():

@@ -1,9 +1,7 @@
-import socket
 import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from itertools import islice
 from pathlib import Path
 
@@ -21,17 +19,17 @@ from gradmesh.runtime.status import get_job_status
 EXAMPLE = Path(__file__).parents[2] / "examples/own_loop.py"
 
 
-def provision_kits(directory, worker_count, training):
-    with ExitStack() as stack:
-        sockets = [stack.enter_context(socket.socket()) for _ in range(worker_count)]
-        for listener in sockets:
-            listener.bind(("127.0.0.1", 0))
-        addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in sockets]
-    (directory / "job.toml").write_text(
-        f'[model]\nkind = "external"\n[training]\n{training}\n'
-        f'[[sites]]\nname = "local"\nworkers = {worker_count}\naddresses = {addresses}\n'
-    )
-    provision_job(directory / "job.toml", directory / "kits")
+@pytest.fixture
+def provision_kits(workspace):
+    def provision_external_job(directory, worker_count, training):
+        addresses = workspace.reserve_addresses(worker_count)
+        (directory / "job.toml").write_text(
+            f'[model]\nkind = "external"\n[training]\n{training}\n'
+            f'[[sites]]\nname = "local"\nworkers = {worker_count}\naddresses = {addresses}\n'
+        )
+        provision_job(directory / "job.toml", directory / "kits")
+
+    return provision_external_job
 
 
 def create_model(seed=0, device="cpu"):
@@ -47,7 +45,7 @@ def start_worker(directory, index, model):
     return MeshOptimizer(model, sgd, kit, state_directory, scheduler)
 
 
-def test_workers_reach_the_common_optimum_although_one_restarts(tmp_path, device):
+def test_workers_reach_the_common_optimum_although_one_restarts(provision_kits, tmp_path, device):
     provision_kits(tmp_path, 3, "rounds = 400\nlocal_steps = 2")
     has_restarted = threading.Event()
 
@@ -75,7 +73,7 @@ def test_workers_reach_the_common_optimum_although_one_restarts(tmp_path, device
         assert model["private"].tolist() == pytest.approx([7] * 4, abs=0.05)
 
 
-def test_restart_resumes_the_order_of_batches(tmp_path):
+def test_restart_resumes_the_order_of_batches(provision_kits, tmp_path):
     def read_batches(directory, count):
         with start_worker(directory, 0, create_model()) as optimizer:
             loader, batches = DataLoader(range(10), batch_size=2, shuffle=True), {}
@@ -94,7 +92,7 @@ def test_restart_resumes_the_order_of_batches(tmp_path):
     assert [expected[i] for i in range(5)] != [expected[i] for i in range(5, 10)]
 
 
-def test_worker_answers_status_queries_while_the_loop_is_between_steps(tmp_path):
+def test_worker_answers_status_queries_while_the_loop_is_between_steps(provision_kits, tmp_path):
     provision_kits(tmp_path, 1, "rounds = 100\nlocal_steps = 2")
     with start_worker(tmp_path, 0, create_model()) as optimizer:
         for _ in range(41):
@@ -102,7 +100,7 @@ def test_worker_answers_status_queries_while_the_loop_is_between_steps(tmp_path)
         assert get_job_status(tmp_path / "kits").workers[0].state == "training"
 
 
-def test_finished_job_gives_its_model_to_a_later_start(tmp_path):
+def test_finished_job_gives_its_model_to_a_later_start(provision_kits, tmp_path):
     provision_kits(tmp_path, 1, "rounds = 5")
     trained, loaded = create_model(), create_model()
     optimizer = start_worker(tmp_path, 0, trained)
@@ -116,21 +114,21 @@ def test_finished_job_gives_its_model_to_a_later_start(tmp_path):
         optimizer.step()
 
 
-def test_empty_loader_takes_part_until_the_job_ends(tmp_path):
+def test_empty_loader_takes_part_until_the_job_ends(provision_kits, tmp_path):
     provision_kits(tmp_path, 1, "rounds = 5")
     optimizer = start_worker(tmp_path, 0, create_model())
     assert list(optimizer.iterate_batches(DataLoader([]))) == []
     assert optimizer.is_finished
 
 
-def test_other_initial_model_is_refused_at_a_restart(tmp_path):
+def test_other_initial_model_is_refused_at_a_restart(provision_kits, tmp_path):
     provision_kits(tmp_path, 1, "rounds = 5")
     start_worker(tmp_path, 0, create_model(seed=0)).close()
     with pytest.raises(InputError, match=r"same torch\.manual_seed"):
         start_worker(tmp_path, 0, create_model(seed=1))
 
 
-def test_divergence_is_raised_by_step(tmp_path):
+def test_divergence_is_raised_by_step(provision_kits, tmp_path):
     provision_kits(tmp_path, 1, "rounds = 100\nlocal_steps = 1")
     model = create_model()
     optimizer = start_worker(tmp_path, 0, model)
@@ -140,7 +138,7 @@ def test_divergence_is_raised_by_step(tmp_path):
             optimizer.step()
 
 
-def test_external_job_is_refused_where_it_cannot_work(tmp_path):
+def test_external_job_is_refused_where_it_cannot_work(provision_kits, tmp_path):
     with pytest.raises(InputError, match="learning_rate has no effect"):
         provision_kits(tmp_path, 1, "learning_rate = 0.1")
     provision_kits(tmp_path, 1, "rounds = 5")
@@ -148,7 +146,7 @@ def test_external_job_is_refused_where_it_cannot_work(tmp_path):
         simulate_job(tmp_path / "job.toml")
 
 
-def test_exception_in_mid_round_ends_the_process(tmp_path):
+def test_exception_in_mid_round_ends_the_process(provision_kits, tmp_path):
     provision_kits(tmp_path, 1, "rounds = 100")
     program = (
         "import sys, torch; from gradmesh.pytorch import MeshOptimizer; m = torch.nn.Linear(1, 1)\n"
@@ -160,7 +158,7 @@ def test_exception_in_mid_round_ends_the_process(tmp_path):
     assert "ZeroDivisionError" in result.stderr
 
 
-def test_example_learns_the_classes_of_other_workers(tmp_path):
+def test_example_learns_the_classes_of_other_workers(provision_kits, tmp_path):
     provision_kits(tmp_path, 3, "rounds = 200\nlocal_steps = 4")
     commands = [
         [sys.executable, EXAMPLE, tmp_path / f"kits/worker-{index}", tmp_path / f"state-{index}"]

@@ -17,6 +17,7 @@ from gradmesh.storage.log import (
 )
 from gradmesh.storage.segments import FILE_NAMES, HEADER_BYTES
 from gradmesh.testing.simulated_disk import SimulatedDisk
+from tests.hypothesis_settings import seeded
 from tests.storage.memory_cap import MEMORY_CAP_BYTES, run_under_memory_cap
 
 RECORDS = [b"checkpoint" * 5, b"first commit", b"last commit"]
@@ -82,7 +83,7 @@ _OFFSETS = st.sampled_from([0, HEADER_BYTES, LIVE_BYTES]) | st.integers(0, 2 * L
 _DAMAGE = st.tuples(st.sampled_from(FILE_NAMES), _OFFSETS, _LENGTHS | st.binary(max_size=100))
 
 
-@settings(max_examples=1000, deadline=None, derandomize=True, database=None)
+@settings(seeded, max_examples=1000)
 @given(st.lists(_DAMAGE, max_size=3))
 def fuzz_log_parser(damage):
     disk = create_disk()

@@ -12,6 +12,7 @@ from gradmesh.transport.framing import (
     FrameTooLargeError,
     encode_length,
 )
+from tests.hypothesis_settings import seeded
 from tests.storage.memory_cap import run_under_memory_cap
 
 
@@ -33,7 +34,7 @@ _FRAMES = st.binary(max_size=40).map(lambda payload: encode_length(payload) + pa
 _LENGTHS = st.integers(0, 2**32 - 1).map(lambda length: length.to_bytes(4, "little"))
 
 
-@settings(max_examples=1000, deadline=None, derandomize=True, database=None)
+@settings(seeded, max_examples=1000)
 @given(
     st.lists(_FRAMES | _LENGTHS | st.binary(max_size=8), max_size=8).map(b"".join),
     st.lists(st.integers(0, 200), max_size=12),
