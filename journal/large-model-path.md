@@ -76,7 +76,9 @@ there was no reset.
 **Local steps by measurement.** With 50 fixed steps the PyTorch example computed 81% of the time.
 `runtime/pacing.py` makes a round last 14 times the pause between rounds or 1.25 times the exchange,
 whichever is longer, plus most of any wait for the cluster clock. It chose 246 steps, and the workers
-computed 94% of the time. Moving the pause's passes to another thread would need a correction that
+computed 94% of the time. In one run each of 40 rounds on 2 workers, 32 fixed steps gave a
+held-out loss of 0.0983 in 69 s, and the chosen 235 gave 0.0947 in 182 s.
+Moving the pause's passes to another thread would need a correction that
 lags by a round, which changes the algorithm, so it was not tried. Small models keep 2 steps, which
 their defaults were tuned for. Weights stay within 2% when step counts differ 16-fold (simulated).
 

@@ -94,6 +94,12 @@ result until `period / speed` has passed. At `speed = 0.33` it ran 271 rounds ag
 - Link failures were first limited to one line for each peer in 30 s. A revoked worker logged "the
   peer closed it", and the line that named the revocation came 29 s later. Each distinct message is
   now written at once.
+- The random-kill test ended with weights 5 to 9% off in 2 of 10 runs on tmpfs. I suspected a slow
+  sync. The events showed two workers that restarted in 0.2 s and then did not train for 2 s, which
+  caused an absence reset too late for the decayed learning rate. `JoinGate` waited up to a liveness
+  timeout for recent models from three neighbors, and one of the three was the other restarted
+  worker. With two of five workers killed together, 3 of 25 restarts took over 2 s; with only the
+  sources that `ReplacementGate` requires, none of 25 took over 0.7 s.
 
 ## Found by reading
 
