@@ -6,7 +6,7 @@ import tempfile
 from instrumented_run import create_job, run_job
 
 WORKER_COUNT = 20
-ROUND_COUNT = 600
+ROUND_COUNT = 300
 REPEAT_COUNT = 3
 
 
