@@ -47,7 +47,7 @@ for each lying neighbor, so the feedback is stable.
 |---|---|---|
 | 3 x recent steps | 0.7% | -0.13% |
 | 1.5 x spread | 13% | -0.04% |
-| 3 x spread (chosen) | see attack-results.md | |
+| 3 x spread (chosen) | 0.4% to 1.0%, at 100 workers | See attack-results.md |
 
 If at most 10% of the members are the only source of models, they are not limited. There is nothing to
 compare them with, and limiting them stalls the job.
@@ -57,11 +57,17 @@ compare them with, and limiting them stalls the job.
 | Limit, as a part of `influence.limit` | Honest pushes clipped | Late-cancelling | Silent forger | Fuzzer |
 |---|---|---|---|---|
 | 0.25 | 5.7% | +0.76% | +1.28% | One topology with few gateways oscillated, and honest workers were quarantined |
-| 1 (chosen) | 0.3% | +2.64% | +3.95% | No accusation in 28 seeds |
+| 1 | 0.3% | +2.64% | +3.95% | No accusation in 28 seeds |
 
 Other changes lie between the two rows, so they do not isolate this one. Holding mass back does not move the
 fixed point, and the wrong guess was that it is therefore free. It adds delay, and delay makes the loop
 through the gateways unstable.
+
+The independent evaluation then found that a limit of 1 lets a late-cancelling attacker cost 87%: it moves the
+model, every honest gradient grows, and the limits grow with them. The limit is now 0.25, times the load of a
+gateway (up to 4), and 1 in the first 60 rounds of a generation. The scale for links grows by at most 10% a
+snapshot. Together these gave +0.47% on the same seed, and no oscillation in the fuzzer. Another seed still
+gives +16.7%.
 
 ## False quarantines, and what removed each
 
@@ -71,6 +77,8 @@ through the gateways unstable.
   now keyed by incarnation.
 - A quarantined forger kept failing the audit with its own terms, and caused a reset every 100 rounds. Its
   terms are now left out, and refused pushes do not count in the closure digest.
+- Refunds carried an honest worker past its outflow limit while a forger flooded the trackers. It now accepts
+  only what would fit if all its pending pushes came back.
 
 ## Hotspots
 
@@ -79,10 +87,33 @@ itself to a weight of 0.21, and the predicted fraud rate was 22% too low. An ala
 default. The shard statistics show the hotspot before training, so provisioning grants the allowance, up to
 10. The price: a site that lies in its statistics, or an attacker on a hotspot, gets that larger limit.
 
-## Open
+That price turned out to be high. Ten times scaling on hotspots at 900 workers went from +0.5% to +15.4%. At
+equilibrium the hotspot's outflow balances the sum of all other gradients, whatever its weight, so its score
+is the same honest or scaled. No limit on a ratio can separate the two. A limit in absolute units, from the
+declared label rate, might. The allowances stay, because the alternative trains honest jobs 18% to 22% off in
+predicted rate.
 
-- The projection is public and fixed. A bias in its null space is invisible to the limits. The audit's
-  checksum notices forged mass there, but nothing attributes it, and a truthfully booked one passes.
-- A forger that blames one link has one accuser for each failed audit, and one that blames a colluder has
-  none. Resets still remove the mass, but the forger is quarantined only if its declared outflow grows.
+## What else was tried
+
+- A decoy component along a direction in which honest gradients vary hides the rest of a bias from the
+  directional test (+15.6%). Scaling down the top principal directions and limiting the remaining norm left it
+  at +15.57%, and was removed. Honest gradients here are mostly idiosyncratic (the whitened scale was 0.8 of
+  the plain one), so in the projection the attack looks like an honest worker. The harm comes from low
+  curvature, which only a per-parameter metric would see.
+- A forger that blamed an unknown link or a colluder cost 40%, because only the other end checked a link and
+  resets without a culprit backed off. Every worker now compares all statements, and those resets do not back
+  off: +0.46% for both changes together.
+- A false model in the consensus phase moved all models without bound, because no gradient pulls back. Each
+  peer now has a total budget there.
+
+## Open, most harmful first
+
+- The pull limit runs away when attackers serve many of the pulls (+927%). The feedback estimate above assumed
+  one lying neighbor of four. Next: a weight that falls with the square of the distance, a spread that ignores
+  workers with clipped pulls, or a cap on its growth.
+- The projection is public and fixed. A bias in its null space is invisible to the limits. It needs a seed
+  that nobody knows before the snapshot.
+- A forger that publishes only incomplete terms is never identified. An honest worker's term is also incomplete
+  if a liar withholds a receipt, so accusing it would allow framing.
+- Two colluders that accuse each other can hide forged mass on their link.
 - Quarantine drops the attacker's data. If it held most of the fraud, that alone costs 3.9%.

@@ -89,6 +89,11 @@ fault never does it.
 - A false alarm: an audit term of a lost incarnation was counted as a zero term of its successor.
 - A removed worker crashed when its last commit completed.
 - After a new incarnation, a push could be logged to a peer whose incarnation the new ledger did not have.
+- A worker with a new disk started a generation that none of its peers followed, because they had all lost
+  their histories too (seed 369). Its data left the objective while the audit passed.
+- Four of the first 2,000 seeds oscillated for good, also without faults and without the defence. Each had one
+  root worker behind relays, and a constant step of 0.1; a step of 0.03 converged. That worker's steps are
+  now divided by 3.
 
 Two of the fuzzer's checks were relaxed after failures that were not faults of the system. An independent
 review found both too lenient and tightened them (`fbf6f08`), and found five more bugs in the core.
