@@ -7,7 +7,7 @@ from gradmesh.testing.faults import DiskLoss, Kill
 from tests.protocol.cluster import Cluster, IndexedCore, create_scenario
 
 # In seed 160, a dead worker's disk is the only record of a loss. Seed 552 mixes slowly.
-SEEDS = [*range(12), 160, 369, 552, 1672]
+SEEDS = [*range(12), 160, 369, 552, 1672, 2709]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

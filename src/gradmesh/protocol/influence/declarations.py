@@ -71,6 +71,18 @@ class DeclarationMonitor:
             or (index > due.index and rows["generation"][worker] >= due.generation)
         )
 
+    def join_missed_snapshot(self, now: float) -> None:
+        """Catch up after an absence. Peers send no push, and so no snapshot index, until then."""
+        context, snapshot = self._context, self._context.state.ledger.accounts.snapshot
+        age_rounds = context.state.progress.position - (snapshot.position if snapshot else 0)
+        if age_rounds < _SILENCE_PERIODS * context.limits.audit_rounds:
+            return
+        indexes = np.sort(context.heartbeats.rows["snapshot_index"])
+        index = int(indexes[-1 - context.limits.tolerated_count])
+        is_missed = index > context.state.ledger.snapshot_index
+        if is_missed and context.is_confirmed("snapshot_index", index, now):
+            context.delivery.join_snapshot(index)
+
     def accuse_silent_workers(self, now: float) -> None:
         """Accuse the workers that train on without publishing terms."""
         context, position = self._context, self._context.state.progress.position

@@ -70,6 +70,7 @@ class InfluenceGuard:
             self._spread.measure_spread(context)
         if is_forced:
             self._flows.forget_links(position)
+            self._declarations.join_missed_snapshot(now)
             self._declarations.accuse_silent_workers(now)
         while context.proven_liars:
             self._quarantine.accuse(context.proven_liars.pop(), "protocol_violation")
