@@ -44,7 +44,7 @@ class DeclarationMonitor:
         self._checked_snapshots = np.zeros(0, np.int64)
         self._offences: dict[int, tuple[int, float]] = {}
         self._admitted_norms: dict[int, float] = {}
-        self._overdue_since: dict[int, tuple[int, float]] = {}
+        self._overdue_since: dict[tuple[int, int], tuple[int, float]] = {}
         self.excessive_outflows: dict[int, Projection] = {}
 
     @property
@@ -91,11 +91,13 @@ class DeclarationMonitor:
         is_overdue = context.audit_table.rows["snapshot_index"][live] < (due.index if due else 0)
         is_overdue &= heartbeats["phase"] == Phase.TRAINING
         is_overdue &= heartbeats["position"] > position - context.limits.stale_rounds
+        # Each start of a worker gets the whole time, so that a series of crashes does not add up.
+        nonces = heartbeats["start_nonce"][is_overdue].tolist()
         self._overdue_since = {
-            worker: self._overdue_since.get(worker, (position, now))
-            for worker in live[is_overdue].tolist()
+            start: self._overdue_since.get(start, (position, now))
+            for start in zip(live[is_overdue].tolist(), nonces, strict=True)
         }
-        for worker, (start_position, start_time) in self._overdue_since.items():
+        for (worker, _), (start_position, start_time) in self._overdue_since.items():
             if (
                 position - start_position > _SILENCE_PERIODS * context.limits.audit_rounds
                 and now - start_time > context.limits.liveness_seconds
