@@ -4,10 +4,18 @@ import itertools
 
 import pytest
 
-from gradmesh.protocol.settings import TrackingConfig
+from gradmesh.protocol.settings import ProtocolSettings, TrackingConfig
 from gradmesh.storage.segments import FILE_NAMES
-from gradmesh.testing.faults import DiskCorruption, DiskFull, DiskLoss, DiskRollback, PowerLoss
+from gradmesh.testing.faults import (
+    DiskCorruption,
+    DiskFull,
+    DiskLoss,
+    DiskRollback,
+    Kill,
+    PowerLoss,
+)
 from gradmesh.testing.quadratic import create_topology
+from gradmesh.testing.scenario import Timing
 from tests.protocol.cluster import (
     WEIGHT_TOLERANCE,
     Cluster,
@@ -105,3 +113,14 @@ def test_log_size_does_not_grow_with_the_rounds():
         cluster.run_until(progress)
         sizes.append(sum(map(cluster.workers[0].disk.get_size, FILE_NAMES)))
     assert sizes[1] < 1.05 * sizes[0]
+
+
+def test_workers_that_restart_together_do_not_wait_for_each_other():
+    cluster = run_cluster(
+        Kill(workers=(0, 3), start=0.45, end=0.47),
+        settings=ProtocolSettings(rounds=1500),
+        topology=create_topology([4]),
+        seed=4,
+        timing=Timing(round_seconds=0.005),
+    )
+    assert min(worker.round_count for worker in cluster.workers.values()) > 1420

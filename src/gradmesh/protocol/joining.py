@@ -1,14 +1,10 @@
 """When a worker that has just started may begin to train."""
 
-import math
-
 from gradmesh.protocol.clock import ClusterView
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.replacements import ReplacementGate
 from gradmesh.protocol.rounds import is_model_stale, set_position
 from gradmesh.protocol.tags import INCARNATION_NONCE_BITS
-
-_CONFIRMING_PEER_COUNT = 3
 
 
 class JoinGate:
@@ -18,7 +14,6 @@ class JoinGate:
         self._context = context
         self._replacements = replacements
         self._start_deadline = now + context.settings.network.start_timeout_seconds
-        self._confirmation_deadline = math.inf
 
     def is_open(self, now: float) -> bool:
         context = self._context
@@ -32,20 +27,13 @@ class JoinGate:
             return False
         if not self._can_bound_lost_round(view, now):
             return False
-        if not is_model_stale(context, view):
-            return True
-        self._confirmation_deadline = min(
-            self._confirmation_deadline, now + context.limits.liveness_seconds
+        return not is_model_stale(context, view) or bool(
+            self._replacements.find_confirmed_models(now)
         )
-        required_count = min(_CONFIRMING_PEER_COUNT, len(set(context.neighborhood.neighbors)))
-        if now >= self._confirmation_deadline:
-            required_count = 1
-        return len(self._replacements.find_confirmed_models(now)) >= max(1, required_count)
 
     def catch_up(self, now: float) -> None:
         """Move to the cluster clock, and to a round no lower than any published before."""
         context, progress = self._context, self._context.state.progress
-        self._confirmation_deadline = math.inf
         view = context.get_view(now)
         lowest_round = self._bound_lost_round(now)
         progress.round = min(max(progress.round, lowest_round), context.settings.rounds)
