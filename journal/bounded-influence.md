@@ -79,6 +79,11 @@ gives +16.7%.
   terms are now left out, and refused pushes do not count in the closure digest.
 - Refunds carried an honest worker past its outflow limit while a forger flooded the trackers. It now accepts
   only what would fit if all its pending pushes came back.
+- Half of a cluster returned from a power loss after an audit snapshot had begun, declared no terms for it,
+  and was quarantined for withholding them (fuzz seed 2709). A worker now joins a snapshot that it missed.
+- Two honest workers of 100 were quarantined for a withheld statement during 1,000 kills. Their silence had
+  been measured across restarts. It is now measured within one start. The simulated attack matrix showed
+  neither case, and it was not rerun after these two changes.
 
 ## Hotspots
 

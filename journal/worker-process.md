@@ -99,7 +99,7 @@ result until `period / speed` has passed. At `speed = 0.33` it ran 271 rounds ag
   caused an absence reset too late for the decayed learning rate. `JoinGate` waited up to a liveness
   timeout for recent models from three neighbors, and one of the three was the other restarted
   worker. With two of five workers killed together, 3 of 25 restarts took over 2 s; with only the
-  sources that `ReplacementGate` requires, none of 25 took over 0.7 s.
+  sources that `ReplacementGate` requires, none of 25 took over 0.7 s. That is now the rule.
 
 ## Found by reading
 
