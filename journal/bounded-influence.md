@@ -82,8 +82,8 @@ gives +16.7%.
 - Half of a cluster returned from a power loss after an audit snapshot had begun, declared no terms for it,
   and was quarantined for withholding them (fuzz seed 2709). A worker now joins a snapshot that it missed.
 - Two honest workers of 100 were quarantined for a withheld statement during 1,000 kills. Their silence had
-  been measured across restarts. It is now measured within one start. The simulated attack matrix showed
-  neither case, and it was not rerun after these two changes.
+  been measured across restarts. It is now measured within one start, and one more run of 1,000 kills
+  quarantined nobody. The simulated attack matrix showed neither case, and was not rerun after these changes.
 
 ## Hotspots
 
