@@ -97,3 +97,17 @@ fault never does it.
 
 Two of the fuzzer's checks were relaxed after failures that were not faults of the system. An independent
 review found both too lenient and tightened them (`fbf6f08`), and found five more bugs in the core.
+
+## Open failures in the first 10,000 seeds
+
+Seeds 0 to 2,888 ran on ea77fcf (those with a lone root worker again on d0fdaf2), 455 more on d0fdaf2, and the
+other 6,656 on 7305835, as did every earlier failure. Twenty fail:
+
+| Failure | Seeds | Known so far |
+|---|---|---|
+| The model diverges, with no other violation | 4449, 4609, 6939, 9019 | All four are large topologies, where the defence is on. In the first two every disk is lost or corrupt at once, and both converge without faults. Suspect the defence's limits after a restart from the initial model; untested |
+| A published round falls | 1988, 2564, 3615, 4829, 5128, 6692, 7345, 8436, 9072 | In the six examined, several disks are damaged at once. The checker does not exempt these cases, so do not assume that they are the documented limit |
+| A weight is off by 3.5% to 42% | 1501, 2740, 5484, 5517, 5527, 9445 | 2740 and 5527 converge without faults. 5527 has no damaged disk |
+| The final audit fails | 7646 | Not examined |
+
+Take the first row and seed 5527 first: they train a wrong model silently.
