@@ -32,11 +32,11 @@ _SINGLE_LINK_FAN_IN = 16
 # connections and link accounts do not grow with the cluster.
 _MAX_APERIODIC_MEMBER_COUNT = 17
 _PERIOD_EPOCHS = 4
-# Only the core's mixing weight affects the effective node count. A higher one elsewhere shortens
-# the delay of the models along the tiers, which would otherwise make the job oscillate.
 # A core of one worker sees the effect of its steps only after they have passed all relays and come
 # back. With full steps, that delay makes the job oscillate.
 _LONE_CORE_DAMPING = 3
+# Only the core's mixing weight affects the effective node count. A higher one elsewhere shortens
+# the delay of the models along the tiers, which would otherwise make the job oscillate.
 _MIN_TIER_MIXING_WEIGHT = 0.5
 
 
