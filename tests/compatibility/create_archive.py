@@ -1,0 +1,111 @@
+"""Writes the files of the installed release to an archive, for `test_released_files.py`.
+
+Run it once for each release: python -m tests.compatibility.create_archive releases/VERSION.tar.xz
+
+The archive has the private keys of its own loopback jobs, which protect nothing.
+"""
+
+import json
+import os
+import sys
+import tarfile
+import tempfile
+from contextlib import chdir
+from datetime import timedelta
+from pathlib import Path
+
+import pyarrow.parquet
+
+from gradmesh.runtime.provision import provision_job
+from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.runtime.run_setup import open_run
+from gradmesh.runtime.states import read_progress
+from gradmesh.transport import certificates
+from tests.compatibility.snapshots import describe_state
+from tests.runtime.workspace import HOLD_SECONDS, TRAIN, Workspace, wait_until
+
+CERTIFICATE_LIFETIME = timedelta(days=365 * 500)
+
+
+def start_run(workspace, *arguments):
+    """Create the kits in this process, where the certificate lifetimes are overridden."""
+    with open_run(workspace.path / "job.toml", RunDirectory(workspace.path / "run")):
+        pass
+    workspace.start(*TRAIN, *arguments)
+
+
+def write_amended_run(workspace):
+    """Five workers with directory shards, one added and one revoked, ended by SIGKILL."""
+    workspace.create_weight_job([20] * 4, rounds=1000, data='weighting = "rows"', column_count=5)
+    for index in range(4):
+        os.renames(f"shards/{index}.csv", f"shards/{index}/first.csv")
+    workspace.set_step_seconds(2 * HOLD_SECONDS)
+    start_run(workspace)
+    workspace.wait_for_round(5)
+    workspace.write_unit_shard("added.csv", 4, 5, row_count=40)
+    workspace.run("members", "add", "run", "--data", "added.csv")
+    workspace.run("members", "revoke", "run", 0)
+    workspace.wait_for_round(420)
+    # The release writes an absolute link, which would not survive the extraction.
+    Path("run/added-shards/4").unlink()
+    Path("run/added-shards/4").symlink_to("../../added.csv")
+
+
+def write_attacked_run(workspace):
+    """Twenty workers, of which worker 0 is quarantined, ended by SIGKILL."""
+    workspace.create_weight_job([2] * 20, rounds=800)
+    fault = '{kind = "gradient_scale", workers = [0], scale = 10, start = 0.07}'
+    workspace.write_file("faults.toml", f"faults = [{fault}]")
+    workspace.set_step_seconds(2 * HOLD_SECONDS)
+    start_run(workspace, "--faults", "faults.toml")
+    wait_until(lambda: any(w.quarantine_reason for w in workspace.get_workers()), "a quarantine")
+    wait_until(lambda: read_progress(Path("run/workers/1")).round > 230, "round 230")
+
+
+def write_deployed_worker(workspace):
+    """The kits of a one-worker MLP job, with the state directory of its stopped worker."""
+    tables = (
+        '[model]\nkind = "mlp"\nhidden_sizes = [4]\n'
+        '[[sites]]\nname = "east"\nworkers = 1\naddresses = ["127.0.0.1:7400"]\n'
+    )
+    job_path = workspace.create_fraud_job(1, rounds=1200, tables=tables)
+    for name in ("holdout.parquet", "shards/shard-0.parquet"):
+        pyarrow.parquet.write_table(pyarrow.parquet.read_table(name)[:1500], name)
+    job_path.write_text(job_path.read_text().replace("[data]", "[data]\nmax_bucket_count = 64"))
+    workspace.run("statistics", "job.toml", "shards/shard-0.parquet", "--output", "sites/0.json")
+    provision_job(job_path, Path("kits"), Path("sites"))
+    [address] = workspace.reserve_addresses(1)
+    arguments = ("--data", "shards/shard-0.parquet", "--state-directory", "state")
+    worker = workspace.start("worker", "kits/worker-0", *arguments, "--listen", address)
+    wait_until(lambda: read_progress(Path("state")).round > 200, "round 200")
+    worker.terminate()
+    workspace.finish(worker)
+    workspace.run("export", "state", "--output", "model.safetensors")
+    workspace.run("predict", "model.safetensors", "holdout.parquet", "--output", "scores.parquet")
+    evaluation = workspace.run_json(
+        "evaluate", "model.safetensors", "holdout.parquet", "--histogram", "histogram.json"
+    )
+    workspace.write_file("evaluation.json", json.dumps(evaluation))
+
+
+def create_archive(archive_path):
+    certificates.AUTHORITY_LIFETIME = CERTIFICATE_LIFETIME
+    certificates.issue_certificate.__defaults__ = (CERTIFICATE_LIFETIME,)
+    certificates._CLOCK_SKEW_ALLOWANCE = timedelta(days=365 * 30)
+    with tarfile.open(archive_path, "w:xz") as archive:
+        for write_files in (write_amended_run, write_attacked_run, write_deployed_worker):
+            with tempfile.TemporaryDirectory() as directory, chdir(directory):
+                workspace = Workspace(Path(directory))
+                try:
+                    write_files(workspace)
+                finally:
+                    workspace.kill_everything()
+                    workspace.close()
+                paths = [path.parent for path in Path().rglob("commits-0.log")]
+                states = {str(path): describe_state(path) for path in paths}
+                workspace.write_file("states.json", json.dumps(states))
+                archive.add(".", write_files.__name__.removeprefix("write_"))
+
+
+if __name__ == "__main__":
+    create_archive(Path(sys.argv[1]))
