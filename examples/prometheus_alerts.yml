@@ -8,8 +8,8 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: The tracker sum of job {{ $labels.job_id }} differs from the gradient sum.
-          remedy: Run `gradmesh audit KIT`, and find the audit_alarm event in events.jsonl.
+          summary: The online audit of job {{ $labels.job_id }} has failed.
+          remedy: Run `gradmesh audit KIT`, and find the audit_alarm or durability_alarm event in events.jsonl.
 
       - alert: GradmeshWorkerLimited
         expr: quantile by (job_id, site) (0.5, gradmesh_limited_members) > 0

@@ -1,4 +1,4 @@
-"""Plants bugs in the protocol, and shows which of the checker and the two audits catches each."""
+"""Plants bugs in the protocol, and shows that the checker and both audits catch each."""
 
 from typing import NamedTuple
 
@@ -26,15 +26,22 @@ class Detection(NamedTuple):
     checker_rules: set[str]
     has_offline_audit_failed: bool
     has_online_audit_failed: bool
+    finding_kinds: set[str]
 
 
 def detect_bugs(*faults, **options):
-    """Run a job. The offline audit reads the disks after every step, as after a power loss."""
+    """Run a job. The offline audit reads the disks after every step, as after a power loss.
+
+    If it ever fails, it must still fail at the end.
+    """
     history, verdicts = History(), set()
     simulator = create_simulator(history.create_observer, *faults, timing=SLOW_DISKS, **options)
     has_alarm = run_job(simulator, lambda: verdicts.add(simulator.audit().verdict))
     report = check_history(history, expect_delivery=True)
-    return Detection(get_rules(report.violations), "failed" in verdicts, has_alarm)
+    audit = simulator.audit()
+    assert (audit.verdict == "failed") == ("failed" in verdicts)
+    finding_kinds = {finding.kind for finding in audit.findings}
+    return Detection(get_rules(report.violations), "failed" in verdicts, has_alarm, finding_kinds)
 
 
 def discard_balance_change(monkeypatch, is_affected):
@@ -67,7 +74,7 @@ def create_early_sender(field):
 
 @pytest.mark.parametrize("faults", [(), (CRASHES,), (BROKEN_LINK,)], ids=["none", "crash", "link"])
 def test_nothing_is_reported_without_a_bug(faults):
-    assert detect_bugs(*faults) == Detection(set(), False, False)
+    assert detect_bugs(*faults) == Detection(set(), False, False, set())
 
 
 def test_no_deduplication(monkeypatch):
@@ -93,32 +100,34 @@ def test_dropped_share(monkeypatch):
             isinstance(entry, PushReceived) and (entry.peer, entry.push.sequence) == (0, 5)
         ),
     )
-    assert detect_bugs() == Detection({"balance", "conservation"}, True, True)
+    assert detect_bugs() == Detection({"balance", "conservation"}, True, True, set())
 
 
 def test_lost_refund(monkeypatch):
     discard_balance_change(monkeypatch, lambda entry: isinstance(entry, PushSettled))
-    assert detect_bugs(BROKEN_LINK) == Detection({"balance", "conservation"}, True, True)
+    assert detect_bugs(BROKEN_LINK) == Detection({"balance", "conservation"}, True, True, set())
 
 
 @pytest.mark.parametrize(
-    ("field", "rule"), [("pushes", "push_durability"), ("receipts", "receipt_durability")]
+    ("field", "rule", "kind"),
+    [
+        ("pushes", "push_durability", "early_push"),
+        ("receipts", "receipt_durability", "early_receipt"),
+    ],
 )
 class TestSendingBeforeTheSync:
-    def test_checker_needs_no_crash(self, field, rule):
-        assert detect_bugs(core_type=create_early_sender(field)).checker_rules == {rule}
+    def test_without_a_crash(self, field, rule, kind):
+        detection = detect_bugs(core_type=create_early_sender(field))
+        assert detection == Detection({rule}, True, True, {kind})
 
-    def test_offline_audit_sees_the_disks_disagree(self, field, rule):
-        # The online audit cannot see this bug: the crashed worker takes its disk for an old copy,
-        # and a lost disk explains the remainder. The checker knows that the disk was intact.
+    def test_recovery_from_a_crash_does_not_explain_it_away(self, field, rule, kind):
+        # A crashed worker takes its disk for an old copy, and a lost disk explains the remainder.
         detection = detect_bugs(CRASHES, core_type=create_early_sender(field))
         assert {rule, "recovery"} <= detection.checker_rules
-        assert detection.has_offline_audit_failed
+        assert detection[1:] == (True, True, {kind, "lost_commits"})
 
 
 class TestRoundPublishedBeforeItIsDurable:
-    """No mass moves, so neither audit can see this bug."""
-
     def test_in_a_status(self):
         class EarlyReporter(WorkerCore):
             def get_status(self, now):
@@ -126,7 +135,8 @@ class TestRoundPublishedBeforeItIsDurable:
                 return replace(status, round=status.round and self._context.state.progress.round)
 
         detection = detect_bugs(CRASHES, core_type=EarlyReporter)
-        assert detection == Detection({"round_durability", "round_monotonicity"}, False, False)
+        rules = {"round_durability", "round_monotonicity"}
+        assert detection == Detection(rules, True, True, {"early_round"})
 
     def test_in_a_heartbeat(self, monkeypatch):
         begin_commit = CommitWriter.begin
@@ -140,6 +150,11 @@ class TestRoundPublishedBeforeItIsDurable:
         monkeypatch.setattr(CommitWriter, "begin", publish_early)
         history = History()
         simulator = create_simulator(history.create_observer, timing=SLOW_DISKS)
+        # No client asks for a status, so only peers see the round.
         simulator.run()
         assert get_rules(check_history(history).violations) == {"round_durability"}
-        assert simulator.audit().passed
+        audit = simulator.audit()
+        assert audit.verdict == "failed"
+        assert {finding.kind for finding in audit.findings} == {"early_round"}
+        worker = simulator.workers[audit.findings[0].worker]
+        assert (worker.get_status() or worker.last_status).audit.verdict == "failed"

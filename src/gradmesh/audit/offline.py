@@ -3,6 +3,8 @@
 The disks of such a cluster are a consistent snapshot, because nothing is sent before it is durable.
 A tracker is `gradient + balance`, so trackers and gradients have equal sums exactly when balances
 and shares in flight sum to zero. Every term comes from a log; none is computed as a remainder.
+
+Sums cannot show that something was published before its sync. The workers log that as findings.
 """
 
 from collections import defaultdict
@@ -19,6 +21,7 @@ from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.kernels.sketches import Sketch, compute_sketch
 from gradmesh.protocol.accounts import Incident, find_responsible_workers, find_unexplained_alarms
 from gradmesh.protocol.state import WorkerState
+from gradmesh.protocol.status import Finding
 
 
 class Remainder(Struct, frozen=True):
@@ -41,6 +44,7 @@ class AuditReport(Struct, frozen=True):
         relative_error: The norm of (trackers + shares in flight - gradients) over the norm of the
             gradient sum, for the latest generation. None if workers are missing.
         quarantined_workers: The members that the audit leaves out.
+        findings: What workers published although their disks did not hold it, or no longer do.
     """
 
     passed: bool
@@ -51,6 +55,11 @@ class AuditReport(Struct, frozen=True):
     remainders: tuple[Remainder, ...] = ()
     violations: tuple[str, ...] = ()
     quarantined_workers: tuple[int, ...] = ()
+    findings: tuple[Finding, ...] = ()
+
+
+def describe_violations(findings: Collection[Finding]) -> list[str]:
+    return [f"worker {f.worker}: {f.message}" for f in findings if f.is_violation]
 
 
 def audit_states(states: Mapping[int, WorkerState], member_indexes: Collection[int]) -> AuditReport:
@@ -88,9 +97,13 @@ def _audit_members(
         f"generation {number}: the online audit raised an alarm"
         for number in find_unexplained_alarms(incidents)
     ]
+    findings = tuple(finding for index in sorted(states) for finding in states[index].findings)
+    violations += describe_violations(findings)
     if missing:
         verdict: Literal["failed", "incomplete"] = "failed" if violations else "incomplete"
-        return AuditReport(False, verdict, None, generation, missing, (), tuple(violations))
+        return AuditReport(
+            False, verdict, None, generation, missing, (), tuple(violations), (), findings
+        )
     norms = {
         number: float(np.linalg.norm(sketch.convert_values()[:-1]))
         for number, sketch in sorted(closed_totals.items())
@@ -116,6 +129,7 @@ def _audit_members(
         missing_workers=(),
         remainders=remainders,
         violations=tuple(violations),
+        findings=findings,
     )
 
 

@@ -88,6 +88,11 @@ def print_audit(report: "AuditReport") -> None:
             f"  generation {remainder.generation} has a remainder of norm {remainder.norm:.3g} "
             f"from workers {list(remainder.workers)}"
         )
+    losses = [finding for finding in report.findings if not finding.is_violation]
+    for finding in losses:
+        print(f"  worker {finding.worker} lost synced commits: {finding.message}")
+    if losses:
+        print("  unless such a disk was replaced, restored or corrupt, it does not honor fsync")
     for violation in report.violations:
         print(f"  violation: {violation}")
 

@@ -19,11 +19,14 @@ class Persist:
     """Make `record` durable, then call `WorkerCore.handle_commit`. At most one is outstanding.
 
     A checkpoint replaces all earlier records. If the write or the sync fails, the driver must
-    discard the core and recover a new one from the disk.
+    discard the core and recover a new one from the disk. `commit_index` and `round` are those of
+    the record's `Progress`.
     """
 
     record: bytes | Chunks
     is_checkpoint: bool
+    commit_index: int
+    round: int
 
 
 @dataclass(frozen=True, slots=True)

@@ -128,7 +128,7 @@ class CommitWriter:
             has_round,
         )
         self.is_in_flight, self.is_checkpoint_required = True, False
-        return Persist(record, is_checkpoint)
+        return Persist(record, is_checkpoint, state.progress.commit_index, state.progress.round)
 
     def finish(self) -> Publication | None:
         self.is_in_flight = False

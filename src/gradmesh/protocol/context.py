@@ -20,6 +20,7 @@ from gradmesh.protocol.routing import Router
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer
 from gradmesh.protocol.state import WorkerState
+from gradmesh.protocol.status import Finding, FindingKind
 from gradmesh.protocol.tags import Tagger, TagKind
 from gradmesh.protocol.verification import RowVerifier
 
@@ -76,6 +77,7 @@ class WorkerContext:
         )
         self.audit_table = AuditTable(self.index, self.verifier)
         self._view_verifier = ViewVerifier(self.heartbeats)
+        self._recovered_commit_index = state.progress.commit_index
         self._view_revision = 0
         self._view: ClusterView | None = None
         membership.apply_amendments(state.signed_amendments)
@@ -87,6 +89,10 @@ class WorkerContext:
 
     def log(self, event: str, message: str, *, is_warning: bool = False) -> None:
         self.actions.append(Log(event, message, is_warning))
+
+    def record_finding(self, kind: FindingKind, message: str) -> None:
+        self.state.findings += (Finding(self.index, kind, message),)
+        self.commits.is_checkpoint_required = True
 
     def report_liar(self, peer: int, reason: str) -> None:
         """Act on first-hand proof that `peer` does not follow the protocol."""
@@ -202,6 +208,8 @@ class WorkerContext:
         self.commits.withdraw()
         self.phase = Phase.JOINING
         self._close_links_to_former_members()
+        recovered = f"it restarted with {self._recovered_commit_index} commits in its log"
+        self.record_finding("lost_commits", f"{recovered}; {cause}")
         self.log("lost_disk", f"{cause}; joining as a new incarnation", is_warning=True)
 
     def _log_strict_mode(self) -> None:

@@ -6,6 +6,8 @@ After every event (`handle_*`, `finish_round`, `request_stop`, or reaching `dead
 2. calls `start_round`, runs the returned task on the solver, and passes the result to
    `finish_round`. Computation may overlap the commit and the exchange of the previous round.
 
+It also passes each sync, and each message and round that it publishes, to `durability_monitor`.
+
 `now` is monotonic time in seconds. Only differences between its values matter.
 """
 
@@ -17,6 +19,7 @@ from gradmesh.protocol.commits import Publication
 from gradmesh.protocol.completion import Completion
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.control import ControlPlane
+from gradmesh.protocol.durability import DurabilityMonitor
 from gradmesh.protocol.exchange import Exchange
 from gradmesh.protocol.generations import propose_generation
 from gradmesh.protocol.heartbeats import Phase
@@ -59,6 +62,7 @@ class WorkerCore:
         now: float,
     ) -> None:
         self._context = WorkerContext(settings, membership, state, signer, nonce)
+        self.durability_monitor = DurabilityMonitor(self._context)
         self._guard = self.guard_type(self._context)
         self._control = ControlPlane(self._context, self._guard)
         self._exchange = Exchange(self._context, self._control, self._guard)

@@ -23,7 +23,8 @@ def create_status(
     progress = published.progress if published else context.state.progress
     live_indexes = context.get_view(now).live_indexes
     verdict = context.audit_table.get_verdict(context.heartbeats.member_indexes, live_indexes)
-    if find_unexplained_alarms(accounts.incidents):
+    findings = context.state.findings
+    if find_unexplained_alarms(accounts.incidents) or any(f.is_violation for f in findings):
         verdict = replace(verdict, verdict="failed")
     elif verdict.verdict == "passed" and _is_verdict_stale(context, verdict):
         verdict = replace(verdict, verdict="incomplete")
@@ -40,6 +41,7 @@ def create_status(
         missing_workers=progress.missing_workers,
         members=_describe_members(context, quarantined, set(live_indexes.tolist())),
         clock=context.get_view(now).clock,
+        findings=findings,
     )
 
 

@@ -22,6 +22,7 @@ from gradmesh.kernels.vectors import PROJECTION_SIZE
 from gradmesh.protocol.accounts import Accounts, Entry
 from gradmesh.protocol.ledger import WEIGHT_INDEX, Ledger, compute_ledger_size
 from gradmesh.protocol.messages import Generation
+from gradmesh.protocol.status import Finding
 from gradmesh.protocol.trace import Trace
 
 STATE_FORMAT_VERSION = 1
@@ -81,6 +82,7 @@ class Checkpoint(_CheckpointVersion):
     gradient_projection: tuple[float, ...]
     smoothed_gradient: Buffer
     solver_state: Buffer | None
+    findings: tuple[Finding, ...] = ()
 
 
 decode_commit = msgspec.msgpack.Decoder(Commit).decode
@@ -101,6 +103,7 @@ class WorkerState:
         trace: The operations that this process has applied. No record holds it.
         effective_weight: Below 1 while the worker limits its own gradient. Not logged.
         start_nonce: The `start_nonce` in the heartbeats of this process. Not logged.
+        findings: They outlast the incarnation. Only checkpoints have them.
     """
 
     job_id: str
@@ -115,6 +118,7 @@ class WorkerState:
     gradient_projection: tuple[float, ...] = (0.0,) * PROJECTION_SIZE
     effective_weight: float = 1.0
     start_nonce: int = 0
+    findings: tuple[Finding, ...] = ()
 
     def encode_commit(self, model: Buffer | None, model_delta: Buffer | None) -> bytes | Chunks:
         commit = Commit(self.progress, self.ledger.uncommitted_entries, model, model_delta)
@@ -137,6 +141,7 @@ class WorkerState:
                 self.gradient_projection,
                 encode_share(self.smoothed_gradient, gradient_bits),
                 self.solver_state,
+                self.findings,
             ),
             is_large=len(self.model) >= MIN_CHUNK_BYTES,
         )
@@ -193,6 +198,7 @@ def _restore_checkpoint(record: Buffer) -> WorkerState:
         None if checkpoint.solver_state is None else bytes(checkpoint.solver_state),
         checkpoint.signed_amendments,
         gradient_projection=checkpoint.gradient_projection,
+        findings=checkpoint.findings,
     )
 
 

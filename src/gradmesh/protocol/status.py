@@ -12,6 +12,7 @@ WorkerStateName = Literal[
 AccusationReason = Literal[
     "excessive_outflow", "false_statement", "withheld_statement", "protocol_violation"
 ]
+FindingKind = Literal["early_push", "early_receipt", "early_round", "lost_commits"]
 # A worker is reported as limited if its effective weight is below this.
 LIMITED_WEIGHT = 0.9
 
@@ -56,6 +57,19 @@ class AuditVerdict(Struct, frozen=True):
     missing_workers: tuple[int, ...] = ()
 
 
+class Finding(Struct, frozen=True):
+    """Evidence that `worker` published something that its disk did not hold."""
+
+    worker: int
+    kind: FindingKind
+    message: str
+
+    @property
+    def is_violation(self) -> bool:
+        """Lost commits are none: a replaced disk or a restored backup is a tolerated fault."""
+        return self.kind != "lost_commits"
+
+
 class WorkerStatus(Struct, frozen=True):
     """One worker's report.
 
@@ -79,3 +93,4 @@ class WorkerStatus(Struct, frozen=True):
     missing_workers: tuple[int, ...]
     members: tuple[MemberStatus, ...]
     clock: int = 0
+    findings: tuple[Finding, ...] = ()

@@ -6,8 +6,8 @@ from typing import Literal
 
 from msgspec.structs import asdict
 
-from gradmesh.audit.offline import AuditReport, audit_states
-from gradmesh.protocol.status import AuditVerdict
+from gradmesh.audit.offline import AuditReport, audit_states, describe_violations
+from gradmesh.protocol.status import AuditVerdict, Finding
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.runtime.queries import Answer
 from gradmesh.runtime.run_directory import RunDirectory
@@ -44,7 +44,8 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
             verdict.snapshot_index and all(map(_has_unreachable_member, result.answers))
         )
         if not is_waiting or time.monotonic() >= deadline:
-            return convert_verdict(verdict, _find_dead_workers(cluster))
+            findings = tuple(f for answer in result.answers for f in answer.status.findings)
+            return convert_verdict(verdict, _find_dead_workers(cluster), findings)
         time.sleep(_POLL_SECONDS)
 
 
@@ -89,7 +90,9 @@ def _find_dead_workers(cluster: Cluster) -> set[int]:
     }
 
 
-def convert_verdict(verdict: AuditVerdict, dead_workers: set[int]) -> JobAudit:
+def convert_verdict(
+    verdict: AuditVerdict, dead_workers: set[int], findings: tuple[Finding, ...] = ()
+) -> JobAudit:
     missing = dead_workers.union(verdict.missing_workers)
     name = "incomplete" if missing and verdict.verdict == "passed" else verdict.verdict
     return JobAudit(
@@ -98,7 +101,8 @@ def convert_verdict(verdict: AuditVerdict, dead_workers: set[int]) -> JobAudit:
         relative_error=verdict.relative_error,
         generation=verdict.generation,
         missing_workers=tuple(sorted(missing)),
-        violations=(_ALARM,) if name == "failed" else (),
+        violations=tuple(describe_violations(findings) or [_ALARM]) if name == "failed" else (),
+        findings=findings,
         mode="online",
         snapshot_index=verdict.snapshot_index,
     )

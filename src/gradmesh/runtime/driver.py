@@ -155,6 +155,7 @@ class WorkerDriver:
             )
         self._advance_core()
         status = self._core.get_status(time.monotonic())
+        self._core.durability_monitor.check_round(status.round)
         self.components.observer.observe_status(status.round)
         expiry_time = self.certificate_watcher.expiry_time
         recorder = self.components.history_recorder
@@ -204,6 +205,8 @@ class WorkerDriver:
                 self._commits.submit(partial(self._write_record, action), finish_commit)
             else:
                 self._write_event(action)
+        # This is the round in the heartbeats, and the one that `_report_progress` passes on.
+        core.durability_monitor.check_round(core.reported_round)
         if self._membership_version != self.components.membership.version:
             self._disconnect_revoked_peers()
         if core.is_done:
@@ -226,6 +229,7 @@ class WorkerDriver:
         message, is_request = action.message, isinstance(action.message, Request)
         if self._planner and isinstance(message, Request) and message.is_pull:
             self._planner.note_pull_request(action.peer)
+        self._core.durability_monitor.check_message(action.peer, message)
         payload = encode_message(message)
         if isinstance(payload, bytes) and self._endpoint.has_bulk_frame(
             action.peer, is_request=is_request
@@ -251,6 +255,7 @@ class WorkerDriver:
                 f"worker {self.components.index} cannot write or sync its log: {error.strerror}; "
                 "check the disk of its state directory and its free space, then restart it"
             ) from error
+        self._core.durability_monitor.note_sync(action)
 
     def _finish_commit(self, membership_version: int, _: None) -> None:
         self._core.handle_commit(time.monotonic())

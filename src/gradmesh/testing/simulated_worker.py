@@ -74,6 +74,7 @@ class SimulatedWorker:
         if self.core is None or self.is_paused:
             return None
         status = self.core.get_status(self._now)
+        self.core.durability_monitor.check_round(status.round)
         self._observer.observe_status(status.round)
         return status
 
@@ -166,6 +167,7 @@ class SimulatedWorker:
         now, timing = self._now, self._scenario.timing
         for action in core.poll(now):
             if isinstance(action, Send):
+                core.durability_monitor.check_message(action.peer, action.message)
                 payload = bytes(encode_message(action.message))
                 self._observer.observe_send(action.peer, payload)
                 self._transmit(
@@ -178,6 +180,7 @@ class SimulatedWorker:
                 )
             else:
                 self.events.append((self._queue.now, action))
+        core.durability_monitor.check_round(core.reported_round)
         if core.is_done:
             self.last_status, self.core = core.get_status(now), None
             return
@@ -200,6 +203,7 @@ class SimulatedWorker:
     def _write_record(self, action: Persist, core: WorkerCore) -> None:
         self._arm_crash_point(operation_count=3)
         persist_record(self._log, action, self._observer)
+        core.durability_monitor.note_sync(action)
         delay = self._sample_duration(self._scenario.timing.sync_seconds / 2)
         self._call_later(delay, lambda _: core.handle_commit(self._now))
 
