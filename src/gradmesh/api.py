@@ -66,8 +66,7 @@ def check_job(
 ) -> tuple[preflight.JobPlan, ScheduleReport]:
     """Validate the settings, the topology and every row, and analyze the routing."""
     plan = preflight.check_job_as_written(job_path, statistics_directory)
-    with preflight.prefix_errors(job_path):
-        return plan, preflight.check_schedule(plan.manifest)
+    return plan, preflight.analyze_provisioned_schedule(plan.manifest)
 
 
 @_accept_strings

@@ -2,18 +2,46 @@
 
 import re
 
+import pytest
+
+from gradmesh.errors import InputError
+from gradmesh.runtime.preflight import check_job
+from gradmesh.runtime.provision import provision_job
+from gradmesh.runtime.train import train_job
 from tests.runtime.workspace import TRAIN
+
+CHAIN = "".join(
+    f'[[sites]]\nname = "{site}"\nworkers = 2\ndials = ["{site}", "{max(site - 1, 0)}"]\n'
+    for site in range(10)
+)
+
+
+@pytest.mark.parametrize("rounds", [50, 300])
+@pytest.mark.parametrize("start_job", [train_job, provision_job])
+def test_a_slow_topology_is_refused_before_anything_is_written(workspace, start_job, rounds):
+    job_path = workspace.create_weight_job([2] * 20, rounds=rounds, tables=CHAIN)
+    with pytest.raises(InputError, match=r"job\.toml: the workers mix too slowly"):
+        start_job(job_path, workspace.path / "output")
+    assert not (workspace.path / "output").exists()
+
+
+@pytest.mark.parametrize(
+    ("sizes", "dials"),
+    [([8], ""), ([5, 5, 150], ""), ([1] * 6, 'dials = ["0"]'), ([5] * 6, 'dials = ["0", "1"]')],
+)
+def test_a_smoke_test_on_an_ordinary_topology_is_accepted(workspace, sizes, dials):
+    sites = "".join(
+        f'[[sites]]\nname = "{i}"\nworkers = {size}\n{dials}\n' for i, size in enumerate(sizes)
+    )
+    job_path = workspace.create_weight_job([2] * sum(sizes), rounds=50, tables=sites)
+    assert len(check_job(job_path).shards) == sum(sizes)
 
 
 def test_check_refuses_a_chain_of_sites_until_the_job_has_enough_rounds(workspace):
-    sites = "".join(
-        f'[[sites]]\nname = "{site}"\nworkers = 2\ndials = ["{site}", "{max(site - 1, 0)}"]\n'
-        for site in range(10)
-    )
-    workspace.create_weight_job([2] * 20, rounds=300, tables=sites)
+    workspace.create_weight_job([2] * 20, rounds=300, tables=CHAIN)
     message = workspace.run("check", "job.toml", exit_code=2)
     rounds = re.search(r"job.toml: .* too slowly .* raise training.rounds to (\d+)", message)[1]
-    workspace.create_weight_job([2] * 20, rounds=rounds, tables=sites)
+    workspace.create_weight_job([2] * 20, rounds=rounds, tables=CHAIN)
     report = workspace.run("check", "job.toml")
     assert re.search(r"effective node count: (19|20)\.\d of 20", report)
     assert re.search(rf"mixing time: \d+ rounds; .* after {rounds} rounds", report)

@@ -73,7 +73,7 @@ def check_mixing(report: ScheduleReport, rounds: int) -> None:
         f"the workers mix too slowly (mixing time {report.mixing_rounds} rounds): after "
         f"{rounds if is_bounded else MAX_ROUND_COUNT} rounds, their weights in the objective would "
         f"be wrong by more than {WEIGHT_TOLERANCE:.0%}; {remedy}shorten the dial paths in "
-        "sites.dials"
+        "sites.dials, or use the defaults of [tracking]"
     )
 
 

@@ -22,12 +22,11 @@ def run_check_command(
     if job_path.is_dir():
         _check_kit(job_path)
         return
-    from gradmesh.runtime.preflight import check_job_as_written, check_schedule, prefix_errors
+    from gradmesh.runtime.preflight import analyze_provisioned_schedule, check_job_as_written
 
     plan = check_job_as_written(job_path, statistics_directory)
     output.print_plan(plan)
-    with prefix_errors(job_path):
-        output.print_schedule(check_schedule(plan.manifest), len(plan.shards))
+    output.print_schedule(analyze_provisioned_schedule(plan.manifest), len(plan.manifest.members))
     print("the job is valid")
 
 

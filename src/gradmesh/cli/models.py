@@ -25,7 +25,7 @@ def run_export_command(
     ],
     output_path: Annotated[Path, Option("--output", help="A .safetensors or .onnx file to write.")],
     worker_index: Annotated[
-        int | None, Option("--worker", help="By default, the worker with the most recent model.")
+        int | None, Option("--worker", help="By default, one that the majority agrees with.")
     ] = None,
     factory: _Factory = None,
 ) -> None:

@@ -10,8 +10,9 @@ from gradmesh.protocol.state import Progress
 from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.kit import load_kit, read_manifest
 from gradmesh.runtime.manifest import Manifest
+from gradmesh.runtime.model_selection import has_trained_model, select_majority_worker
 from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.runtime.states import is_state_directory, read_progress, read_state
+from gradmesh.runtime.states import is_state_directory, iterate_states, read_state
 from gradmesh.training.model_file import save_model
 from gradmesh.training.onnx_file import is_onnx_path, save_onnx_model
 
@@ -21,7 +22,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
 
     The output is ONNX if `output_path` ends in ".onnx", and safetensors otherwise.
 
-    Without `worker_index`, a run gives its final model, or else its most recent one.
+    Without `worker_index`, a run gives the recent model that a majority of its workers agrees with.
     """
     run = RunDirectory(path)
     if run.is_set_up:
@@ -37,7 +38,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             "--worker, the --state-directory of `gradmesh worker`"
         )
     state = read_state(path)
-    if state is None or not (state.progress.has_joined or state.progress.is_finished):
+    if state is None or not has_trained_model(state.progress):
         raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
     save_worker_model(output_path, manifest, state.model, state.progress)
     return state.progress
@@ -59,21 +60,17 @@ def save_worker_model(
 
 
 def _select_state_directory(run: RunDirectory, worker_index: int | None) -> Path:
-    membership = load_kit(run.kits_directory).create_membership()
+    kit = load_kit(run.kits_directory)
+    membership = kit.create_membership()
     if worker_index is None:
-        return max(map(run.get_state_directory, sorted(membership.members)), key=_rank_model)
+        states = iterate_states(run, sorted(membership.members))
+        tolerance = kit.manifest.job.tracking.consensus_tolerance
+        worker_index = select_majority_worker(states, tolerance, kit.compute_secret_seed())
+        if worker_index is None:
+            raise GradmeshError(f"{run.path} has no trained model; retry once it is training")
     if not 0 <= worker_index < membership.index_count:
         raise InputError(
             f"{run.path} has no worker {worker_index}; use an index from 0 to "
             f"{membership.index_count - 1}"
         )
     return run.get_state_directory(worker_index)
-
-
-def _rank_model(directory: Path) -> tuple[bool, int, bool]:
-    progress = read_progress(directory)
-    return (
-        progress.is_finished,
-        0 if progress.is_finished else progress.model_round,
-        progress.has_joined,
-    )

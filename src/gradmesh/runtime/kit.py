@@ -4,6 +4,7 @@ The output directory of `provision` is the operator's kit. It has the workers' k
 subdirectories, and the authority's private key, which is in none of them.
 """
 
+import hashlib
 import logging
 import stat
 from contextlib import suppress
@@ -52,6 +53,10 @@ class Kit:
         for record in map(self._verify_record, self.signed_amendments):
             row_counts.setdefault(record.amendment.member.index, record.row_count)
         return row_counts[index]
+
+    def compute_secret_seed(self) -> int:
+        """Return a reproducible seed that the holder of another kit cannot predict."""
+        return int.from_bytes(hashlib.sha256(self.credentials.private_key_pem).digest()[:8])
 
     def _verify_record(self, signed: bytes) -> AmendmentRecord:
         return verify_document(self.credentials.authority_pem, signed, AmendmentRecord)

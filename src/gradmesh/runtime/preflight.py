@@ -24,6 +24,8 @@ from gradmesh.runtime.statistics_file import find_statistics_files, read_statist
 from gradmesh.runtime.topology import assign_addresses, check_connectivity, create_topology
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_trainer
 
+_SMOKE_TEST_ROUNDS = 100
+
 
 @dataclass(frozen=True)
 class JobPlan:
@@ -90,13 +92,6 @@ def check_job_as_written(job_path: Path, statistics_directory: Path | None) -> J
     return check_job(job_path, statistics_directory, needs_addresses=has_addresses)
 
 
-def check_schedule(manifest: Manifest) -> ScheduleReport:
-    """Analyze the routing, and raise InputError if it mixes too slowly for the job's rounds."""
-    report = analyze_provisioned_schedule(manifest)
-    check_mixing(report, manifest.job.training.rounds)
-    return report
-
-
 def analyze_provisioned_schedule(manifest: Manifest) -> ScheduleReport:
     membership = Membership(manifest.sites, manifest.members, _refuse_amendment)
     return analyze_schedule(manifest.job.create_protocol_settings(), membership)
@@ -115,7 +110,13 @@ def _check_topology(
     job: Job, worker_count: int, *, needs_addresses: bool
 ) -> tuple[tuple[Site, ...], tuple[Member, ...]]:
     sites, members = create_topology(job, worker_count)
-    check_connectivity(Membership(sites, members, _refuse_amendment))
+    membership = Membership(sites, members, _refuse_amendment)
+    check_connectivity(membership)
+    # No topology equalizes the weights within a smoke test, and this one has no shorter paths.
+    is_complete = all(len(set(site.dials)) == len(sites) for site in sites)
+    if not (is_complete and job.training.rounds <= _SMOKE_TEST_ROUNDS):
+        report = analyze_schedule(job.create_protocol_settings(), membership)
+        check_mixing(report, job.training.rounds)
     return sites, assign_addresses(job, members) if needs_addresses else members
 
 

@@ -15,6 +15,7 @@ from gradmesh.protocol.mixing import measure_distance
 from gradmesh.protocol.state import WorkerState
 from gradmesh.protocol.status import LIMITED_WEIGHT, AccusationReason
 from gradmesh.runtime.manifest import Manifest
+from gradmesh.runtime.model_selection import select_majority_worker
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.metrics import Metrics
 from gradmesh.training.scoring import evaluate_parameters
@@ -67,6 +68,7 @@ def create_report(
     states: Mapping[int, WorkerState],
     member_indexes: Collection[int],
     attacker_indexes: Collection[int] = (),
+    selection_seed: int = 0,
 ) -> JobReport:
     """Audit `states`, and compare the final models of all but attackers and quarantined workers."""
     restricted = _find_restricted_workers(states)
@@ -74,9 +76,13 @@ def create_report(
         attacker_indexes, (worker.index for worker in restricted if worker.is_quarantined)
     )
     finished = [i for i in sorted(judged) if i in states and states[i].progress.is_finished]
-    if not finished:
+    tolerance = manifest.job.tracking.consensus_tolerance
+    result_worker = select_majority_worker(
+        ((index, states[index]) for index in finished), tolerance, selection_seed
+    )
+    if result_worker is None:
         raise GradmeshError("no worker has a final model; run the same command again to resume")
-    result = states[finished[0]]
+    result = states[result_worker]
     resets = {
         generation.number: Reset(generation.number, generation.cause, generation.worker)
         for state in states.values()
@@ -88,9 +94,9 @@ def create_report(
     absent = {index for index, count in votes.items() if 2 * count >= len(finished)}
     return JobReport(
         audit=audit_states(states, member_indexes),
-        result_worker=finished[0],
+        result_worker=result_worker,
         model_distance=max(measure_distance(states[i].model, result.model) for i in finished),
-        consensus_tolerance=manifest.job.tracking.consensus_tolerance,
+        consensus_tolerance=tolerance,
         missing_workers=tuple(sorted(judged - (set(finished) - absent))),
         resets=tuple(resets[number] for number in sorted(resets)),
         restricted_workers=restricted,

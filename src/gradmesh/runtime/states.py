@@ -1,6 +1,6 @@
 """Reads workers' state directories without a lock. A corrupt log counts as an empty one."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -29,16 +29,18 @@ def read_state(directory: Path) -> WorkerState | None:
     return None
 
 
+def iterate_states(run: RunDirectory, indexes: Iterable[int]) -> Iterator[tuple[int, WorkerState]]:
+    for index in indexes:
+        if state := read_state(run.get_state_directory(index)):
+            yield index, state
+
+
 def read_member_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, WorkerState], list[int]]:
     """Return the members' states and indexes, as of the latest amendment that a worker logged.
 
     The states are a consistent snapshot only if no worker runs during the call.
     """
-    states = {
-        index: state
-        for index in range(kit.create_membership().index_count)
-        if (state := read_state(run.get_state_directory(index)))
-    }
+    states = dict(iterate_states(run, range(kit.create_membership().index_count)))
     logged = max((state.signed_amendments for state in states.values()), key=len, default=[])
     members = replace(kit, signed_amendments=tuple(logged)).create_membership().members
     return {index: state for index, state in states.items() if index in members}, sorted(members)

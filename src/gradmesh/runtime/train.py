@@ -53,7 +53,13 @@ def train_job(
         allow_factory_import(job.model.factory, job_path.parent)
         kit = load_kit(run.kits_directory)
         states, member_indexes = read_member_states(run, kit)
-        report = create_report(kit.manifest, states, member_indexes, injector.attacker_indexes)
+        report = create_report(
+            kit.manifest,
+            states,
+            member_indexes,
+            injector.attacker_indexes,
+            kit.compute_secret_seed(),
+        )
         result = states[report.result_worker]
         progress = replace(result.progress, missing_workers=report.missing_workers)
         save_worker_model(run.model_path, kit.manifest, result.model, progress)
