@@ -12,7 +12,7 @@ from gradmesh.errors import GradmeshError, InputError
 from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
 from gradmesh.runtime.driver import WorkerComponents, WorkerDriver
 from gradmesh.runtime.kit import Kit
-from gradmesh.runtime.worker import run_solver
+from gradmesh.runtime.worker_loop import run_solver
 from gradmesh.storage.files import write_atomically
 
 _LAYOUT_FILE_NAME = "model-layout.txt"

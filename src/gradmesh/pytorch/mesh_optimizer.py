@@ -21,7 +21,7 @@ from gradmesh.pytorch.background_worker import BackgroundWorker
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.local_steps import LocalSteps
 from gradmesh.runtime.kit import load_kit
-from gradmesh.runtime.worker import get_worker_index
+from gradmesh.runtime.worker_loop import get_worker_index
 
 _SIGN_SAMPLE_SIZE = 256
 

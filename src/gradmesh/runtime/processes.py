@@ -19,7 +19,8 @@ from gradmesh.runtime.kit import get_worker_kit_directory, load_kit, read_amendm
 from gradmesh.runtime.process_table import LocalHost, ProcessTable
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.stop import send_signal, stop_processes
-from gradmesh.runtime.worker import DriverFactory, ObserverFactory, limit_threads, run_worker
+from gradmesh.runtime.worker import limit_threads, run_worker
+from gradmesh.runtime.worker_loop import DriverFactory, ObserverFactory
 from gradmesh.storage.lock import DirectoryLockedError
 
 _KILL_POLL_SECONDS = 0.002

@@ -17,7 +17,7 @@ from gradmesh.runtime.report import JobReport, create_report, evaluate_holdout
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.run_setup import open_run
 from gradmesh.runtime.states import read_member_states
-from gradmesh.runtime.worker import ObserverFactory, create_null_observer
+from gradmesh.runtime.worker_loop import ObserverFactory, create_null_observer
 from gradmesh.testing.process_faults import create_fault_injector
 
 

@@ -1,0 +1,141 @@
+"""The contents of a fault file. docs/faults.md describes each kind."""
+
+from msgspec import Struct
+
+from gradmesh.testing.faults.attacks import (
+    Alie,
+    Attack,
+    Dissensus,
+    FalseAccusation,
+    FalseRefund,
+    FalseWeight,
+    ForgedShare,
+    GradientAttack,
+    GradientBias,
+    GradientOffset,
+    GradientScale,
+    HoardedShare,
+    Ipm,
+    LabelFlip,
+    LateCancel,
+    LedgerAttack,
+    Mimic,
+    ModelAttack,
+    ModelDrift,
+    ModelOffset,
+    ModelScale,
+    NonFinite,
+    RepeatedShare,
+    ShrinkingExcess,
+    StaleGradient,
+    StaleModel,
+    SwallowedShare,
+)
+from gradmesh.testing.faults.failures import (
+    ClockSkew,
+    CrashPoints,
+    DiskCorruption,
+    DiskFault,
+    DiskFull,
+    DiskLoss,
+    DiskRollback,
+    Kill,
+    MessageFaults,
+    Partition,
+    Pause,
+    PowerLoss,
+    Slow,
+    Window,
+    WorkerFault,
+)
+
+__all__ = [
+    "SIMULATOR_ONLY_FAULTS",
+    "Alie",
+    "Attack",
+    "ClockSkew",
+    "CrashPoints",
+    "DiskCorruption",
+    "DiskFault",
+    "DiskFull",
+    "DiskLoss",
+    "DiskRollback",
+    "Dissensus",
+    "FalseAccusation",
+    "FalseRefund",
+    "FalseWeight",
+    "Fault",
+    "FaultPlan",
+    "ForgedShare",
+    "GradientAttack",
+    "GradientBias",
+    "GradientOffset",
+    "GradientScale",
+    "HoardedShare",
+    "Ipm",
+    "Kill",
+    "LabelFlip",
+    "LateCancel",
+    "LedgerAttack",
+    "MessageFaults",
+    "Mimic",
+    "ModelAttack",
+    "ModelDrift",
+    "ModelOffset",
+    "ModelScale",
+    "NonFinite",
+    "Partition",
+    "Pause",
+    "PowerLoss",
+    "RepeatedShare",
+    "ShrinkingExcess",
+    "Slow",
+    "StaleGradient",
+    "StaleModel",
+    "SwallowedShare",
+    "Window",
+    "WorkerFault",
+]
+
+Fault = (
+    Slow
+    | Pause
+    | Partition
+    | Kill
+    | PowerLoss
+    | DiskLoss
+    | DiskCorruption
+    | DiskRollback
+    | DiskFull
+    | CrashPoints
+    | ClockSkew
+    | GradientScale
+    | LabelFlip
+    | StaleGradient
+    | Alie
+    | Ipm
+    | Mimic
+    | GradientOffset
+    | GradientBias
+    | LateCancel
+    | ShrinkingExcess
+    | HoardedShare
+    | FalseAccusation
+    | ForgedShare
+    | SwallowedShare
+    | RepeatedShare
+    | FalseRefund
+    | FalseWeight
+    | ModelScale
+    | ModelOffset
+    | ModelDrift
+    | StaleModel
+    | Dissensus
+    | NonFinite
+)
+SIMULATOR_ONLY_FAULTS = (PowerLoss, DiskFull, CrashPoints, ClockSkew)
+
+
+class FaultPlan(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    messages: MessageFaults = MessageFaults()
+    faults: tuple[Fault, ...] = ()
