@@ -78,7 +78,7 @@ class Declaration(Struct, frozen=True, array_like=True):
     """What a worker states about its own training in a snapshot.
 
     Attributes:
-        gradient_projection: The projection of the smoothed gradient.
+        gradient_projection: The projection of the smoothed gradient, as if it were not limited.
         effective_weight: Below 1 if the worker limits its own gradient.
         model_projection: The projection of the model.
     """

@@ -99,7 +99,7 @@ class Delivery:
             state = self._state
             gradient = summarize_vector(state.smoothed_gradient[: len(state.model)])
             declaration = Declaration(
-                tuple(gradient.projection.tolist()),
+                tuple((gradient.projection + state.clipped_projection).tolist()),
                 state.effective_weight,
                 tuple(summarize_vector(state.model).projection.tolist()),
             )

@@ -102,6 +102,7 @@ class WorkerState:
         gradient_projection: The projection of the latest local gradient.
         trace: The operations that this process has applied. No record holds it.
         effective_weight: Below 1 while the worker limits its own gradient. Not logged.
+        clipped_projection: The projection of what that limit has removed from `smoothed_gradient`.
         start_nonce: The `start_nonce` in the heartbeats of this process. Not logged.
         findings: They outlast the incarnation. Only checkpoints have them.
     """
@@ -117,6 +118,7 @@ class WorkerState:
     trace: Trace = field(default_factory=Trace)
     gradient_projection: tuple[float, ...] = (0.0,) * PROJECTION_SIZE
     effective_weight: float = 1.0
+    clipped_projection: FloatVector = field(default_factory=lambda: np.zeros(PROJECTION_SIZE))
     start_nonce: int = 0
     findings: tuple[Finding, ...] = ()
 

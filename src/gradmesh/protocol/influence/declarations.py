@@ -72,16 +72,16 @@ class DeclarationMonitor:
         )
 
     def join_missed_snapshot(self, now: float) -> None:
-        """Catch up after an absence. Peers send no push, and so no snapshot index, until then."""
-        context, snapshot = self._context, self._context.state.ledger.accounts.snapshot
-        age_rounds = context.state.progress.position - (snapshot.position if snapshot else 0)
-        if age_rounds < _SILENCE_PERIODS * context.limits.audit_rounds:
-            return
-        indexes = np.sort(context.heartbeats.rows["snapshot_index"])
-        index = int(indexes[-1 - context.limits.tolerated_count])
-        is_missed = index > context.state.ledger.snapshot_index
-        if is_missed and context.is_confirmed("snapshot_index", index, now):
-            context.delivery.join_snapshot(index)
+        """Join the latest snapshot that an honest worker has taken.
+
+        Pushes and receipts carry the index too, but peers exchange none with an overdue worker.
+        """
+        context = self._context
+        if context.is_confirmed("snapshot_index", context.state.ledger.snapshot_index + 1, now):
+            claim = int(context.heartbeats.rows["snapshot_index"].max())
+            context.delivery.join_snapshot(
+                context.find_confirmed_value("snapshot_index", claim, now)
+            )
 
     def accuse_silent_workers(self, now: float) -> None:
         """Accuse the workers that train on without publishing terms."""
@@ -154,12 +154,14 @@ class DeclarationMonitor:
         if not context.audit_table.verify_rows(reported, now, _VERIFIED_ROW_COUNT):
             return
         self._scale_snapshot_index = typical_index
-        if context.is_confirmed("snapshot_index", typical_index, now):
-            context.delivery.join_snapshot(typical_index)
         reported = np.setdiff1d(reported, list(self._quarantine.reasons))
         terms = context.audit_table.take(reported)
         gradients = np.nan_to_num(terms["gradient_projection"]).astype(np.float64)
-        self._scales.append(InfluenceScale(reported, gradients))
+        # A worker that joined the snapshot before its first round has declared a zero gradient.
+        has_gradient = gradients.any(axis=1)
+        if 2 * np.count_nonzero(has_gradient) <= len(reported):
+            return
+        self._scales.append(InfluenceScale(reported[has_gradient], gradients[has_gradient]))
         self._limiter.set_scale(self._scales[-1], is_generation_new=self.is_generation_new)
         self._largest_limit = ACCUSATION_LIMIT * max(map(self._limiter.get_limit, members.tolist()))
 

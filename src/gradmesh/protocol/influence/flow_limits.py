@@ -28,7 +28,6 @@ MIN_WEIGHT = -0.25
 _LINK_MEMORY_ROUNDS = 40
 # Until there is a scale, a link may carry this multiple of the receiver's largest gradient.
 _INITIAL_LINK_LIMIT = 3.0
-_WEIGHT_SMOOTHING = 0.98
 
 
 class FlowLimiter:
@@ -44,7 +43,6 @@ class FlowLimiter:
         self._membership = membership
         self._recent_flows: dict[int, tuple[Projection, int]] = {}
         self._largest_gradient_norm = 0.0
-        self._mean_clip_factor = 1.0
         self._link_norm = math.inf
         self.scale: InfluenceScale | None = None
 
@@ -87,17 +85,10 @@ class FlowLimiter:
         """Return the factor that brings this worker's smoothed gradient within its limit."""
         norm = float(np.linalg.norm(smoothed_gradient))
         self._largest_gradient_norm = max(self._largest_gradient_norm, norm)
-        factor = 1.0
-        if self.scale:
-            score = self.scale.compute_score(smoothed_gradient, self._index)
-            factor = min(1.0, self.get_limit(self._index) / max(score, 1e-30))
-        self._mean_clip_factor += (1 - _WEIGHT_SMOOTHING) * (factor - self._mean_clip_factor)
-        return factor
-
-    def compute_effective_weight(self, smoothing: float) -> float:
-        """Return the ratio of the clipped moving average of the gradient to the unclipped one."""
-        factor = self._mean_clip_factor
-        return factor * (1 - smoothing) / (1 - factor * smoothing)
+        if self.scale is None:
+            return 1.0
+        score = self.scale.compute_score(smoothed_gradient, self._index)
+        return min(1.0, self.get_limit(self._index) / max(score, 1e-30))
 
     def forget_links(self, position: int) -> None:
         self._recent_flows = {

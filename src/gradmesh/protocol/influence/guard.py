@@ -2,6 +2,8 @@
 
 import math
 
+import numpy as np
+
 from gradmesh.arrays import FloatVector
 from gradmesh.kernels.shares import WHOLE_FRACTION
 from gradmesh.kernels.sketches import Sketch
@@ -13,6 +15,7 @@ from gradmesh.protocol.influence.declarations import DeclarationMonitor
 from gradmesh.protocol.influence.flow_limits import MAX_LINK_LOAD, MIN_WEIGHT, FlowLimiter
 from gradmesh.protocol.influence.pull_limits import ModelSpread, PullLimiter
 from gradmesh.protocol.influence.quarantine import Quarantine
+from gradmesh.protocol.influence.scale import Projection
 from gradmesh.protocol.influence.statements import StatementChecker
 from gradmesh.protocol.messages import BulletinKind, Header
 from gradmesh.protocol.online_audit import Expectation, FailedSnapshot
@@ -134,10 +137,11 @@ class InfluenceGuard:
         smoothed_gradient = state.smoothed_gradient[: len(state.model)]
         gradient = summarize_vector(smoothed_gradient).projection
         factor = self._flows.limit_gradient(gradient)
+        config = context.settings.tracking
         if factor < 1:
             smoothed_gradient *= factor
-        config = context.settings.tracking
-        state.effective_weight = self._flows.compute_effective_weight(config.smoothing)
+        if factor < 1 or state.effective_weight < 1:
+            self._update_effective_weight(gradient, factor)
         is_limited = state.effective_weight < LIMITED_WEIGHT
         self._limited_round_count = self._limited_round_count + 1 if is_limited else 0
         if self._limited_round_count == _SUSTAINED_LIMIT_ROUNDS:
@@ -172,6 +176,15 @@ class InfluenceGuard:
     def has_exhausted_budget(self, peer: int) -> bool:
         """Return whether the consensus phase no longer mixes the models of `peer`."""
         return self._pulls.has_exhausted_budget(peer)
+
+    def _update_effective_weight(self, gradient: Projection, factor: float) -> None:
+        """Compare the smoothed `gradient`, clipped by `factor`, with its unclipped average."""
+        state, smoothing = self._context.state, self._context.settings.tracking.smoothing
+        unclipped = gradient + smoothing * state.clipped_projection
+        state.clipped_projection = unclipped - factor * gradient
+        kept_norm = max(factor * float(np.linalg.norm(gradient)), 1e-30)
+        removed_norm = float(np.linalg.norm(state.clipped_projection))
+        state.effective_weight = kept_norm / (kept_norm + removed_norm)
 
     def _check_audit(self, now: float) -> FailedSnapshot | None:
         context = self._context
