@@ -3,12 +3,14 @@
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gradmesh.protocol.membership import Amendment, Member, Membership
 from gradmesh.testing.faults import DiskLoss, Kill
 from gradmesh.testing.quadratic import create_topology
 from gradmesh.testing.scenario import decode_amendment
 from tests.protocol.cluster import (
+    SHORT_NETWORK,
     WEIGHT_TOLERANCE,
     create_settings,
     measure_weight_error,
@@ -58,7 +60,9 @@ def test_amendments_apply_once_and_in_version_order():
 def test_resets_back_off_against_a_crash_looping_worker(fault_type, duration):
     starts = np.arange(0.02, 0.8, 0.08).tolist()
     faults = [fault_type(workers=(0,), start=start, end=start + duration) for start in starts]
-    cluster = run_cluster(*faults, settings=create_settings(1200), topology=create_topology([4]))
+    # Each outage must last longer than a start may take, or it would cause no reset at all.
+    settings = create_settings(1200, network=replace(SHORT_NETWORK, start_timeout_seconds=0.3))
+    cluster = run_cluster(*faults, settings=settings, topology=create_topology([4]))
     assert 1 <= len(cluster.get_resets()) <= 0.6 * len(faults)
     cluster.assert_promises()
 

@@ -6,6 +6,7 @@ import types
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gradmesh.protocol.settings import NetworkConfig
 from gradmesh.testing.faults import Kill, NonFinite, Slow
@@ -14,6 +15,7 @@ from gradmesh.testing.simulator import Simulator
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.solver import create_solver
 from tests.protocol.cluster import (
+    SHORT_GENERATIONS,
     WEIGHT_TOLERANCE,
     Cluster,
     IndexedCore,
@@ -100,7 +102,11 @@ def test_restarted_slow_and_late_workers_follow_the_cluster_schedule():
         Slow(workers=(1,), speed=0.2),
         Kill(workers=(2,), start=0.0, end=0.6),
     )
-    scenario = create_scenario(*faults, topology=create_topology([7]), core_type=ScheduleCore)
+    # Without an extension, the schedule's round is the position on the clock.
+    settings = create_settings(generations=replace(SHORT_GENERATIONS, settling_rounds=1))
+    scenario = create_scenario(
+        *faults, settings=settings, topology=create_topology([7]), core_type=ScheduleCore
+    )
     cluster = Cluster(scenario)
     cluster.run()
     for index in range(3):

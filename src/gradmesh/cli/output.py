@@ -118,6 +118,8 @@ def print_report(report: "JobReport") -> None:
             print_limit(worker.index, worker.effective_weight)
     resets = ", ".join(f"{reset.cause} (worker {reset.worker})" for reset in report.resets)
     print(f"resets: {resets or 'none'}")
+    if report.extension_rounds:
+        print(f"extended by {report.extension_rounds} rounds, after a late reset or return")
     print(
         f"consensus: {'reached' if report.has_consensus else 'FAILED'}; models differ by "
         f"{report.model_distance:.2g}, and the tolerance is {report.consensus_tolerance:g}"

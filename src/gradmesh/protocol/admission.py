@@ -75,23 +75,23 @@ class GenerationGate:
             return False
         if index <= context.state.ledger.snapshot_index:
             return True
-        rounds = context.settings.rounds
+        end = context.end_position
         return (
-            self._is_snapshot_due(index, context.state.progress.round)
+            self._is_snapshot_due(index, context.state.progress.position)
             or context.is_confirmed("snapshot_index", index, now)
-            or self._is_snapshot_due(index, context.find_confirmed_value("round", rounds, now))
+            or self._is_snapshot_due(index, context.find_confirmed_value("position", end, now))
         )
 
-    def _is_snapshot_due(self, index: int, round_number: int) -> bool:
+    def _is_snapshot_due(self, index: int, position: int) -> bool:
         context = self._context
-        position = round_number + context.limits.stale_rounds
-        return index <= compute_snapshot_index(position, context.settings.rounds, context.limits)
+        position += context.limits.stale_rounds
+        return index <= compute_snapshot_index(position, context.end_position, context.limits)
 
     def _may_propose(self, proposer: int, now: float) -> bool:
         context = self._context
         if context.is_excluded(proposer):
             return False
-        if context.state.progress.position < context.settings.rounds:
+        if context.state.progress.position < context.end_position:
             return is_reset_allowed(context.settings, context.state, proposer, is_proposer=True)
         # A reset does not affect the model once all workers have computed their last round.
         self._ended_at = min(self._ended_at, now)
@@ -112,7 +112,7 @@ class GenerationGate:
         if self._first_offer[0] != generation.number:
             self._first_offer = (generation.number, position)
         delay = _ASSUMED_BACKOFF * context.settings.generations.reset_interval_rounds
-        return position >= min(self._first_offer[1] + delay, context.settings.rounds)
+        return position >= min(self._first_offer[1] + delay, context.end_position)
 
     def _join_generation(self, generation: Generation, now: float) -> None:
         self._context.delivery.join_generation(generation)

@@ -7,6 +7,7 @@ value of a view is at most that of an honest worker, whatever `tolerated_count` 
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -97,12 +98,15 @@ def compute_view(table: HeartbeatTable, index: int, limits: Limits, now: float) 
     model_rounds = np.sort(rows["model_round"][live_indexes])
     rank = max(liar_count, len(model_rounds) // 10)
     recent_model_round = int(model_rounds[-1 - rank]) if rank < len(model_rounds) else 0
-    vote_count = 2 * len(live_indexes) + bool(is_live[members[0]])
+    has_majority = 2 * len(live_indexes) + bool(is_live[members[0]]) > len(members)
+    if has_majority and clock > recent_model_round + limits.stale_rounds:
+        # No majority has trained in these rounds, so they are repeated.
+        clock = recent_model_round
     return ClusterView(
         # A majority has been at `recent_model_round`, so workers that missed it cannot set it back.
         max(0, clock, recent_model_round - limits.lead_rounds),
         recent_model_round,
-        vote_count > len(members),
+        has_majority,
         len(positions) > liar_count,
         has_quorum,
         live_indexes,
@@ -141,6 +145,13 @@ class ViewVerifier:
             self._offsets[column] += drift
 
 
+class Absence(NamedTuple):
+    """For how long a member's position has stood still."""
+
+    rounds: int
+    seconds: float
+
+
 class AbsenceDetector:
     """Measures how many rounds each member has missed while its position stood still."""
 
@@ -149,8 +160,8 @@ class AbsenceDetector:
 
     def measure_absences(
         self, table: HeartbeatTable, clock: int, limits: Limits, now: float
-    ) -> dict[int, int]:
-        """Return the missed rounds of the members that have not advanced for a liveness timeout."""
+    ) -> dict[int, Absence]:
+        """Return the absences of the members that have not advanced for a liveness timeout."""
         absences = {}
         rows = table.take(table.member_indexes)
         columns = (table.member_indexes, rows["position"], rows["phase"])
@@ -162,5 +173,5 @@ class AbsenceDetector:
             if previous is None or previous[0] != position:
                 self._positions[index] = (position, now)
             elif now - previous[1] > limits.liveness_seconds and clock > position:
-                absences[index] = clock - position
+                absences[index] = Absence(clock - position, now - previous[1])
         return absences

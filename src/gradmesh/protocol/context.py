@@ -38,7 +38,8 @@ class WorkerContext:
         swept_peers: The neighbors that the consensus phase has pulled from in its current sweep.
         sole_sources: The workers that all models come from, if liars could outnumber the honest
             ones among them. Their models are not limited, because there is nothing to compare with.
-        has_quorum: `ClusterView.has_quorum` of the latest view.
+        can_take_snapshot: Whether the latest view has a majority and a quorum. The others would
+            not follow a snapshot that fewer workers reached on their own.
         suspended_peers: The result of `find_suspended_workers`. They count as excluded.
     """
 
@@ -67,7 +68,7 @@ class WorkerContext:
         self.swept_peers: set[int] = set()
         self.proven_liars: set[int] = set()
         self.excluded_workers: set[int] = set()
-        self.has_quorum = False
+        self.can_take_snapshot = False
         self.suspended_peers: set[int] = set()
         self.delivery = Delivery(state, self.tagger)
         self.commits = CommitWriter(state, settings.tracking.large_model_parameters)
@@ -86,6 +87,11 @@ class WorkerContext:
     @property
     def is_member(self) -> bool:
         return self.index in self.membership.members
+
+    @property
+    def end_position(self) -> int:
+        """The position at which training ends."""
+        return self.settings.rounds + self.state.progress.extension_rounds
 
     def log(self, event: str, message: str, *, is_warning: bool = False) -> None:
         self.actions.append(Log(event, message, is_warning))
@@ -115,7 +121,7 @@ class WorkerContext:
             self._view = compute_view(self.heartbeats, self.index, self.limits, now)
             commit_index = self.state.progress.commit_index
             self._view_verifier.verify_view(self._view, commit_index, self.limits, now)
-        self.has_quorum = self._view.has_quorum
+        self.can_take_snapshot = self._view.has_majority and self._view.has_quorum
         return self._view
 
     def verify_live_rows(self, now: float) -> bool:

@@ -5,6 +5,7 @@ from gradmesh.protocol.admission import GenerationGate
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.contradictions import ContradictionTracker, find_forked_incarnation
 from gradmesh.protocol.delivery import StaleStateError
+from gradmesh.protocol.extension import JobExtender
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.influence.guard import InfluenceGuard
 from gradmesh.protocol.messages import Generation, Header, TableUpdate
@@ -22,6 +23,7 @@ class ControlPlane:
         self._contradictions = ContradictionTracker(context.heartbeats, context.index)
         self._false_claimants: set[int] = set()
         self.generation_gate = GenerationGate(context)
+        self.extender = JobExtender(context)
         self.replacements = ReplacementGate(context)
         self.resolver = StrandedPushResolver(context, self.generation_gate)
 
@@ -42,6 +44,7 @@ class ControlPlane:
             header.generation = published.generation
             header.model_round = published.progress.model_round
             header.is_final = published.progress.is_finished
+            header.extension_rounds = published.progress.extension_rounds
         return header
 
     def add_tables(self, header: Header, peer: int, now: float, *, is_complete: bool) -> None:
@@ -84,6 +87,8 @@ class ControlPlane:
             context.isolated_round_count = 0
             self.generation_gate.admit_generation(header.generation, now)
             self._guard.receive_bulletins(header, peer)
+        if is_gossip_used:
+            self.extender.receive_extension(header.extension_rounds, now)
         table = context.audit_table
         if is_gossip_used and header.audit_reports:
             table.merge(table.decode(peer, header.audit_reports, now), now)

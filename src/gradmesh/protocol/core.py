@@ -225,7 +225,7 @@ class WorkerCore:
                 context.heartbeats, view.clock, context.limits, now
             )
             limit = context.settings.generations.absence_rounds
-            self._completion.absent_workers = [i for i, count in absences.items() if count > limit]
+            self._completion.absent_workers = [i for i, a in absences.items() if a.rounds > limit]
             generation = propose_generation(
                 context.settings, state, absences, self._joined_position
             )
@@ -254,9 +254,10 @@ class WorkerCore:
         if is_ahead and view.has_quorum and self._is_view_current:
             # This side of a partition ran ahead. It trains on at the majority's position.
             set_position(context, view.clock + lead_rounds)
-        elif view.clock >= context.settings.rounds > progress.position:
+        self._control.extender.extend_if_disturbed(now)
+        if view.clock >= context.end_position:
             set_position(context, view.clock)
-        if progress.position < context.settings.rounds:
+        if progress.position < context.end_position:
             context.phase = Phase.TRAINING
         else:
             self._advance_averaging(now)
@@ -281,14 +282,16 @@ class WorkerCore:
             context.phase = Phase.CONVERGED if has_converged else Phase.AVERAGING
 
     def _adopt_model(self, now: float) -> None:
+        model_round = self._context.state.progress.model_round
         if adopted := self._control.replacements.adopt_models(now):
+            self._control.extender.note_missed_rounds(adopted.model_round - model_round)
             self._completion.restart(now)
             if adopted.is_final:
                 self._finish_job(now)
 
     def _finish_job(self, now: float) -> None:
         context, progress = self._context, self._context.state.progress
-        set_position(context, context.settings.rounds)
+        set_position(context, context.end_position)
         progress.is_finished = context.commits.is_checkpoint_required = True
         progress.missing_workers = self._completion.find_missing_workers(now)
         context.phase = Phase.FINISHED

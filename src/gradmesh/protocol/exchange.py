@@ -224,7 +224,7 @@ class Exchange:
     def _can_pull(self, peer: int, now: float) -> bool:
         context = self._context
         is_early = context.commits.is_compressed and context.phase >= Phase.AVERAGING
-        if is_early and context.get_view(now).clock < context.settings.rounds:
+        if is_early and context.get_view(now).clock < context.end_position:
             # Most workers are still training, so averaging would only take their bandwidth.
             return False
         is_outstanding = context.neighborhood.links[peer].pull_request_id

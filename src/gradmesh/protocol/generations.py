@@ -5,6 +5,7 @@ cause. Only a worker that exchanged mass with the lost or absent worker in the c
 sees one. All that do choose the same number, so simultaneous resets are one reset.
 """
 
+from gradmesh.protocol.clock import Absence
 from gradmesh.protocol.messages import Generation
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.state import WorkerState
@@ -14,26 +15,30 @@ _MAX_BACKOFF_EXPONENT = 5
 _MIN_SUSPENSION_BACKOFF = 4
 # Resets older than this many absence periods no longer count toward a worker's back-off.
 _BACKOFF_MEMORY_PERIODS = 100
+# A frozen gradient is tolerated for at most this part of the job while its worker may restart.
+_MAX_RESTART_FRACTION = 0.2
 
 
 def propose_generation(
-    settings: ProtocolSettings, state: WorkerState, absences: dict[int, int], joined_position: int
+    settings: ProtocolSettings,
+    state: WorkerState,
+    absences: dict[int, Absence],
+    joined_position: int,
 ) -> Generation | None:
     """Return the next generation if a reset is due.
 
     Args:
-        absences: The missed rounds of each absent worker.
+        absences: By worker index.
         joined_position: The position at which this process last joined the job.
     """
     ledger, position = state.ledger, state.progress.position
     config, accounts = settings.generations, ledger.accounts
-    current, is_training = ledger.generation, position < settings.rounds
+    current, is_training = ledger.generation, _is_training(settings, state)
 
     def has_backoff_expired(worker: int | None) -> bool:
         if worker != ledger.index:
             return is_reset_allowed(settings, state, worker)
-        # The history of this worker's resets was on its lost disk, but its incarnation counts them.
-        exponent = min((state.incarnation >> INCARNATION_NONCE_BITS) - 1, _MAX_BACKOFF_EXPONENT)
+        exponent = min(_count_lost_disks(state), _MAX_BACKOFF_EXPONENT)
         return abs(position - joined_position) >= config.reset_interval_rounds << exponent
 
     for incident in accounts.incidents:
@@ -42,12 +47,13 @@ def propose_generation(
             return Generation(current.number + 1, incident.cause, incident.worker)
     if not is_training:
         return None
-    for worker, missed_rounds in absences.items():
+    for worker, absence in absences.items():
         links = (accounts.outbound.get(worker), accounts.inbound.get(worker))
         has_exchanged = any(link and link.generation == current.number for link in links)
         if (
             has_exchanged
-            and missed_rounds > config.absence_rounds * _compute_backoff(settings, state, worker)
+            and not _may_be_restarting(settings, absence)
+            and absence.rounds > config.absence_rounds * _compute_backoff(settings, state, worker)
             and is_reset_allowed(settings, state, worker)
         ):
             return Generation(current.number + 1, "absent", worker)
@@ -65,13 +71,19 @@ def is_reset_allowed(
     return current.number == 0 or age_rounds >= settings.generations.reset_interval_rounds * backoff
 
 
+def is_repeated_cause(settings: ProtocolSettings, state: WorkerState, worker: int | None) -> bool:
+    """Return whether `worker` has caused more than two recent resets."""
+    own_backoff = 1 << _count_lost_disks(state) if worker == state.ledger.index else 1
+    return max(own_backoff, _compute_backoff(settings, state, worker)) > _MIN_SUSPENSION_BACKOFF
+
+
 def find_suspended_workers(settings: ProtocolSettings, state: WorkerState) -> set[int]:
     """Return the workers that lose their disks so often that a further reset would have to wait.
 
     Nobody exchanges mass with them meanwhile, so no loss goes unrepaired for a whole back-off.
     """
     position, suspended = state.progress.position, set()
-    history = state.ledger.accounts.history if position < settings.rounds else []
+    history = state.ledger.accounts.history if _is_training(settings, state) else []
     for worker, start in {
         g.worker: start for g, start in history if g.cause == "lost_disk"
     }.items():
@@ -80,6 +92,23 @@ def find_suspended_workers(settings: ProtocolSettings, state: WorkerState) -> se
         if worker is not None and is_waiting and backoff >= _MIN_SUSPENSION_BACKOFF:
             suspended.add(worker)
     return suspended
+
+
+def _count_lost_disks(state: WorkerState) -> int:
+    """The history of this worker's resets was on its lost disk, but its incarnation counts them."""
+    return (state.incarnation >> INCARNATION_NONCE_BITS) - 1
+
+
+def _is_training(settings: ProtocolSettings, state: WorkerState) -> bool:
+    return state.progress.position < settings.rounds + state.progress.extension_rounds
+
+
+def _may_be_restarting(settings: ProtocolSettings, absence: Absence) -> bool:
+    """A restart takes seconds, however many rounds that is."""
+    return (
+        absence.seconds < settings.network.start_timeout_seconds
+        and absence.rounds < _MAX_RESTART_FRACTION * settings.rounds
+    )
 
 
 def _compute_backoff(

@@ -37,9 +37,9 @@ class JoinGate:
         view = context.get_view(now)
         lowest_round = self._bound_lost_round(now)
         progress.round = min(max(progress.round, lowest_round), context.settings.rounds)
-        if self._has_lost_disk and lowest_round >= context.settings.rounds:
+        if self._has_lost_disk and lowest_round >= context.end_position:
             # Steps with an empty ledger bias the model, and too few rounds remain to undo that.
-            progress.position = context.settings.rounds
+            progress.position = context.end_position
         progress.has_joined = True
         set_position(context, max(progress.position, progress.model_round, view.clock))
 
@@ -61,7 +61,7 @@ class JoinGate:
             is_trusted = view.has_majority and is_overdue
         else:
             is_trusted = view.has_majority or is_overdue or not context.state.progress.has_joined
-        return is_trusted or self._bound_lost_round(now) >= context.settings.rounds
+        return is_trusted or self._bound_lost_round(now) >= context.end_position
 
     def _bound_lost_round(self, now: float) -> int:
         """Return the highest round that an earlier start may have published.

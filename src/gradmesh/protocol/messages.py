@@ -174,6 +174,7 @@ class Header(Struct, array_like=True):
     contradictions: list[Contradiction] = []
     audit_summary: bytes = b""
     bulletins: BulletinGossip | None = None
+    extension_rounds: Counter = 0
 
 
 class Request(Struct, array_like=True, tag=2):

@@ -42,6 +42,7 @@ class RoundRunner:
         self._is_model_recent = False
         self._stale_since = math.inf
         self._discard_count = 0
+        self._task_position = 0
         self.task: StepTask | None = None
 
     def start(self, now: float) -> StepTask | None:
@@ -66,10 +67,13 @@ class RoundRunner:
             model_round = context.mixer.pulled_models[peer].model_round
             state.trace.add_event(Operation.PULL, peer, model_round, weight)
         relayed_count = context.neighborhood.router.relayed_count
+        self._task_position = min(
+            max(state.progress.position, view.clock), context.end_position - 1
+        )
         task = StepTask(
             context.mixer.mix_models(weights, context.commits.take_exact_model()),
             tracking.compute_correction(state),
-            min(max(state.progress.position, view.clock), context.settings.rounds - 1),
+            max(0, self._task_position - state.progress.extension_rounds),
             state.progress.step_index,
             context.commits.is_compaction_due,
             float(self._scaler.update_scale(tracking.get_push_sum_weight(state), relayed_count)),
@@ -83,7 +87,7 @@ class RoundRunner:
         """Advance the clock, take the new model and gradient, and log this round's push."""
         context, state, progress = self._context, self._context.state, self._context.state.progress
         view = context.get_view(now)
-        set_position(context, max(task.schedule_round + 1, view.clock))
+        set_position(context, max(self._task_position + 1, view.clock))
         progress.step_index += result.step_count
         if result.solver_state is not None:
             state.solver_state = result.solver_state
@@ -96,7 +100,7 @@ class RoundRunner:
         smoothing = _LOSS_SMOOTHING if progress.loss else 0.0
         progress.loss = smoothing * progress.loss + (1 - smoothing) * float(result.loss)
         if view.has_majority and self._is_model_recent:
-            progress.model_round = max(progress.model_round, task.schedule_round + 1)
+            progress.model_round = max(progress.model_round, self._task_position + 1)
         state.trace.add_event(Operation.PUBLISH, 0, progress.model_round)
         push_factor = self._guard.limit_own_gradient()
         peer = self._exchange.select_push_target(now)
@@ -123,18 +127,17 @@ def is_model_stale(context: WorkerContext, view: ClusterView) -> bool:
 
 def set_position(context: WorkerContext, position: int) -> None:
     """Move on the cluster clock, and take the audit snapshot that is due there."""
-    progress, rounds = context.state.progress, context.settings.rounds
-    progress.position = min(position, rounds)
-    progress.round = max(progress.round, progress.position)
+    progress, end_position = context.state.progress, context.end_position
+    progress.position = min(position, end_position)
+    progress.round = max(progress.round, min(progress.position, context.settings.rounds))
     period, snapshot = context.limits.audit_rounds, context.state.ledger.accounts.snapshot
     # A slow worker needs several periods to complete its term, so a snapshot gets time to settle.
     is_due = (
-        progress.position == rounds
+        progress.position == end_position
         or snapshot is None
         or context.audit_table.settled_index >= snapshot.index
         or progress.position >= snapshot.position + _SNAPSHOT_TIMEOUT_PERIODS * period
     )
-    # The others would not accept a snapshot that so few workers reached on their own.
-    if is_due and (context.has_quorum or not context.limits.tolerated_count):
-        index = compute_snapshot_index(progress.position, rounds, context.limits)
+    if is_due and context.can_take_snapshot:
+        index = compute_snapshot_index(progress.position, end_position, context.limits)
         context.delivery.join_snapshot(index)

@@ -39,6 +39,7 @@ class GenerationConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     absence_rounds: PositiveInt = 200
     reset_interval_rounds: PositiveInt = 100
     audit_rounds: PositiveInt = 40
+    settling_rounds: PositiveInt = 400
 
 
 class InfluenceConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

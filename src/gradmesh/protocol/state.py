@@ -35,12 +35,14 @@ class Progress(Struct):
         commit_index: The number of commits, including the one that holds this value.
         position: The position on the cluster clock. It falls when a side of a partition that ran
             ahead rejoins the majority.
-        round: The published round, which never falls and is at least `position`.
+        round: The published round, which never falls. It is at least `position`, up to the job's
+            number of rounds.
         model_round: The last position at which the model was trained with a majority.
         step_index: The number of minibatches consumed.
         loss: A moving average of the training loss.
         has_joined: Whether this incarnation has published a round.
         missing_workers: The members that were absent when this worker finished.
+        extension_rounds: The rounds by which the job has been extended.
     """
 
     commit_index: int = 0
@@ -52,6 +54,7 @@ class Progress(Struct):
     has_joined: bool = False
     is_finished: bool = False
     missing_workers: tuple[int, ...] = ()
+    extension_rounds: int = 0
 
 
 class Commit(Struct, array_like=True):

@@ -242,7 +242,7 @@ class Launcher:
         rows = self._rows[list(self._membership.members)]
         losses = rows["loss"][rows["phase"] >= Phase.TRAINING].tolist()
         return RunProgress(
-            round=statistics.median_high(rows["position"].tolist()),
+            round=min(statistics.median_high(rows["position"].tolist()), self._job.training.rounds),
             total_rounds=self._job.training.rounds,
             loss=statistics.fmean(losses) if losses else None,
             running_count=len(losses),

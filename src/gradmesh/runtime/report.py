@@ -46,6 +46,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
         model_distance: The largest relative distance of a finished worker's model from the result.
         missing_workers: The members that were absent when the job ended, even if they got the
             result later.
+        extension_rounds: The rounds that were added after a late reset or return.
         metrics: The result's metrics on the holdout, if the job has one.
     """
 
@@ -55,6 +56,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
     consensus_tolerance: float
     missing_workers: tuple[int, ...]
     resets: tuple[Reset, ...]
+    extension_rounds: int
     restricted_workers: tuple[RestrictedWorker, ...]
     metrics: Metrics | None = None
 
@@ -99,6 +101,7 @@ def create_report(
         consensus_tolerance=tolerance,
         missing_workers=tuple(sorted(judged - (set(finished) - absent))),
         resets=tuple(resets[number] for number in sorted(resets)),
+        extension_rounds=result.progress.extension_rounds,
         restricted_workers=restricted,
     )
 

@@ -84,8 +84,10 @@ class ClockForger(Liar):
     """Relays rows in which the other workers have reached the last round."""
 
     def alter_message(self, peer: int, message: Message) -> None:
-        rounds = self._context.settings.rounds
-        self._forge_heartbeats(peer, message.header, lambda rows: rows["position"].fill(rounds))
+        def set_last_round(rows: Rows) -> None:
+            rows["position"] = rows["model_round"] = self._context.settings.rounds
+
+        self._forge_heartbeats(peer, message.header, set_last_round)
 
 
 class GradualClockForger(Liar):

@@ -57,7 +57,7 @@ class InfluenceGuard:
         context, position = self._context, self._context.state.progress.position
         has_new_terms = self._audit_revision != context.audit_table.revision
         # The position stands still after the last round, while the last snapshot completes.
-        is_due = is_forced or (has_new_terms and position == context.settings.rounds)
+        is_due = is_forced or (has_new_terms and position == context.end_position)
         if abs(position - self._updated_at_position) < _UPDATE_INTERVAL_ROUNDS and not is_due:
             return False
         self._updated_at_position = position
@@ -170,7 +170,7 @@ class InfluenceGuard:
             weight * difference.projection,
             distance,
             self._spread.distance,
-            is_consensus=context.state.progress.position >= context.settings.rounds,
+            is_consensus=context.state.progress.position >= context.end_position,
         )
 
     def has_exhausted_budget(self, peer: int) -> bool:

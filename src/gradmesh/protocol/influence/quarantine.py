@@ -15,6 +15,7 @@ from gradmesh.protocol.messages import Bulletin, BulletinKind, Counter
 from gradmesh.protocol.status import AccusationReason
 
 _MAX_STRIKE_COUNT = 6
+_MAX_POSITION = 2**31 - 1
 # A strike is forgotten when its quarantine has been over for this multiple of its length.
 _STRIKE_MEMORY = 4
 
@@ -54,7 +55,7 @@ class Quarantine:
             memory_rounds = _STRIKE_MEMORY * base_rounds << previous.strike_count
             if position < previous.end_position + memory_rounds:
                 strike_count = min(previous.strike_count + 1, _MAX_STRIKE_COUNT)
-        end_position = min(position + (base_rounds << strike_count), context.settings.rounds + 1)
+        end_position = min(position + (base_rounds << strike_count), _MAX_POSITION)
         self._own[worker] = Accusation(reason, end_position, strike_count)
         self._has_changed = True
         context.log("accusation", f"worker {worker}: {reason}", is_warning=True)
@@ -75,7 +76,7 @@ class Quarantine:
         context, position = self._context, self._context.state.progress.position
         if not self._has_changed and position < self._next_expiry:
             return set()
-        self._has_changed, self._next_expiry = False, context.settings.rounds + 1
+        self._has_changed, self._next_expiry = False, _MAX_POSITION
         if self._own != self._by_accuser.get(context.index, {}):
             body = msgspec.msgpack.encode(self._own)
             self._board.publish(context.signer, BulletinKind.ACCUSATIONS, body)

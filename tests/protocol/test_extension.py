@@ -1,0 +1,98 @@
+"""The weights are equal at the end of a job, however late the last fault is."""
+
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.protocol.actions import Send
+from gradmesh.protocol.core import WorkerCore
+from gradmesh.testing.faults import DiskLoss, Kill, Partition
+from gradmesh.testing.quadratic import create_topology
+from tests.protocol.cluster import (
+    SHORT_GENERATIONS,
+    WEIGHT_TOLERANCE,
+    Cluster,
+    create_scenario,
+    create_settings,
+    measure_weight_error,
+    run_cluster,
+)
+
+ROUNDS = 400
+SETTLING_ROUNDS = ROUNDS // 2
+LATE_FAULTS = [DiskLoss(workers=(1,), start=0.92), Kill(workers=(1,), start=0.2, end=0.95)]
+
+
+def get_extensions(cluster):
+    return {state.progress.extension_rounds for state in cluster.read_states().values()}
+
+
+@pytest.mark.parametrize("fault", LATE_FAULTS, ids=["reset", "return"])
+def test_late_fault_extends_the_job_until_the_weights_are_equal(fault):
+    cluster = run_cluster(fault)
+    (extension_rounds,) = get_extensions(cluster)
+    assert 0.8 * SETTLING_ROUNDS < extension_rounds < 1.2 * SETTLING_ROUNDS
+    assert {status.round for status in cluster.get_statuses().values()} == {ROUNDS}
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+    cluster.assert_promises()
+
+
+@pytest.mark.parametrize("fault", LATE_FAULTS, ids=["reset", "return"])
+def test_late_fault_leaves_unequal_weights_without_an_extension(fault):
+    settings = create_settings(generations=replace(SHORT_GENERATIONS, settling_rounds=1))
+    assert measure_weight_error(run_cluster(fault, settings=settings)) > WEIGHT_TOLERANCE
+
+
+@pytest.mark.parametrize(
+    "fault", [DiskLoss(workers=(1,), start=0.2), Kill(workers=(1,), start=0.9, end=0.95)]
+)
+def test_early_reset_and_late_restart_do_not_extend_the_job(fault):
+    assert get_extensions(run_cluster(fault)) == {0}
+
+
+def test_schedule_goes_back_by_the_extension_and_ends_at_its_last_round():
+    schedule_rounds = []
+
+    class ScheduleCore(WorkerCore):
+        def start_round(self, now):
+            if task := super().start_round(now):
+                schedule_rounds.append(task.schedule_round)
+            return task
+
+    run_cluster(LATE_FAULTS[0], core_types={0: ScheduleCore})
+    assert schedule_rounds[-1] == ROUNDS - 1
+    assert schedule_rounds.count(ROUNDS - SETTLING_ROUNDS // 2) == 2
+
+
+def test_liar_extends_the_job_by_at_most_twice_the_settling_rounds():
+    class ExtensionLiar(WorkerCore):
+        def poll(self, now):
+            actions = super().poll(now)
+            for action in actions:
+                if isinstance(action, Send):
+                    action.message.header.extension_rounds = 10**6
+            return actions
+
+    cluster = run_cluster(core_types={0: ExtensionLiar}, topology=create_topology([20]))
+    assert get_extensions(cluster) == {2 * SETTLING_ROUNDS}
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+
+
+def test_rounds_without_any_majority_are_repeated():
+    faults = [Partition(sites=(f"site-{site}",), start=0.1, end=0.9) for site in range(2)]
+    settings = create_settings(generations=replace(SHORT_GENERATIONS, settling_rounds=1))
+    cluster = Cluster(
+        create_scenario(*faults, settings=settings, topology=create_topology([3] * 3))
+    )
+    cluster.run()
+    assert min(worker.round_count for worker in cluster.workers.values()) > 1.5 * ROUNDS
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+    cluster.assert_promises()
+
+
+def test_restart_within_the_start_timeout_causes_no_reset():
+    settings = create_settings(1000)
+    assert (
+        run_cluster(Kill(workers=(1,), start=0.3, end=0.37), settings=settings).get_resets() == []
+    )
+    long_outage = Kill(workers=(1,), start=0.3, end=0.45)
+    assert run_cluster(long_outage, settings=settings).get_resets() == [("absent", 1)]
