@@ -1,7 +1,5 @@
 """The whole-vector audit of the workers' disks."""
 
-import copy
-
 import numpy as np
 import pytest
 
@@ -14,14 +12,18 @@ MEMBERS = range(5)
 
 
 @pytest.fixture(scope="module")
-def snapshots():
-    """The disks after each round of a run with message faults and a reset."""
-    cluster = Cluster(
+def cluster():
+    return Cluster(
         create_scenario(
             Partition(workers=(4,), start=0.05, end=0.35),
             messages=MessageFaults(loss_rate=0.1, duplicate_rate=0.1, reorder_rate=0.1),
         )
     )
+
+
+@pytest.fixture(scope="module")
+def snapshots(cluster):
+    """The disks after each round of a run with message faults and a reset."""
     cluster.run_until(0.01)
     snapshots = []
     while cluster.progress < 0.6:
@@ -31,8 +33,9 @@ def snapshots():
 
 
 @pytest.fixture
-def states(snapshots):
-    return copy.deepcopy(snapshots[-1])
+def states(cluster, snapshots):
+    """A copy of the last snapshot that the test may change."""
+    return cluster.read_states()
 
 
 def test_audit_is_exact_at_every_snapshot(snapshots):
