@@ -37,10 +37,15 @@ class RoundWatcher:
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(workspace, seed):
+@pytest.mark.parametrize("allows_absences", [False, True])
+def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(
+    workspace, seed, allows_absences
+):
     rng, watcher = random.Random(seed), RoundWatcher(workspace)
-    # A restart may take any number of rounds, and the weights recover only from an early reset.
-    tables = f"[generations]\nabsence_rounds = {ENDLESS_ROUNDS}\n[network]\noutbound_only = [4]"
+    tables = "[network]\noutbound_only = [4]\n"
+    if not allows_absences:
+        # On a loaded machine, a restart may take most of this short job.
+        tables += f"[generations]\nabsence_rounds = {ENDLESS_ROUNDS}"
     workspace.create_weight_job([2] * 5, rounds=1500, tables=tables)
     workspace.set_step_seconds(0.001)
     launcher = workspace.start(*TRAIN, "--json")
@@ -68,7 +73,8 @@ def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(workspace,
 
     assert (report["audit"]["verdict"], report["audit"]["relative_error"]) == ("passed", 0)
     assert {(w.state, w.round) for w in watcher.check_workers()} == {("finished", 1500)}
-    assert report["resets"] == []
+    causes = {reset["cause"] for reset in report["resets"]}
+    assert causes <= ({"absent"} if allows_absences else set())
     np.testing.assert_allclose(workspace.read_weights(), 1 / 5, rtol=0.002)
 
 
