@@ -1,0 +1,52 @@
+# Faults near the end of a job
+
+Figures are from the simulator's weight test: 700 rounds and a constant step of 0.1.
+
+## Problem
+
+Six of the first 10,000 fuzz seeds ended with a weight off by 3.5% to 42% and a passing audit, although
+their faults were all scheduled in the first 35% of the run. The first guess was a ledger error after a
+restart. Tracing them showed one cause: the clock ran on while the rounds were useless.
+
+| Seed | What ran the clock | Rounds left when all workers were back |
+|---|---|---|
+| 5527, 2740 | Relays without their root, and without a majority | 50, 0 |
+| 1501, 5517 | A majority without its only root | 190, 180 |
+| 5484 | An exact half with the lowest index | 85 |
+| 9445 | A back-off delayed two resets | 75 |
+
+So there were two faults. Rounds without any majority used up the schedule, and nothing ensured that the
+tracker could mix after the last reset or return. The second was already documented as a limit (up to 13%).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the old correction while a generation warms up | Does not help a worker that returns late, and the error to remove is in that correction. On paper |
+| Subtract only the remainder in place of a reset | Peers hold sketches of their link flows, not vectors. On paper |
+| Hold the clock after a late reset | Absence detection, pacing and audit snapshots all stop with the clock, and a decayed learning rate stays too small to repair anything. On paper |
+| Move every position back | The clock, `model_round` and the snapshot index all have floors that a fall would have to undo together. On paper |
+| Let positions run past `rounds`, and shift the schedule (chosen) | Everything stays monotonic, and agreement is a maximum in the header |
+
+Separately, a majority's clock goes back to the last `model_round` if it is more than `stale_rounds` ahead of
+it. A first version on paper capped the clock at that distance. That deadlocks: workers between one and two
+leads ahead of the cap neither step nor move back, and nobody advances `model_round`.
+
+With both changes the six seeds end within 0.02%. I did not run them with one change alone;
+`tests/protocol/test_extension.py` has a case that needs each. Only a majority now takes audit snapshots,
+because a minority that ran to the end took the final one and left no later snapshot for the repeated rounds.
+
+## What it costs
+
+A job is up to 400 rounds longer after a reset in its last 400, and at most 800 in all. One liar can claim
+that maximum, since a lone worker's late return is a legitimate cause. A worker that keeps losing its disk
+did exactly that by accident: its own log never showed the earlier resets. Its incarnation counts them.
+
+The extension repeats the end of the schedule, not the absence. A worker that missed half of a long job gets
+its full weight in the objective, but only 400 rounds at a small learning rate to act on the model.
+
+## Restarts counted as absences
+
+With rounds of 2 ms, a restart on a loaded machine misses 200 rounds and the 2 s liveness timeout, and caused
+a reset. A limit in seconds alone would leave a dead worker's gradient frozen for the whole of a short job. A
+reset now also waits for the start timeout or a fifth of the job, whichever comes first.
