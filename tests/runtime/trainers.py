@@ -35,3 +35,13 @@ class MeanTrainer:
 
     def predict(self, parameters, batch):
         return np.full(len(batch.numeric), 0.5)
+
+
+class LargeTrainer(MeanTrainer):
+    """The loss is `|x - center|**2 / 2` on 40 million parameters. The shard selects the center."""
+
+    def __init__(self, config, encoding):
+        self.layout = ParameterLayout([TensorSpec("mean", (40_000_000,))])
+
+    def compute_gradient(self, parameters, batch):
+        return 1.0, parameters - np.float32(1 + batch.numeric[0].argmax())
