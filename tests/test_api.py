@@ -8,6 +8,7 @@ import pytest
 
 import gradmesh
 from tests.runtime.test_deployment import create_site
+from tests.runtime.workspace import ENDLESS_ROUNDS, TRAIN
 
 MANUAL = (Path(__file__).parents[1] / "docs/python-api.md").read_text()
 
@@ -27,6 +28,18 @@ def test_the_example_in_the_manual_runs(workspace):
     output = run_python(re.search(r"```python\n(.*?)```", MANUAL, re.DOTALL)[1])
     assert len(output.splitlines()) > 2
     assert (workspace.path / "report.html").exists()
+
+
+def test_a_job_is_trained_and_queried_under_a_running_event_loop(workspace):
+    workspace.create_weight_job([2, 2], rounds=ENDLESS_ROUNDS)
+    code = "import asyncio, gradmesh\nasync def run_cell(): print({})\nasyncio.run(run_cell())"
+    launcher = workspace.start(*TRAIN)
+    workspace.wait_for_round(5)
+    assert run_python(code.format("gradmesh.get_job_status('run').generation")) == "0\n"
+    workspace.run("stop", "run")
+    workspace.finish(launcher, exit_code=1)
+    workspace.create_weight_job([2, 2], rounds=20)
+    assert run_python(code.format("gradmesh.train_job('job.toml', 'b').audit.passed")) == "True\n"
 
 
 def test_the_manual_has_every_function_with_its_parameters():

@@ -137,3 +137,24 @@ def test_parquet_string_that_is_not_utf8_is_rejected(write_file, fit_encoding):
     path.write_bytes(path.read_bytes().replace(b"secret", b"secre\xff"))
     with pytest.raises(InputError, match=r"a\.parquet: the file is corrupt"):
         fit_encoding(path)
+
+
+def test_row_identifier_is_a_feature_only_if_declared(write_file, fit_encoding):
+    rows = np.arange(3000)
+    paths = [
+        write_file(
+            f"{site}.csv",
+            {
+                "id": [f"tx-{site}-{row}" for row in rows],
+                # Unique within each shard, but every site has the same customers.
+                "customer": [f"c{row}" for row in rows],
+                # One busy key among rare ones.
+                "merchant": [f"m{site}-{row}" if row % 10 else "large" for row in rows],
+                "label": rows % 2,
+            },
+        )
+        for site in range(2)
+    ]
+    assert fit_encoding(*paths).get_column_names() == ["customer", "merchant"]
+    declared = fit_encoding(*paths, categorical=("id", "customer", "merchant"))
+    assert declared.get_column_names() == ["customer", "id", "merchant"]

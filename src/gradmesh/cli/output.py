@@ -138,9 +138,25 @@ def print_plan(plan: "JobPlan") -> None:
         for m, s in zip(manifest.members, plan.shards, strict=True)
     ]
     print_table([["worker", "site", "listens", "rows", "shard"], *rows])
-    print(f"features: {', '.join(manifest.encoding.get_column_names())}")
+    _print_columns(plan)
     print(f"positive rate: {manifest.encoding.positive_rate:.4g}")
     print(f"parameters: {plan.parameter_count}")
+
+
+def _print_columns(plan: "JobPlan") -> None:
+    encoding = plan.manifest.encoding
+    column_names = {name for shard in plan.shards for name in shard.columns}
+    groups = {
+        "numeric": [feature.name for feature in encoding.numeric_features],
+        "timestamps": [feature.name for feature in encoding.timestamp_features],
+        "categorical": [feature.name for feature in encoding.categorical_features],
+        "unused (row identifiers or empty)": sorted(
+            column_names.difference(encoding.get_column_names())
+        ),
+    }
+    for title, names in groups.items():
+        if names:
+            print(f"{title}: {', '.join(names)}")
 
 
 def print_schedule(report: "ScheduleReport", worker_count: int) -> None:

@@ -63,6 +63,7 @@ class ColumnSelection:
         if missing := [name for name in self.required if name not in indices]:
             raise InputError(
                 f"{file}: no column named {', '.join(map(repr, missing))}; "
-                "add the column, or correct its name in the file or in the job's [data] table"
+                "add the column, or correct its name in the file or in the job's [data] table, "
+                "such as data.label"
             )
         return indices

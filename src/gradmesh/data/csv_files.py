@@ -66,7 +66,8 @@ def _find_header(file: Path, required: Collection[str]) -> _Header | None:
         raise InputError(
             f"{file}: no header row with column {', '.join(map(repr, required))} in the first "
             f"{_HEADER_SEARCH_LINE_COUNT} lines; add a header separated by commas, semicolons, "
-            "tabs or '|', or correct the column's name in the job's [data] table"
+            "tabs or '|', or correct the column's name in the job's [data] table, such as "
+            "data.label"
         )
     has_rows = lines[-1] or any(lines[header.line_index + 1 :])
     return header if has_rows else None

@@ -64,6 +64,7 @@ class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
         null_count: The number of nulls, for a numeric, timestamp or empty column.
         increment_count: The number of values that exceed the preceding value by exactly 1.
         key_sketch: See `keys.build_sketch`.
+        chunk_key_count: The sum over the chunks of the number of distinct values in each.
     """
 
     kind: ColumnKind
@@ -71,6 +72,7 @@ class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
     increment_count: int = 0
     distribution: Distribution = Distribution()
     key_sketch: tuple[int, ...] = ()
+    chunk_key_count: int = 0
 
 
 class ColumnProfiler:
@@ -84,6 +86,7 @@ class ColumnProfiler:
         self._increment_count = 0
         self._distribution = Distribution()
         self._key_sketch: tuple[int, ...] = ()
+        self._chunk_key_count = 0
         self._has_all_keys = True
 
     def add_chunk(self, column: Column) -> None:
@@ -108,7 +111,9 @@ class ColumnProfiler:
         """Return the summary of all chunks. `location` names the shard and column in errors."""
         kind = self._infer_kind(location)
         if kind == "categorical":
-            return ColumnStatistics(kind, key_sketch=self._key_sketch)
+            return ColumnStatistics(
+                kind, key_sketch=self._key_sketch, chunk_key_count=self._chunk_key_count
+            )
         key_sketch = self._key_sketch if kind == "empty" else ()
         return ColumnStatistics(
             kind, self._null_count, self._increment_count, self._distribution, key_sketch
@@ -175,6 +180,7 @@ class ColumnProfiler:
 
     def _add_keys(self, column: Column) -> None:
         digests = keys.compute_digests(keys.hash_keys(column)[0])
+        self._chunk_key_count += len(digests)
         self._key_sketch = keys.build_sketch([*self._key_sketch, *digests.tolist()])
 
 

@@ -32,6 +32,7 @@ _CLIP_LIMIT = 10.0
 _BUCKETS_PER_KEY = 4
 _MAX_BUCKET_INDEX = 2**31 - 1
 _MIN_ROW_NUMBER_COUNT = 10
+_MIN_ROW_IDENTIFIER_COUNT = 1000
 # Spreadsheets count days from 1900. These are the years 1982, 1908 and 2064.
 _MIN_SERIAL_DATE, _MIN_NAMED_SERIAL_DATE, _MAX_SERIAL_DATE = 30_000, 3000, 60_000
 _DATE_NAME = re.compile(r"(^|[^a-z])(date|dob)|date($|[^a-z])|birth")
@@ -82,9 +83,11 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
     shards = [shard for shard in statistics if shard.row_count]
     row_weights = [1 / shard.row_count if config.weighting == "workers" else 1 for shard in shards]
     positive_rate = _compute_positive_rate(shards, row_weights, config.label)
+    row_count = sum(shard.row_count for shard in shards)
     numeric, timestamps, categorical = [], [], []
+    roles = config.get_roles()
     for name in sorted({name for shard in shards for name in shard.columns}):
-        if name not in config.get_roles() and _is_row_number(name, shards):
+        if name not in roles and _is_row_number(name, shards):
             continue
         kind = _merge_kinds(name, shards, config)
         columns = [shard.columns[name] for shard in shards]
@@ -92,13 +95,15 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
         if kind == "numeric":
             feature = NumericFeature(name=name, has_null_indicator=has_nulls)
             merged = merge_distributions([column.distribution for column in columns], row_weights)
-            if name not in config.get_roles():
+            if name not in roles:
                 _reject_serial_dates(name, merged, shards[0].path)
             unscaled = msgspec.structs.replace(feature, null_value=merged.mean)
             numeric.append(fit_scaling(feature, merged) if config.standardize else unscaled)
         elif kind == "timestamp":
             timestamps.append(TimestampFeature(name=name, has_null_indicator=has_nulls))
-        elif kind == "categorical":
+        elif kind == "categorical" and (
+            name in roles or not _is_row_identifier(columns, row_count)
+        ):
             categorical.append(_allocate_buckets(name, columns, config.max_bucket_count))
     encoding = FeatureEncoding(
         label=config.label,
@@ -147,6 +152,23 @@ def _is_row_number(name: str, shards: Sequence[ShardStatistics]) -> bool:
     return increment_count >= max(_MIN_ROW_NUMBER_COUNT, 0.98 * pair_count)
 
 
+def _is_row_identifier(columns: Sequence[ColumnStatistics], row_count: int) -> bool:
+    """Detect a key that never repeats. Its buckets could only memorize the training labels.
+
+    The chunks' counts are exact but miss repetitions between chunks. The sketch covers those, with
+    a margin of four standard errors.
+    """
+    return (
+        row_count >= _MIN_ROW_IDENTIFIER_COUNT
+        and sum(column.chunk_key_count for column in columns) >= 0.98 * row_count
+        and keys.estimate_key_count(_merge_sketches(columns)) >= 0.75 * row_count
+    )
+
+
+def _merge_sketches(columns: Sequence[ColumnStatistics]) -> tuple[int, ...]:
+    return keys.build_sketch(digest for column in columns for digest in column.key_sketch)
+
+
 def _reject_serial_dates(name: str, distribution: Distribution, path: str) -> None:
     """As a number, a date would lose its weekly and daily phases and extrapolate a trend."""
     values = compute_bin_centers(distribution)
@@ -185,7 +207,7 @@ def _merge_kinds(name: str, shards: Sequence[ShardStatistics], config: DataConfi
 def _allocate_buckets(
     name: str, columns: Sequence[ColumnStatistics], max_bucket_count: int
 ) -> CategoricalFeature:
-    sketch = keys.build_sketch(digest for column in columns for digest in column.key_sketch)
+    sketch = _merge_sketches(columns)
     if len(sketch) < min(keys.SKETCH_SIZE, max_bucket_count):
         return CategoricalFeature(name=name, bucket_count=len(sketch) + 1, key_digests=sketch)
     bucket_count = min(max_bucket_count, _BUCKETS_PER_KEY * keys.estimate_key_count(sketch))

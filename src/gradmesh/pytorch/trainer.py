@@ -17,12 +17,18 @@ from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.local_steps import LocalSteps
 from gradmesh.pytorch.optimizers import create_job_optimizer, create_job_scheduler
 from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.factory import check_call
 from gradmesh.training.model_file import load_model
 from gradmesh.training.objective import L2Penalty, compute_probabilities
 
 OptimizerFactory = Callable[[nn.Module, TrainingConfig], Optimizer | Sequence[Optimizer]]
 SchedulerFactory = Callable[[Optimizer, TrainingConfig], LRScheduler]
 LossFunction = Callable[[Tensor, Tensor], Tensor]
+
+_INPUT_NAMES = ("numeric", "categorical")
+# The names of autograd nodes.
+_SHAPE_OPERATIONS = ("Squeeze", "Unsqueeze", "View", "Reshape", "Select", "Slice")
+_PROBABILITY_OPERATIONS = ("Sigmoid", "Softmax")
 
 
 class TorchTrainer:
@@ -53,7 +59,11 @@ class TorchTrainer:
         self._create_optimizer = create_optimizer
         self._create_scheduler = create_scheduler
         self._loss_function = loss_function
-        self.layout = self._create_flat_module().layout
+        flat_module = self._create_flat_module()
+        module = flat_module.module
+        if not isinstance(module, torch.jit.ScriptModule):
+            check_call(module.forward, _INPUT_NAMES, f"{type(module).__name__}.forward")
+        self.layout = flat_module.layout
 
     def create_parameters(self, seed: int) -> FloatVector:
         return self._create_flat_module(seed).create_vector()
@@ -162,4 +172,17 @@ def _compute_logits(flat_module: FlatModule, batch: Batch) -> Tensor:
             f"{type(flat_module.module).__name__}.forward returned shape {tuple(logits.shape)}, "
             f"expected ({row_count},) or ({row_count}, 1); return one logit for each row"
         )
+    if _is_probability(logits):
+        raise InputError(
+            f"{type(flat_module.module).__name__}.forward returns probabilities, expected logits; "
+            "remove its final sigmoid or softmax"
+        )
     return logits.reshape(row_count)
+
+
+def _is_probability(output: Tensor) -> bool:
+    """A second sigmoid would confine the scores to 0.5 to 0.73, and training would not fail."""
+    node = output.grad_fn
+    while node is not None and node.name().startswith(_SHAPE_OPERATIONS):
+        node = node.next_functions[0][0]
+    return node is not None and node.name().startswith(_PROBABILITY_OPERATIONS)

@@ -7,9 +7,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
+import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.audit.schedule_report import ScheduleReport, analyze_schedule, check_mixing
+from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
@@ -22,7 +24,9 @@ from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.statistics_file import find_statistics_files, read_statistics
 from gradmesh.runtime.topology import assign_addresses, check_connectivity, create_topology
+from gradmesh.training.config import ModelConfig
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_trainer
+from gradmesh.training.trainer import Trainer
 
 _SMOKE_TEST_ROUNDS = 100
 
@@ -65,7 +69,7 @@ def check_job(
         else:
             shards = [read_statistics(path, job.data) for path in paths]
         encoding = merge_statistics(shards, job.data)
-        layout = create_trainer(job.model, encoding).layout
+        layout = _create_tested_trainer(job.model, encoding).layout
     manifest = Manifest(
         job_id=secrets.token_hex(8),
         job=job,
@@ -136,6 +140,19 @@ def _check_external_job(job: Job, *, needs_addresses: bool) -> JobPlan:
         model_layout="",
     )
     return JobPlan(manifest, [], 0)
+
+
+def _create_tested_trainer(config: ModelConfig, encoding: FeatureEncoding) -> Trainer:
+    """Run a custom model once, so that an error in its code does not surface in every worker."""
+    trainer = create_trainer(config, encoding)
+    if config.factory is not None:
+        batch = Batch(
+            np.zeros((2, encoding.numeric_count), np.float32),
+            np.zeros((2, encoding.categorical_count), np.int32),
+            np.zeros(2, np.float32),
+        )
+        trainer.predict(trainer.create_parameters(0), batch)
+    return trainer
 
 
 def _check_holdout(path: Path, manifest: Manifest) -> None:

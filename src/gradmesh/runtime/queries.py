@@ -1,7 +1,8 @@
 """Control queries: what the command line asks running workers."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Coroutine, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from datetime import datetime
 from importlib.metadata import version
@@ -66,7 +67,9 @@ def query_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> Q
     remaining = (index for offset in range(stride) for index in indexes[offset::stride])
     result, batch_size = QueryResult(), _FIRST_BATCH_SIZE
     while not result.answers and (batch := list(islice(remaining, batch_size))):
-        asyncio.run(_query_batch(kit, {index: addresses[index] for index in batch}, query, result))
+        _run_coroutine(
+            _query_batch(kit, {index: addresses[index] for index in batch}, query, result)
+        )
         batch_size = _LATER_BATCH_SIZE
     return result
 
@@ -75,8 +78,14 @@ def query_all_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) 
     """Ask every worker in `addresses`, and wait for each answer or failure."""
     result, remaining = QueryResult(), iter(addresses.items())
     while batch := dict(islice(remaining, _LATER_BATCH_SIZE)):
-        asyncio.run(_query_batch(kit, batch, query, result, straggler_seconds=None))
+        _run_coroutine(_query_batch(kit, batch, query, result, straggler_seconds=None))
     return result
+
+
+def _run_coroutine(coroutine: Coroutine[None, None, None]) -> None:
+    """The caller's thread may already have a running event loop, as in a notebook."""
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(asyncio.run, coroutine).result()
 
 
 async def _query_batch(

@@ -1,7 +1,9 @@
 """Creation of the `Trainer` that a [model] table names."""
 
+import inspect
 import pkgutil
 import sys
+from collections.abc import Callable
 
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.errors import InputError
@@ -27,6 +29,18 @@ def create_trainer(model_config: ModelConfig, encoding: FeatureEncoding) -> Trai
     return LogisticTrainer(model_config, encoding)
 
 
+def check_call(function: Callable[..., object], arguments: tuple[str, ...], name: str) -> None:
+    """Raise InputError unless the user's `function` accepts the positional `arguments`."""
+    signature = inspect.signature(function)
+    try:
+        signature.bind(*arguments)
+    except TypeError:
+        raise InputError(
+            f"{name} has the parameters ({', '.join(signature.parameters)}), but is called with "
+            f"({', '.join(arguments)}); make it accept those"
+        ) from None
+
+
 def _call_factory(name: str, model_config: ModelConfig, encoding: FeatureEncoding) -> Trainer:
     try:
         factory = pkgutil.resolve_name(name)
@@ -35,6 +49,8 @@ def _call_factory(name: str, model_config: ModelConfig, encoding: FeatureEncodin
             f"model.factory = {name!r} cannot be imported: {error}. "
             "Correct the name, or install the module or add its directory to PYTHONPATH."
         ) from error
+    if callable(factory):
+        check_call(factory, ("config", "encoding"), f"model.factory = {name!r}")
     trainer = factory(model_config, encoding) if callable(factory) else None
     # PyTorch is optional, and a factory that returns a module has already imported it.
     if "torch" in sys.modules and isinstance(trainer, sys.modules["torch"].nn.Module):

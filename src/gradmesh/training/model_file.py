@@ -71,6 +71,8 @@ def load_model(path: Path, trusted_factory: str | None = None) -> SavedModel:
     Importing a factory runs its code, so a model with a custom factory loads only if the user
     named the same "module:function" as `trusted_factory`.
     """
+    if path.is_dir():
+        raise InputError(f"{path}: cannot read a directory as a model; name its model.safetensors")
     try:
         with safetensors.safe_open(path, framework="numpy") as file:
             header = file.metadata() or {}

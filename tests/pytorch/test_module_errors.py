@@ -1,0 +1,68 @@
+"""The mistakes in a first module are reported before a run directory exists."""
+
+import numpy as np
+import pytest
+from torch import nn
+
+from gradmesh.data.batch import Batch
+from gradmesh.errors import InputError
+from gradmesh.pytorch import TorchTrainer
+from gradmesh.runtime.preflight import check_job
+from gradmesh.training.config import ModelConfig
+
+
+class Linear(nn.Module):
+    def __init__(self, config=None, encoding=None, finish_output=lambda logits: logits):
+        super().__init__()
+        self.layer = nn.Linear(encoding.numeric_count if encoding else 3, 2)
+        self.finish_output = finish_output
+
+    def forward(self, numeric, categorical):
+        return self.finish_output(self.layer(numeric))
+
+
+class OneInput(Linear):
+    def forward(self, inputs):
+        return self.layer(inputs)[:, 0]
+
+
+class NoArguments(Linear):
+    def __init__(self):
+        super().__init__()
+
+
+@pytest.mark.parametrize(
+    ("name", "message"),
+    [
+        ("NoArguments", r"has the parameters \(\), but is called with \(config, encoding\)"),
+        ("OneInput", r"forward has the parameters \(inputs\), .* \(numeric, categorical\)"),
+        ("Linear", r"returned shape \(2, 2\)"),
+    ],
+)
+def test_the_preflight_names_a_wrong_signature_or_shape(workspace, name, message):
+    tables = f'[model]\nfactory = "{__name__}:{name}"\n'
+    with pytest.raises(InputError, match=message):
+        check_job(workspace.create_fraud_job(worker_count=1, tables=tables))
+
+
+def compute_loss(finish_output):
+    trainer = TorchTrainer(ModelConfig(), lambda: Linear(finish_output=finish_output))
+    batch = Batch(np.ones((4, 3), np.float32), np.zeros((4, 0), np.int32), np.ones(4, np.float32))
+    return trainer.compute_gradient(trainer.create_parameters(0), batch)[0]
+
+
+@pytest.mark.parametrize(
+    "finish_output",
+    [
+        lambda logits: logits[:, 0].sigmoid(),
+        lambda logits: logits[:, :1].sigmoid().squeeze(1),
+        lambda logits: logits.softmax(dim=1)[:, 1],
+    ],
+)
+def test_probabilities_are_refused(finish_output):
+    with pytest.raises(InputError, match="returns probabilities, expected logits"):
+        compute_loss(finish_output)
+
+
+def test_a_sigmoid_gate_is_accepted():
+    assert compute_loss(lambda logits: logits[:, 0] * logits[:, 1].sigmoid()) > 0
