@@ -56,7 +56,7 @@ class Completion:
         distances = (
             measure_distance(model.parameters, state.model, model.squared_error)
             for peer, model in models.items()
-            if not guard.has_exhausted_budget(peer)
+            if not guard.pulls.has_exhausted_budget(peer)
         )
         distance = max(distances, default=0.0)
         context.swept_peers.update(models)

@@ -78,6 +78,8 @@ class RoundRunner:
             context.commits.is_compaction_due,
             float(self._scaler.update_scale(tracking.get_push_sum_weight(state), relayed_count)),
         )
+        if self._guard.is_enabled:
+            self._guard.pulls.start_steps(task.model)
         # The correction's memory is free as soon as the solver returns.
         self.task = replace(task, correction=_EMPTY_VECTOR)
         state.trace.add_event(Operation.STEP, 0, task.schedule_round, task.direction_scale)
@@ -96,6 +98,7 @@ class RoundRunner:
             self._discard_result(task)
             return
         self._discard_count = 0
+        self._guard.pulls.finish_steps(result.model, task.direction_scale)
         context.commits.update_model(result.model)
         smoothing = _LOSS_SMOOTHING if progress.loss else 0.0
         progress.loss = smoothing * progress.loss + (1 - smoothing) * float(result.loss)

@@ -1,7 +1,5 @@
 """The points at which the rest of the protocol consults the defence."""
 
-import math
-
 import numpy as np
 
 from gradmesh.arrays import FloatVector
@@ -13,7 +11,7 @@ from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.influence.bulletins import BulletinBoard
 from gradmesh.protocol.influence.declarations import DeclarationMonitor
 from gradmesh.protocol.influence.flow_limits import MAX_LINK_LOAD, MIN_WEIGHT, FlowLimiter
-from gradmesh.protocol.influence.pull_limits import ModelSpread, PullLimiter
+from gradmesh.protocol.influence.pull_limits import PullLimiter
 from gradmesh.protocol.influence.quarantine import Quarantine
 from gradmesh.protocol.influence.scale import Projection
 from gradmesh.protocol.influence.statements import StatementChecker
@@ -33,8 +31,7 @@ class InfluenceGuard:
         self._context = context
         self._board = BulletinBoard(context.index)
         self._flows = FlowLimiter(context.index, config, context.membership)
-        self._pulls = PullLimiter(config.limit)
-        self._spread = ModelSpread()
+        self.pulls = PullLimiter(context)
         self._quarantine = Quarantine(context, self._board)
         self._statements = StatementChecker(context, self._board, self._quarantine)
         self._declarations = DeclarationMonitor(context, self._flows, self._quarantine)
@@ -70,7 +67,7 @@ class InfluenceGuard:
         if has_new_terms:
             self._declarations.check_declarations(now)
         if has_new_terms or is_forced:
-            self._spread.measure_spread(context)
+            self.pulls.declared_models.read_terms(now)
         if is_forced:
             self._flows.forget_links(position)
             self._declarations.join_missed_snapshot(now)
@@ -153,29 +150,9 @@ class InfluenceGuard:
 
     def limit_pull(self, peer: int, model: FloatVector) -> float:
         """Return the factor for the mixing weight of `peer`'s model."""
-        context = self._context
         if not self.is_enabled:
             return 1.0
-        if context.is_excluded(peer):
-            return 0.0
-        if peer in context.sole_sources:
-            return 1.0
-        difference = summarize_vector(model, context.state.model)
-        weight = context.settings.tracking.mixing_weight
-        distance = weight * math.sqrt(difference.squared_norm)
-        if not math.isfinite(distance):
-            return 0.0
-        return self._pulls.limit_pull(
-            peer,
-            weight * difference.projection,
-            distance,
-            self._spread.distance,
-            is_consensus=context.state.progress.position >= context.end_position,
-        )
-
-    def has_exhausted_budget(self, peer: int) -> bool:
-        """Return whether the consensus phase no longer mixes the models of `peer`."""
-        return self._pulls.has_exhausted_budget(peer)
+        return 0.0 if self._context.is_excluded(peer) else self.pulls.limit_pull(peer, model)
 
     def _update_effective_weight(self, gradient: Projection, factor: float) -> None:
         """Compare the smoothed `gradient`, clipped by `factor`, with its unclipped average."""

@@ -1,100 +1,104 @@
 """Limits the displacement that one peer's models can cause.
 
-The scale is the spread of the models that the workers declare. Differences between honest models
-change direction and mostly cancel. An offset adds up, and so reaches the limit at a smaller size.
+A limit must not grow with the displacement that an attack causes, or the attack amplifies itself.
+So it has two parts: the size of this worker's own local steps, which is what separates honest
+models, and the distance toward the median model, which lets a distant worker or site catch up.
+Limiting a pull slows the mixing, and never changes the objective.
 """
 
 import math
+from collections import Counter
 
-import numpy as np
-
-from gradmesh.kernels.vectors import PROJECTION_SIZE
+from gradmesh.arrays import FloatVector
+from gradmesh.kernels.vectors import summarize_vector
 from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.influence.declared_models import DeclaredModels
 from gradmesh.protocol.influence.scale import Projection
 
-_DECAY = 0.875
-_RECENT_PEER_COUNT = 3
-_MAX_REMEMBERED_PEERS = 32
-_STAGE_COUNT = 3
-# In the consensus phase, all pulls from one peer may add up to this many limits.
-_CONSENSUS_BUDGET = 4
+# One pull moves the model by at most this multiple of `influence.limit` rounds of local steps.
+_STEP_LIMIT = 1 / 3
+_STEP_SAMPLE_INTERVAL_ROUNDS = 4
+_STEP_SMOOTHING = 0.5
+# These two are multiples of the distance that an honest model is expected to stay within.
+_REFUSAL_DISTANCE = 8
+_CONSENSUS_BUDGET = 8
+# A peer with a distant model exhausts its budget in this many pulls.
+_MIN_CONSENSUS_PULL_COUNT = 4
+_REPORTED_REFUSAL_COUNT = 12
 
 
 class PullLimiter:
-    """Tracks each peer's recent displacement as a decaying sum of projections."""
+    """Decides which fraction of the difference to a pulled model is mixed."""
 
-    def __init__(self, limit: float) -> None:
-        self._limit = limit
-        # The displacement and the latest distance of each peer, least recently pulled first.
-        self._peers: dict[int, tuple[Projection, float]] = {}
+    def __init__(self, context: WorkerContext) -> None:
+        self._context = context
+        self.declared_models = DeclaredModels(context)
+        self._round_count = 0
+        self._step_start: Projection | None = None
+        self._step_norm = 0.0
+        self._refusal_counts: Counter[int] = Counter()
         self._consensus_totals: dict[int, float] = {}
-        self._consensus_limit = 0.0
+        self._consensus_budget = 0.0
 
-    def limit_pull(
-        self,
-        peer: int,
-        displacement: Projection,
-        distance: float,
-        spread: float,
-        *,
-        is_consensus: bool,
-    ) -> float:
-        """Return the fraction of a displacement to apply. `distance` is its exact norm."""
-        total = _DECAY * self._peers.pop(peer, (np.zeros(PROJECTION_SIZE), 0.0))[0]
-        recent_distances = [entry[1] for entry in self._peers.values()][-_RECENT_PEER_COUNT:]
-        # If every recent peer is far away, this worker is the one that has drifted.
-        nearest = min(distance, *recent_distances) if recent_distances else 0.0
-        limit = self._limit * max(spread, nearest)
-        fraction = min(1.0, limit / max(distance, 1e-30), _fit_in_ball(total, displacement, limit))
-        if is_consensus:
-            # No gradient undoes a displacement now, so the total is limited as well.
-            self._consensus_limit = max(self._consensus_limit, limit)
-            fraction *= not self.has_exhausted_budget(peer)
-            self._consensus_totals[peer] = self._consensus_totals.get(peer, 0) + fraction * distance
-        else:
-            self._consensus_totals, self._consensus_limit = {}, 0.0
-        self._peers[peer] = (total + fraction * displacement, distance)
-        if len(self._peers) > _MAX_REMEMBERED_PEERS:
-            del self._peers[next(iter(self._peers))]
-        return fraction
+    @property
+    def step_radius(self) -> float:
+        """The distance up to which a model in any direction has its full mixing weight."""
+        settings = self._context.settings
+        displacement = _STEP_LIMIT * settings.influence.limit * self._step_norm
+        return displacement / settings.tracking.mixing_weight
+
+    def start_steps(self, model: FloatVector) -> None:
+        is_sampled = self._round_count % _STEP_SAMPLE_INTERVAL_ROUNDS == 0
+        self._step_start = summarize_vector(model).projection if is_sampled else None
+        self._round_count += 1
+        self._consensus_totals, self._consensus_budget = {}, 0.0
+
+    def finish_steps(self, model: FloatVector, direction_scale: float) -> None:
+        """Measure the steps without their damping, which the peers' steps may not have."""
+        if self._step_start is not None:
+            step = summarize_vector(model).projection - self._step_start
+            norm = math.sqrt(step.dot(step)) / direction_scale
+            self._step_norm = max(norm, norm + _STEP_SMOOTHING * (self._step_norm - norm))
+
+    def limit_pull(self, peer: int, model: FloatVector) -> float:
+        """Return the factor for the mixing weight of `peer`'s model."""
+        context = self._context
+        if peer in context.sole_sources:
+            return 1.0
+        difference = summarize_vector(model, context.state.model)
+        distance, radius = math.sqrt(difference.squared_norm), self.step_radius
+        honest_distance = radius + self.declared_models.spread
+        is_refused = not distance <= _REFUSAL_DISTANCE * honest_distance
+        self._count_refusal(peer, is_refused=is_refused)
+        if context.state.progress.position >= context.end_position:
+            # No snapshot follows, so the spread cannot grow. But no gradient undoes a displacement.
+            radius = honest_distance
+            is_refused |= not self._charge_budget(peer, distance, honest_distance)
+        elif distance > radius and not is_refused:
+            radius += self.declared_models.measure_median_distance(difference.projection / distance)
+        if is_refused:
+            return 0.0
+        return 1.0 if distance <= radius else radius / distance
 
     def has_exhausted_budget(self, peer: int) -> bool:
-        return self._consensus_totals.get(peer, 0) > _CONSENSUS_BUDGET * self._consensus_limit
+        """Return whether the consensus phase no longer mixes the models of `peer`."""
+        return self._consensus_totals.get(peer, 0.0) > self._consensus_budget
 
+    def _charge_budget(self, peer: int, distance: float, honest_distance: float) -> bool:
+        """Count a pull of the consensus phase, and return whether any budget was left for it."""
+        self._consensus_budget = max(self._consensus_budget, _CONSENSUS_BUDGET * honest_distance)
+        if self.has_exhausted_budget(peer):
+            return False
+        max_charge = self._consensus_budget / _MIN_CONSENSUS_PULL_COUNT
+        charge = min(max_charge, self._context.mixer.mixing_weight * distance)
+        self._consensus_totals[peer] = self._consensus_totals.get(peer, 0.0) + charge
+        return True
 
-class ModelSpread:
-    """A distance from the median declared model that this or another honest worker has reached."""
-
-    def __init__(self) -> None:
-        self._stage = (0, 0, False)
-        self._previous_distance = self._latest_distance = 0.0
-        self.distance = 0.0
-
-    def measure_spread(self, context: WorkerContext) -> None:
-        """Measure the spread again if the snapshot has settled or many more terms have arrived."""
-        table, liar_count = context.audit_table, context.limits.tolerated_count
-        snapshot_index = int(table.rows["snapshot_index"][context.index])
-        has_reported = table.rows["snapshot_index"] == snapshot_index
-        reported = np.flatnonzero(has_reported & ~context.heartbeats.is_excluded)
-        is_settled = table.settled_index >= snapshot_index
-        stage = (snapshot_index, _STAGE_COUNT * len(reported) // len(table.rows), is_settled)
-        if snapshot_index == 0 or stage == self._stage or len(reported) <= 2 * liar_count:
+    def _count_refusal(self, peer: int, *, is_refused: bool) -> None:
+        if not is_refused:
+            self._refusal_counts.pop(peer, None)
             return
-        if snapshot_index != self._stage[0]:
-            self._previous_distance = self._latest_distance
-        self._stage = stage
-        models = np.nan_to_num(table.rows["model_projection"][reported]).astype(np.float64)
-        distances = np.linalg.norm(models - np.sort(models, axis=0)[len(models) // 2], axis=1)
-        own_distance = distances[reported == context.index].max(initial=0)
-        self._latest_distance = float(max(np.sort(distances)[-1 - liar_count], own_distance))
-        # The farthest workers may be the last to report, so the last spread holds until all have.
-        self.distance = max(self._latest_distance, 0.0 if is_settled else self._previous_distance)
-
-
-def _fit_in_ball(start: Projection, change: Projection, radius: float) -> float:
-    """Return the largest `t` for which `start + t * change` is no farther out than allowed."""
-    square, product = float(change @ change), float(start @ change)
-    if square == 0:
-        return 1.0
-    room = max(0.0, radius**2 - float(start @ start))
-    return (math.sqrt(product**2 + square * room) - product) / square
+        self._refusal_counts[peer] += 1
+        if self._refusal_counts[peer] == _REPORTED_REFUSAL_COUNT:
+            message = f"worker {peer}: its models are far from the other workers' and are not mixed"
+            self._context.log("refused_model", message, is_warning=True)

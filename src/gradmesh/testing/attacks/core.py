@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector, view_bytes
 from gradmesh.kernels.shares import FIXED_POINT_SCALE, MAX_SHARE_VALUE, WHOLE_FRACTION
-from gradmesh.kernels.vectors import PROJECTION_SIZE
 from gradmesh.protocol.actions import Action, Send
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.messages import Message, Reply, Request
@@ -27,8 +26,6 @@ from gradmesh.testing.attacks.outflows import OutflowAttack, OutflowPlanner
 from gradmesh.testing.fault_schedule import FaultSchedule
 
 AttackType = TypeVar("AttackType", bound=faults.Attack)
-
-_DISTANT_PROJECTION = (1e6,) * PROJECTION_SIZE
 
 
 class AttackerCore(WorkerCore):
@@ -113,7 +110,7 @@ class AttackerCore(WorkerCore):
         if ledger_attack:
             self._ledgers.conceal_mass(ledger_attack)
         model_attack = self._find_attack(faults.ModelAttack)
-        if model_attack and not isinstance(model_attack, faults.ModelDrift):
+        if model_attack:
             self._declare_distant_model()
         actions = super().poll(now)
         for action in actions:
@@ -164,7 +161,7 @@ class AttackerCore(WorkerCore):
         """Use up the outliers that the spread ignores, which raises the limit on pulls."""
         if snapshot := self._context.state.ledger.accounts.snapshot:
             snapshot.declaration = replace(
-                snapshot.declaration, model_projection=_DISTANT_PROJECTION
+                snapshot.declaration, model_projection=self._models.distant_projection
             )
 
     def _replace_model(self, attack: faults.ModelAttack, victim: int, message: Message) -> None:

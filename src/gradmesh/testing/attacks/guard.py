@@ -54,6 +54,4 @@ class UnlimitedGuard(InfluenceGuard):
 
     def compute_tolerated_distance(self) -> float:
         """Return the distance of the farthest model that one pull mixes with its full weight."""
-        settings = self._context.settings
-        displacement = settings.influence.limit * self._spread.distance
-        return displacement / settings.tracking.mixing_weight
+        return self.pulls.step_radius

@@ -5,17 +5,23 @@ from collections import deque
 import numpy as np
 
 from gradmesh.arrays import FloatVector
+from gradmesh.kernels.vectors import PROJECTION_SIZE, summarize_vector
 from gradmesh.protocol.steps import StepTask
 from gradmesh.testing import faults
-from gradmesh.testing.attacks.directions import DirectionSelector
+from gradmesh.testing.attacks.directions import DirectionSelector, normalize_vector
 from gradmesh.testing.attacks.gradients import delay_vector
 from gradmesh.testing.attacks.guard import UnlimitedGuard
 
 _NON_FINITE_VALUES = (np.nan, np.inf, np.finfo(np.float32).max)
+_DECLARED_DISTANCE = 1e6
 
 
 class ModelForger:
-    """The attacker keeps a true model, so that it knows what the victims have."""
+    """The attacker keeps a true model, so that it knows what the victims have.
+
+    Attributes:
+        distant_projection: The model to declare. It confirms the direction of the latest forgery.
+    """
 
     def __init__(self, guard: UnlimitedGuard, directions: DirectionSelector) -> None:
         self._guard = guard
@@ -26,6 +32,7 @@ class ModelForger:
         self._stale_model: FloatVector | None = None
         self._deviations: dict[int, FloatVector] = {}
         self._call_count = 0
+        self.distant_projection = (_DECLARED_DISTANCE,) * PROJECTION_SIZE
 
     def note_round(self, attack: faults.ModelAttack, task: StepTask, model: FloatVector) -> None:
         self._step_norm = max(self._step_norm, float(np.linalg.norm(model - task.model)))
@@ -39,6 +46,17 @@ class ModelForger:
         self._deviations[peer] = deviation
 
     def forge_model(
+        self, attack: faults.ModelAttack, victim: int, model: FloatVector
+    ) -> FloatVector:
+        forged = self._compute_model(attack, victim, model)
+        offset = summarize_vector(forged.astype(model.dtype), model).projection
+        if np.isfinite(offset).all() and offset.any():
+            self.distant_projection = tuple(
+                (_DECLARED_DISTANCE * normalize_vector(offset)).tolist()
+            )
+        return forged
+
+    def _compute_model(
         self, attack: faults.ModelAttack, victim: int, model: FloatVector
     ) -> FloatVector:
         self._call_count += 1
