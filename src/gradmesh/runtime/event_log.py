@@ -8,6 +8,8 @@ from pathlib import Path
 
 import msgspec
 
+from gradmesh.storage.files import write_atomically
+
 LOG_FILE_NAME = "events.jsonl"
 MAX_LOG_FILE_BYTES = 4 * 2**20
 _REPEAT_INTERVAL_SECONDS = 30.0
@@ -22,6 +24,8 @@ class EventLog:
 
     def __init__(self, directory: Path, index: int) -> None:
         self._index = index
+        for name in (LOG_FILE_NAME, f"{LOG_FILE_NAME}.1"):
+            _remove_torn_lines(directory / name)
         self._file = RotatingFileHandler(
             directory / LOG_FILE_NAME, maxBytes=MAX_LOG_FILE_BYTES, backupCount=1, encoding="utf-8"
         )
@@ -53,3 +57,12 @@ class EventLog:
 
     def close(self) -> None:
         self._file.close()
+
+
+def _remove_torn_lines(path: Path) -> None:
+    """Events are not synced, so a power loss can leave NUL bytes or an incomplete last line."""
+    content = path.read_bytes() if path.exists() else b""
+    lines = content.splitlines(keepends=True)
+    intact = b"".join(line for line in lines if line.endswith(b"\n") and b"\0" not in line)
+    if intact != content:
+        write_atomically(path, intact)
