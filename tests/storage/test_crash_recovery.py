@@ -236,3 +236,33 @@ def test_backup_is_independent_of_the_erased_disk():
     disk.erase()
     assert CommitLog(disk).recover() == []
     assert CommitLog(backup).recover() == [b"checkpoint"]
+
+
+def test_corrupt_log_keeps_its_watermark_and_a_prefix_of_its_records():
+    salvaged_count = 0
+    for seed in range(300):
+        rng = random.Random(seed)
+        disk, watermark, segments = SimulatedDisk(rng), 0, [[b"first"]]
+        log = create_log(disk, b"first")
+        for index in range(rng.randint(1, 12)):
+            watermark += rng.choice((0, 1, 1, 50))
+            record = b"record %d" % index
+            if rng.random() < 0.2:
+                log.write_checkpoint(record, watermark)
+                segments.append([record])
+            else:
+                log.append(record, watermark)
+                segments[-1].append(record)
+        disk.crash(lose_unsynced=True)
+        disk.corrupt()
+        CommitLog(disk).discard()
+        # The salvage must outlive a crash before the next checkpoint.
+        disk.crash(lose_unsynced=True)
+        log = CommitLog(disk)
+        assert log.recover() == []
+        salvage = log.salvage()
+        records = list(salvage.records)
+        assert any(records == segment[: len(records)] for segment in segments[-2:])
+        assert watermark - 1 <= salvage.watermark <= watermark or records == segments[-1]
+        salvaged_count += bool(records)
+    assert salvaged_count > 250

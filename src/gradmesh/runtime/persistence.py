@@ -1,11 +1,13 @@
 """Moves a worker's state between its core and its commit log."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.errors import InputError
 from gradmesh.protocol.actions import Persist
+from gradmesh.protocol.ledger import Ledger
+from gradmesh.protocol.messages import Generation
 from gradmesh.protocol.state import WorkerState, create_state, recover_state
 from gradmesh.runtime.observer import Observer
 from gradmesh.storage.log import CommitLog, CorruptLogError
@@ -20,7 +22,7 @@ def load_state(
     create_model: Callable[[], FloatVector],
     observer: Observer,
 ) -> WorkerState:
-    """Recover the state. A corrupt log is set aside and treated as an empty disk."""
+    """Recover the state. A corrupt log is set aside, and its ledger is lost."""
     try:
         records = log.recover()
     except CorruptLogError as error:
@@ -28,14 +30,19 @@ def load_state(
         log.discard()
         records = []
     observer.observe_start(records)
-    if not records:
-        return create_state(job_id, index, create_model())
-    state = recover_state(records)
-    if (state.job_id, state.ledger.index) != (job_id, index):
-        raise InputError(
-            f"the state directory belongs to worker {state.ledger.index} of job {state.job_id}, "
-            f"but this is worker {index} of job {job_id}; pass that worker's own directory"
-        )
+    if records:
+        return _recover_own_state(records, job_id, index)
+    salvage = log.salvage()
+    if salvage and salvage.records:
+        state = _recover_own_state(salvage.records, job_id, index)
+        state.incarnation = state.progress.commit_index = 0
+        state.ledger = Ledger.create_empty(index, len(state.ledger.balance), Generation())
+        state.progress.has_joined = state.progress.is_finished = False
+    else:
+        state = create_state(job_id, index, create_model())
+    if salvage:
+        # A positive round without `has_joined` tells the core that this is not a first start.
+        state.progress.round = max(1, state.progress.round, salvage.watermark)
     return state
 
 
@@ -43,7 +50,17 @@ def persist_record(log: CommitLog, action: Persist, observer: Observer) -> None:
     """Write and sync one record."""
     observer.observe_write(action.record, action.is_checkpoint)
     if action.is_checkpoint:
-        log.write_checkpoint(action.record)
+        log.write_checkpoint(action.record, action.round)
     else:
-        log.append(action.record)
+        log.append(action.record, action.round)
     observer.observe_sync()
+
+
+def _recover_own_state(records: Sequence[Buffer], job_id: str, index: int) -> WorkerState:
+    state = recover_state(records)
+    if (state.job_id, state.ledger.index) != (job_id, index):
+        raise InputError(
+            f"the state directory belongs to worker {state.ledger.index} of job {state.job_id}, "
+            f"but this is worker {index} of job {job_id}; pass that worker's own directory"
+        )
+    return state

@@ -6,7 +6,7 @@
 import os
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from gradmesh.arrays import Buffer
 from gradmesh.chunks import Payload, list_buffers
@@ -14,6 +14,7 @@ from gradmesh.errors import GradmeshError
 from gradmesh.storage.disk import DirectoryReader, Disk
 from gradmesh.storage.lock import is_directory_locked
 from gradmesh.storage.segments import (
+    CORRUPT_FILE_NAMES,
     EMPTY_EPOCH,
     FILE_NAMES,
     HEADER_BYTES,
@@ -23,8 +24,10 @@ from gradmesh.storage.segments import (
     UnsupportedLogVersionError,
     encode_header,
     get_file_name,
+    read_corrupt_records,
     read_headers,
     read_live_segment,
+    read_watermark,
 )
 
 __all__ = [
@@ -46,6 +49,13 @@ class PoisonedLogError(GradmeshError):
     """The log was used after a failed write or sync, or after `close`."""
 
 
+class Salvage(NamedTuple):
+    """The verifiable part of a corrupt log. `records` may be empty, or lack the latest commits."""
+
+    watermark: int
+    records: Sequence[Buffer]
+
+
 class CommitLog:
     """Call `recover` first. Calls may come from any thread, but only one at a time."""
 
@@ -53,6 +63,7 @@ class CommitLog:
         self._disk = disk
         self._end: Position | None = None
         self._is_poisoned = False
+        self._watermark = read_watermark(disk)
 
     def recover(self) -> Sequence[Buffer]:
         """Return the latest checkpoint and the commits after it, all of them durable.
@@ -72,25 +83,39 @@ class CommitLog:
         self._end, self._is_poisoned = segment.end, False
         return segment.records
 
-    def append(self, record: Payload) -> None:
-        """Add `record` durably."""
+    def append(self, record: Payload, watermark: int = 0) -> None:
+        """Add `record` durably. `salvage` returns the highest `watermark`."""
         end = self._get_end()
         if end.epoch == EMPTY_EPOCH:
             raise ValueError("The first record must be written with write_checkpoint().")
+        is_jump, self._watermark = watermark > self._watermark + 1, max(self._watermark, watermark)
+        if is_jump:
+            # The header that follows the sync may be lost, and the watermark may lag by 1 only.
+            self._is_poisoned = True
+            header = encode_header(end.epoch, watermark, end.offset)
+            self._disk.write(get_file_name(end.epoch), 0, header)
         self._commit_record(end, record, end.offset)
 
-    def write_checkpoint(self, record: Payload) -> None:
+    def write_checkpoint(self, record: Payload, watermark: int = 0) -> None:
         """Replace all earlier records with `record`, atomically and durably."""
         epoch = self._get_end().epoch + 1
-        self._commit_record(Position.start_segment(epoch), record, 0, encode_header(epoch))
+        self._watermark = max(self._watermark, watermark)
+        header = encode_header(epoch, self._watermark)
+        self._commit_record(Position.start_segment(epoch), record, 0, header)
 
     def discard(self) -> None:
         """Start empty. The files are kept as `*.corrupt` until the next `discard`."""
         self._check_usable()
         self._is_poisoned = True
-        for name in FILE_NAMES:
-            self._disk.rename(name, f"{name}.corrupt")
+        for name, corrupt_name in zip(FILE_NAMES, CORRUPT_FILE_NAMES, strict=True):
+            self._disk.rename(name, corrupt_name)
         self._create_files()
+
+    def salvage(self) -> Salvage | None:
+        """Return what remains of the last discarded log, or None if no log has been discarded."""
+        if not any(map(self._disk.get_size, CORRUPT_FILE_NAMES)):
+            return None
+        return Salvage(self._watermark, read_corrupt_records(self._disk))
 
     def close(self) -> None:
         self._is_poisoned = True
@@ -122,21 +147,21 @@ class CommitLog:
         name = get_file_name(end.epoch)
         self._disk.sync(name)
         # The header needs no sync of its own: a synced offset that lags is still true.
-        self._disk.write(name, 0, encode_header(end.epoch, end.offset))
+        self._disk.write(name, 0, encode_header(end.epoch, self._watermark, end.offset))
 
     def _sync_segment(self, segment: Segment) -> None:
         """Rewrite what may be only in the page cache, where a failed sync leaves it as clean."""
         end, synced_offset = segment.end, segment.synced_offset
         name = get_file_name(end.epoch)
         unsynced_data = self._disk.read(name, synced_offset, end.offset - synced_offset)
-        self._disk.write(name, 0, encode_header(end.epoch, synced_offset))
+        self._disk.write(name, 0, encode_header(end.epoch, self._watermark, synced_offset))
         self._disk.write(name, synced_offset, unsynced_data)
         self._disk.truncate(name, end.offset)
         self._sync_to(end)
 
     def _write_empty_segment(self, epoch: int) -> None:
         name = get_file_name(epoch)
-        self._disk.write(name, 0, encode_header(epoch))
+        self._disk.write(name, 0, encode_header(epoch, self._watermark))
         self._disk.truncate(name, HEADER_BYTES)
         self._disk.sync(name)
 

@@ -4,14 +4,18 @@ A segment is a header, a checkpoint record and the commits after it. Segment `ep
 file `epoch % 2` in place, so the two files always hold consecutive epochs. Epochs 0 and 1 are
 written in that order when the log is created, and have no records.
 
-    header: magic, format version, epoch, synced offset, padding, checksum
+    header: magic, format version, epoch, synced offset, watermark, padding, checksum
     record: length, checksum, payload
 
 A record's checksum is seeded with the previous one, and the first with the epoch, so the remains
 of an overwritten segment never parse. The synced offset is advanced after each sync: a record
 that fails before it was durable and is corrupt, and one that fails after it is a torn tail.
+
+The watermark is the highest of the numbers that the writer passed with its records. It outlives
+damage to the records, and after a power loss it may be too low by 1.
 """
 
+import contextlib
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -26,12 +30,13 @@ from gradmesh.storage.disk import ReadableDisk
 
 FORMAT_VERSION = 1
 FILE_NAMES = ("commits-0.log", "commits-1.log")
+CORRUPT_FILE_NAMES = tuple(f"{name}.corrupt" for name in FILE_NAMES)
 EMPTY_EPOCH = 1
 
 # Every format version must keep the header size and the offsets of the magic, the version and the
 # checksum, so that an older release can distinguish a newer log from a corrupt one.
 _MAGIC = b"GMESHLOG"
-_HEADER_FIELDS = struct.Struct("<8sQQQ24x")
+_HEADER_FIELDS = struct.Struct("<8sQQQQ16x")
 HEADER_BYTES = _HEADER_FIELDS.size + 8
 _RECORD_PREFIX = struct.Struct("<QQ")
 
@@ -47,6 +52,7 @@ class UnsupportedLogVersionError(InputError):
 class _Header(NamedTuple):
     epoch: int
     synced_offset: int
+    watermark: int
 
 
 @dataclass(slots=True)
@@ -134,8 +140,9 @@ def get_file_name(epoch: int) -> str:
     return FILE_NAMES[epoch % 2]
 
 
-def encode_header(epoch: int, synced_offset: int = HEADER_BYTES) -> bytes:
-    return _add_checksum(_HEADER_FIELDS.pack(_MAGIC, FORMAT_VERSION, epoch, synced_offset))
+def encode_header(epoch: int, watermark: int, synced_offset: int = HEADER_BYTES) -> bytes:
+    fields = _HEADER_FIELDS.pack(_MAGIC, FORMAT_VERSION, epoch, synced_offset, watermark)
+    return _add_checksum(fields)
 
 
 def read_headers(disk: ReadableDisk) -> list[bytes]:
@@ -160,6 +167,33 @@ def read_live_segment(disk: ReadableDisk) -> Segment | None:
     raise CorruptLogError("Neither log file has a valid checkpoint.")
 
 
+def read_watermark(disk: ReadableDisk) -> int:
+    """Return the highest watermark in a valid header, including those of a discarded log."""
+    headers = _read_valid_headers(disk, (*FILE_NAMES, *CORRUPT_FILE_NAMES))
+    return max((header.watermark for header in headers), default=0)
+
+
+def read_corrupt_records(disk: ReadableDisk) -> Sequence[Buffer]:
+    """Return the latest valid checkpoint of a discarded log, and the valid commits after it."""
+    # The epoch in a damaged header is adjacent to that of the other file.
+    headers = _read_valid_headers(disk, CORRUPT_FILE_NAMES)
+    epochs = {header.epoch + offset for header in headers for offset in (-1, 0, 1)}
+    for epoch in sorted(epochs, reverse=True):
+        if epoch > EMPTY_EPOCH:
+            records, _ = _read_valid_prefix(disk, CORRUPT_FILE_NAMES[epoch % 2], epoch)
+            if records:
+                return records
+    return []
+
+
+def _read_valid_headers(disk: ReadableDisk, names: Sequence[str]) -> list[_Header]:
+    headers = []
+    for name in names:
+        with contextlib.suppress(CorruptLogError, UnsupportedLogVersionError):
+            headers.append(_decode_header(name, disk.read(name, 0, HEADER_BYTES)))
+    return [header for header in headers if header]
+
+
 def _add_checksum(fields: bytes) -> bytes:
     return fields + xxh3_64_intdigest(fields).to_bytes(8, "little")
 
@@ -169,32 +203,35 @@ def _decode_header(name: str, data: bytes) -> _Header | None:
         return None
     if not data.startswith(_MAGIC) or data != _add_checksum(data[: _HEADER_FIELDS.size]):
         raise CorruptLogError(f"The header of {name} fails its checksum.")
-    _, version, epoch, synced_offset = _HEADER_FIELDS.unpack_from(data)
+    _, version, epoch, synced_offset, watermark = _HEADER_FIELDS.unpack_from(data)
     if version != FORMAT_VERSION:
         raise UnsupportedLogVersionError(
             f"{name} has log format version {version}, and this release reads version "
             f"{FORMAT_VERSION}. Install the gradmesh release that wrote it, or a newer one."
         )
-    return _Header(epoch, synced_offset)
+    return _Header(epoch, synced_offset, watermark)
 
 
 def _read_segment(disk: ReadableDisk, header: _Header) -> Segment:
     name = get_file_name(header.epoch)
-    file_size = disk.get_size(name)
-    segment = Segment(Position.start_segment(header.epoch), header.synced_offset, Records(disk))
-    end = segment.end
+    records, end = _read_valid_prefix(disk, name, header.epoch)
+    if end.offset < header.synced_offset:
+        raise CorruptLogError(
+            f"The record at offset {end.offset} of {name} is damaged or missing, although the "
+            f"file was synced up to offset {header.synced_offset}."
+        )
+    return Segment(end, header.synced_offset, records)
+
+
+def _read_valid_prefix(disk: ReadableDisk, name: str, epoch: int) -> tuple[Records, Position]:
+    file_size, records, end = disk.get_size(name), Records(disk), Position.start_segment(epoch)
     while len(prefix := disk.read(name, end.offset, _RECORD_PREFIX.size)) == _RECORD_PREFIX.size:
         length, checksum = _RECORD_PREFIX.unpack(prefix)
         payload_offset = end.offset + len(prefix)
         if payload_offset + length > file_size:
             break
         location = _Location(name, payload_offset, length, end.checksum, checksum)
-        if not segment.records.append_if_valid(location):
+        if not records.append_if_valid(location):
             break
         end.offset, end.checksum = payload_offset + length, checksum
-    if end.offset < header.synced_offset:
-        raise CorruptLogError(
-            f"The record at offset {end.offset} of {name} is damaged or missing, although the "
-            f"file was synced up to offset {header.synced_offset}."
-        )
-    return segment
+    return records, end
