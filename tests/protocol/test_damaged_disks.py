@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import ProtocolViolationError
-from gradmesh.testing.faults import DiskLoss, DiskRollback, Kill, Partition, Slow
+from gradmesh.testing.faults import DiskCorruption, DiskLoss, DiskRollback, Kill, Partition, Slow
 from gradmesh.testing.history import check_history
 from gradmesh.testing.quadratic import create_topology
 from gradmesh.testing.scenario import Timing
@@ -150,3 +151,109 @@ def test_forged_stamp_cannot_make_a_worker_abandon_its_ledger():
     delivery.check_stamp(1, stamp)
     with pytest.raises(ProtocolViolationError, match="never written"):
         delivery.check_stamp(1, replace(stamp, start_nonce=stamp.start_nonce + 1))
+
+
+def find_falls(cluster):
+    report = check_history(cluster.history, damaged_disks=cluster.workers)
+    assert report.passed, report
+    return [finding for finding in report.exemptions if finding.rule == "round_monotonicity"]
+
+
+def test_worker_shows_no_round_between_losing_its_incarnation_and_its_next_commit():
+    cluster = Cluster(create_scenario())
+    cluster.run_until(0.1)
+    context = cluster.workers[0].core._context
+    context.replace_incarnation(0, 0, "test")
+    assert context.heartbeats.rows["phase"][0] == Phase.JOINING
+    assert context.heartbeats.is_authentic(0, context.heartbeats.rows[0])
+
+
+def test_empty_disks_in_a_minority_do_not_restart_the_job_after_the_start_timeout():
+    cluster = run_with_client(
+        DiskLoss(workers=(0, 1), start=0.2), Partition(workers=(0, 1), start=0.19, end=0.6)
+    )
+    assert find_falls(cluster) == []
+    cluster.assert_promises()
+
+
+@pytest.mark.parametrize("damage", [DiskLoss(), DiskRollback(backup=0.1)], ids=["empty", "old"])
+def test_damaged_peers_are_no_witnesses(damage):
+    # Workers 0 to 3 are a majority, and the only one of them that has joined is stale.
+    cluster = run_with_client(
+        replace(damage, workers=(0, 1, 2), start=0.4),
+        Partition(workers=(3,), start=0.1, end=0.4),
+        Partition(workers=(0, 1, 2, 3), start=0.4, end=0.43),
+        topology=create_topology([6]),
+    )
+    assert find_falls(cluster) == []
+
+
+def test_heartbeats_from_before_the_start_are_no_witnesses():
+    # Worker 1 still counts all others as live, at the rounds that they had 0.2 s earlier.
+    cluster = run_with_client(
+        DiskLoss(workers=(0,), start=0.4),
+        Partition(workers=(1,), start=0.35, end=0.4),
+        Partition(workers=(0, 1), start=0.4, end=0.45),
+    )
+    assert find_falls(cluster) == []
+
+
+def test_worker_waits_for_the_minority_with_which_it_ran_ahead():
+    cluster = run_with_client(
+        Slow(workers=(2, 3, 4), speed=0.33, start=0.2, end=0.3),
+        Partition(workers=(0, 1), start=0.2, end=0.3),
+        Partition(workers=(1,), start=0.3, end=0.35),
+        DiskLoss(workers=(0,), start=0.3),
+    )
+    assert find_falls(cluster) == []
+
+
+def test_worker_with_an_empty_disk_does_not_wait_for_a_member_that_died_long_before():
+    cluster = Cluster(
+        create_scenario(Kill(workers=(4,), start=0.1), DiskLoss(workers=(0,), start=0.4))
+    )
+    cluster.run_until(0.45)
+    assert cluster.workers[0].phase == Phase.TRAINING
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("empty_disks", [(), (0, 1)], ids=["all_corrupt", "one_corrupt"])
+def test_corrupt_logs_alone_keep_the_round(empty_disks, seed):
+    faults = [
+        (DiskLoss if index in empty_disks else DiskCorruption)(workers=(index,), start=0.5)
+        for index in range(3)
+    ]
+    cluster = run_with_client(*faults, topology=create_topology([3]), seed=seed)
+    assert find_falls(cluster) == []
+    cluster.assert_promises()
+
+
+def test_job_continues_from_the_models_in_corrupt_logs():
+    cluster = run_with_client(DiskCorruption(workers=tuple(range(5)), start=0.6))
+    # Training again from the initial model would take 1.6 times the rounds.
+    assert max(worker.round_count for worker in cluster.workers.values()) < 1.3 * 400
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+
+
+def test_empty_disks_take_the_only_surviving_model():
+    cluster = Cluster(
+        create_scenario(
+            DiskLoss(workers=tuple(range(1, 11)), start=0.3), topology=create_topology([11])
+        )
+    )
+    cluster.run_until(0.3)
+    first_models = {}
+    while len(first_models) < len(cluster.workers):
+        cluster.queue.run_for(0.001)
+        for index, worker in cluster.workers.items():
+            if worker.phase == Phase.TRAINING:
+                first_models.setdefault(index, worker.core.published.progress.model_round)
+    assert min(first_models.values()) > 100
+
+
+def test_audit_names_an_old_disk_whose_worker_never_returns():
+    rollback = DiskRollback(workers=(0,), backup=0.2, start=0.3)
+    cluster = run_with_client(rollback, Kill(workers=(0,), start=0.3))
+    report = cluster.audit()
+    assert not report.passed
+    assert [remainder.workers for remainder in report.remainders] == [(0,)]

@@ -170,7 +170,10 @@ def _collect_incidents(
             for peer, link in links.items():
                 if peer not in member_indexes:
                     incidents.add(Incident("removed", link.generation, peer))
-                elif peer in states and not knows_incarnation(state, states[peer]):
+                elif peer in states and (
+                    not knows_incarnation(state, states[peer])
+                    or link.peer_stamp.commit_index > states[peer].progress.commit_index
+                ):
                     incidents.add(Incident("lost_disk", link.generation, peer))
     return incidents
 

@@ -96,7 +96,7 @@ def compute_view(table: HeartbeatTable, index: int, limits: Limits, now: float) 
             # The sample is more recent than the other rows, but liars may be most of it.
             clock = max(clock, int(min(sample[(len(sample) - 1) // 2], positions[-1 - liar_count])))
     model_rounds = np.sort(rows["model_round"][live_indexes])
-    rank = max(liar_count, len(model_rounds) // 10)
+    rank = max(liar_count, int(np.count_nonzero(model_rounds)) // 10)
     recent_model_round = int(model_rounds[-1 - rank]) if rank < len(model_rounds) else 0
     has_majority = 2 * len(live_indexes) + bool(is_live[members[0]]) > len(members)
     if has_majority and clock > recent_model_round + limits.stale_rounds:

@@ -212,6 +212,7 @@ class WorkerContext:
         state.progress.has_joined = state.progress.is_finished = False
         self.delivery = Delivery(state, self.tagger)
         self.commits.withdraw()
+        self.heartbeats.withdraw_round()
         self.phase = Phase.JOINING
         self._close_links_to_former_members()
         recovered = f"it restarted with {self._recovered_commit_index} commits in its log"

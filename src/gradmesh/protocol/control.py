@@ -11,6 +11,7 @@ from gradmesh.protocol.influence.guard import InfluenceGuard
 from gradmesh.protocol.messages import Generation, Header, TableUpdate
 from gradmesh.protocol.replacements import ReplacementGate
 from gradmesh.protocol.stranded import StrandedPushResolver
+from gradmesh.protocol.tags import is_first_incarnation
 
 
 class ControlPlane:
@@ -134,14 +135,15 @@ class ControlPlane:
         self, claimant: int, incarnation: int, header: Header, now: float
     ) -> None:
         """Act on the statement of `claimant` that this worker has had `incarnation`."""
-        context = self._context
-        if (
-            not context.state.incarnation < incarnation < MASK_64
-            or claimant in self._false_claimants
+        context, own_incarnation = self._context, self._context.state.incarnation
+        if incarnation in (0, own_incarnation, MASK_64) or claimant in self._false_claimants:
+            return
+        if incarnation < own_incarnation and (
+            context.state.progress.has_joined or not is_first_incarnation(own_incarnation)
         ):
             return
         if context.tagger.is_own_incarnation(incarnation):
-            cause = "peers know a later incarnation than the state directory has"
+            cause = "peers know an incarnation that the state directory does not have"
             self._replace_incarnation(incarnation, header, cause, now)
         else:
             # The tag is short, so each peer gets one attempt.

@@ -124,6 +124,14 @@ class HeartbeatTable(GossipTable):
         self.write_own_row(row)
         self.updated_at[index] = now
 
+    def withdraw_round(self) -> None:
+        """Show no round until the next `publish`, which may have to wait for a commit."""
+        row = self.rows[self._own_index].copy()
+        if row["phase"] >= Phase.TRAINING.value:
+            row["version"] += 1
+            row["phase"], self._signed_state = Phase.JOINING, ()
+            self.write_own_row(row.item()[:-1])
+
     def get_commit_indexes(self) -> list[int]:
         return [version >> _BEAT_BITS for version in self.rows["version"].tolist()]
 

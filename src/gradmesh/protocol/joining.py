@@ -1,43 +1,56 @@
-"""When a worker that has just started may begin to train."""
+"""When a worker that has just started may begin to train.
+
+Any disk may be empty or an old copy, so a worker takes the job's progress from witnesses: peers
+that have joined the job and have written a heartbeat since this process started. A peer that has
+not joined is no witness, because its disk may be damaged too. journal/damaged-disks.md has the
+arguments.
+"""
+
+import numpy as np
 
 from gradmesh.protocol.clock import ClusterView
 from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.gossip import Indexes
+from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.replacements import ReplacementGate
 from gradmesh.protocol.rounds import is_model_stale, set_position
-from gradmesh.protocol.tags import INCARNATION_NONCE_BITS
+from gradmesh.protocol.tags import is_first_incarnation
 
 
 class JoinGate:
-    """Holds a worker back until it has company and a recent model."""
+    """Holds a worker back until it knows the job's progress and has a recent model."""
 
     def __init__(self, context: WorkerContext, replacements: ReplacementGate, now: float) -> None:
         self._context = context
         self._replacements = replacements
-        self._start_deadline = now + context.settings.network.start_timeout_seconds
+        self._started_at = now
+        progress = context.state.progress
+        if context.state.incarnation == 0 and progress.round:
+            # The round is from a corrupt log. The margin makes it a bound for the peers' too.
+            progress.round = min(
+                progress.round + context.limits.lead_rounds, context.settings.rounds
+            )
 
     def is_open(self, now: float) -> bool:
-        context = self._context
-        view = context.get_view(now)
-        live_count = len(view.live_indexes)
-        if not (
-            view.has_active_worker
-            or live_count == len(context.membership.members)
-            or (live_count > 1 and now >= self._start_deadline)
-        ):
+        view = self._context.get_view(now)
+        if not self._knows_progress(view, now):
             return False
-        if not self._can_bound_lost_round(view, now):
-            return False
-        return not is_model_stale(context, view) or bool(
+        return not is_model_stale(self._context, view) or bool(
             self._replacements.find_confirmed_models(now)
         )
 
     def catch_up(self, now: float) -> None:
         """Move to the cluster clock, and to a round no lower than any published before."""
         context, progress = self._context, self._context.state.progress
-        view = context.get_view(now)
-        lowest_round = self._bound_lost_round(now)
-        progress.round = min(max(progress.round, lowest_round), context.settings.rounds)
-        if self._has_lost_disk and lowest_round >= context.end_position:
+        view, late_position = (
+            context.get_view(now),
+            context.end_position - context.limits.lead_rounds,
+        )
+        lowest_round = min(self._bound_lost_round(now), context.settings.rounds)
+        progress.round = max(progress.round, lowest_round)
+        is_late = self._find_highest_value("position", now) >= late_position
+        is_trained = progress.model_round + context.limits.stale_rounds >= late_position
+        if self._has_lost_disk and is_late and is_trained:
             # Steps with an empty ledger bias the model, and too few rounds remain to undo that.
             progress.position = context.end_position
         progress.has_joined = True
@@ -46,22 +59,61 @@ class JoinGate:
     @property
     def _has_lost_disk(self) -> bool:
         state = self._context.state
-        return not state.progress.has_joined and state.incarnation >> INCARNATION_NONCE_BITS > 1
+        is_first_start = is_first_incarnation(state.incarnation) and state.progress.round == 0
+        return not (state.progress.has_joined or is_first_start)
 
-    def _can_bound_lost_round(self, view: ClusterView, now: float) -> bool:
-        """Return whether to trust that a live peer has kept up with the earlier starts.
-
-        Among half of the members, one was at the clock. A disk that may be intact delays a start
-        only in a minority, whose rounds do not count, and only until the start timeout.
-        """
-        context, is_overdue = self._context, now >= self._start_deadline
-        if 2 * (len(view.live_indexes) - 1) >= len(context.membership.members):
+    def _knows_progress(self, view: ClusterView, now: float) -> bool:
+        """Return whether waiting for further members is useless, or has lasted long enough."""
+        context, peers = self._context, self._find_heard_peers(now)
+        member_count, waited_seconds = len(context.membership.members), now - self._started_at
+        if len(peers) + 1 == member_count:
+            return True
+        is_overdue = waited_seconds >= context.settings.network.start_timeout_seconds
+        # An empty disk in a minority must not start the job again from the initial model.
+        if is_overdue and len(peers) and (view.has_majority or context.state.progress.has_joined):
+            return True
+        if not view.has_active_worker:
+            return False
+        if self._bound_lost_round(now) >= context.end_position:
             return True
         if self._has_lost_disk:
-            is_trusted = view.has_majority and is_overdue
-        else:
-            is_trusted = view.has_majority or is_overdue or not context.state.progress.has_joined
-        return is_trusted or self._bound_lost_round(now) >= context.end_position
+            return 2 * self._count_witnesses(now) >= member_count and not self._may_have_run_ahead()
+        # Nothing contradicts the disk. Within a liveness timeout, every reachable worker is heard.
+        return self._has_witness_majority(now) or (
+            view.has_majority and waited_seconds >= context.limits.liveness_seconds
+        )
+
+    def _find_heard_peers(self, now: float) -> Indexes:
+        context = self._context
+        live_indexes = context.get_view(now).live_indexes
+        is_heard = context.heartbeats.updated_at[live_indexes] >= self._started_at
+        return np.compress(is_heard & (live_indexes != context.index), live_indexes)
+
+    def _count_witnesses(self, now: float) -> int:
+        phases = self._context.heartbeats.rows["phase"][self._find_heard_peers(now)]
+        return int(np.count_nonzero(phases >= Phase.TRAINING.value))
+
+    def _has_witness_majority(self, now: float) -> bool:
+        return 2 * (self._count_witnesses(now) + 1) > len(self._context.membership.members)
+
+    def _may_have_run_ahead(self) -> bool:
+        """Return whether an earlier start may have trained on with members that are not heard.
+
+        That excludes the members that had already gone silent when the peers last heard it.
+        """
+        context, table = self._context, self._context.heartbeats
+        is_awaited = (table.updated_at < self._started_at) & ~table.is_excluded
+        is_awaited[context.index] = False
+        rows = table.take(table.member_indexes[is_awaited[table.member_indexes]])
+        was_silent = rows["position"] + context.limits.stale_rounds < table.known_round
+        return not np.all(was_silent & (rows["incarnation"] > 0))
+
+    def _find_highest_value(self, column: str, now: float) -> int:
+        """Return the highest value in the peers' heartbeats that liars alone cannot have set."""
+        context, table = self._context, self._context.heartbeats
+        peers = table.member_indexes[table.member_indexes != context.index]
+        claim = int(table.rows[column][peers].max(initial=0))
+        return context.find_confirmed_value(column, claim, now)
 
     def _bound_lost_round(self, now: float) -> int:
         """Return the highest round that an earlier start may have published.
@@ -69,14 +121,18 @@ class JoinGate:
         Any disk may be an old copy, and gossip may have missed the last rounds. But no start was
         more than `lead_rounds` ahead of the clock.
         """
-        context, table = self._context, self._context.heartbeats
-        peers = table.member_indexes[table.member_indexes != context.index]
-        if not len(peers):
+        context, has_joined = self._context, self._context.state.progress.has_joined
+        if len(context.membership.members) == 1:
             return 0
-        leading_position = int(table.rows["position"][peers].max())
-        leading_position = context.find_confirmed_value("position", leading_position, now)
         lead_rounds = context.limits.lead_rounds
+        position = self._find_highest_value("position", now)
         if self._has_lost_disk:
-            return max(table.known_round, leading_position) + lead_rounds
-        is_job_starting = not context.state.progress.has_joined and leading_position <= lead_rounds
-        return 0 if is_job_starting else leading_position + lead_rounds
+            position = max(position, context.heartbeats.known_round)
+        # A peer with a corrupt log keeps its round, but not its position. Rounds get no margin,
+        # which would accumulate with every restart.
+        is_routine_restart = has_joined and self._has_witness_majority(now)
+        peer_round = 0 if is_routine_restart else self._find_highest_value("round", now)
+        is_first_start = not (has_joined or self._has_lost_disk)
+        if is_first_start and max(position, peer_round) <= lead_rounds:
+            return 0
+        return max(position + lead_rounds, peer_round)

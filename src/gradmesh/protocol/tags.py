@@ -15,6 +15,11 @@ INCARNATION_NONCE_BITS = 48
 _INCARNATION_TAG_BITS = INCARNATION_NONCE_BITS // 2
 
 
+def is_first_incarnation(incarnation: int) -> bool:
+    """Return whether the worker knew of no earlier incarnation when it chose this one."""
+    return incarnation >> INCARNATION_NONCE_BITS <= 1
+
+
 class TagKind(IntEnum):
     INCARNATION = 0
     PUSH = 1
