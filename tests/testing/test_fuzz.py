@@ -2,12 +2,16 @@
 
 import pytest
 
+from gradmesh.protocol.joining import JoinGate
+from gradmesh.storage.log import CommitLog
 from gradmesh.testing import fuzz
-from gradmesh.testing.faults import DiskLoss, Kill
+from gradmesh.testing.faults import DiskCorruption, DiskLoss, Kill, Partition
 from tests.protocol.cluster import Cluster, IndexedCore, create_scenario
 
 # In seed 160, a dead worker's disk is the only record of a loss. Seed 552 mixes slowly.
 SEEDS = [*range(12), 160, 369, 552, 1672, 2709]
+# Several disks are damaged at once.
+SEEDS += [2564, 3615, 7646, 8436, 3_000_152, 3_000_248]
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -46,3 +50,17 @@ def test_final_audit_covers_a_worker_that_never_returns(damaged_disks):
     states[0].ledger.balance[0] += 1
     cluster.read_states = lambda: states
     assert "worker 0: its balance differs" in fuzz.check_final_audit(*arguments)[0]
+
+
+def test_fall_is_a_violation_if_the_worker_could_have_waited_for_a_witness(monkeypatch):
+    faults = DiskLoss(workers=(0, 1), start=0.2), Partition(workers=(0, 1), start=0.19, end=0.3)
+    monkeypatch.setattr(JoinGate, "is_open", lambda *_: True)
+    violations = fuzz.run_weight_test(create_scenario(*faults)).violations
+    assert any("could have waited for the witnesses [2, 3, 4]" in text for text in violations)
+
+
+def test_fall_is_a_violation_if_the_log_was_only_corrupt(monkeypatch):
+    scenario = create_scenario(DiskCorruption(workers=tuple(range(5)), start=0.2))
+    monkeypatch.setattr(CommitLog, "salvage", lambda _: None)
+    violations = fuzz.run_weight_test(scenario).violations
+    assert any("its own log had that round" in text for text in violations)

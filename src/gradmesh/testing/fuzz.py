@@ -23,10 +23,11 @@ from gradmesh.testing.faults import (
     Partition,
     Pause,
 )
-from gradmesh.testing.history import History, check_history
+from gradmesh.testing.history import check_history
 from gradmesh.testing.random_scenarios import create_random_scenario, extend_scenario
 from gradmesh.testing.scenario import Scenario
 from gradmesh.testing.simulator import Simulator
+from gradmesh.testing.witnesses import WitnessMonitor
 
 _WEIGHT_TOLERANCE = 0.02
 _AUDIT_PROBABILITY = 0.03
@@ -51,8 +52,9 @@ class Outcome:
 
 def run_weight_test(scenario: Scenario) -> Outcome:
     """Run a weight test under the audit and the history checker."""
-    history, outcome, rng = History(), Outcome(), random.Random(scenario.seed)
+    history, outcome, rng = WitnessMonitor(), Outcome(), random.Random(scenario.seed)
     simulator = Simulator(dataclasses.replace(scenario, create_observer=history.create_observer))
+    history.simulator = simulator
     disk_faults = list(simulator.schedule.iterate_targets(DiskFault))
     damage_start = min(
         [fault.start for fault, _ in disk_faults] + [start for start, _ in scenario.amendments],
@@ -60,6 +62,7 @@ def run_weight_test(scenario: Scenario) -> Outcome:
     )
 
     def act_as_client() -> None:
+        history.note_outages()
         rng.choice(list(simulator.workers.values())).get_status()
         if 0 <= simulator.progress < damage_start and rng.random() < _AUDIT_PROBABILITY:
             outcome.violations += simulator.audit().violations
@@ -77,6 +80,7 @@ def run_weight_test(scenario: Scenario) -> Outcome:
         expect_delivery=len(survivors) == len(members),
     )
     outcome.violations += map(str, history_report.violations)
+    outcome.violations += history.avoidable_falls
     if not can_lose_published_round(simulator):
         exemptions = history_report.exemptions
         outcome.violations += [str(e) for e in exemptions if e.rule == "round_monotonicity"]
@@ -89,6 +93,7 @@ def can_lose_published_round(simulator: Simulator) -> bool:
 
     That takes a second damaged disk, a membership change, or an outage that begins before the
     damaged worker is back. Immediate restarts, slow workers and message faults cannot do it.
+    `WitnessMonitor` judges each fall in the runs that this exempts.
     """
     schedule = simulator.schedule
     disk_faults = list(schedule.iterate_targets(DiskFault))

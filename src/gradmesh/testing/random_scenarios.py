@@ -2,7 +2,8 @@
 
 Faults end in the first part of the run, apart from a few permanent ones that leave a connected
 majority. Seeds from `FIRST_ROLLBACK_SEED` on instead have one rollback, mostly in the last rounds,
-at which other workers restart and so forget their heartbeat tables.
+at which other workers restart and so forget their heartbeat tables. Seeds from
+`FIRST_MULTIPLE_DISK_SEED` on damage several disks at once, during outages of other workers.
 """
 
 import dataclasses
@@ -21,6 +22,7 @@ from gradmesh.testing.scenario import Scenario, Timing, decode_amendment
 WindowType = TypeVar("WindowType", bound=faults.Window)
 
 FIRST_ROLLBACK_SEED = 1_000_000
+FIRST_MULTIPLE_DISK_SEED = 3_000_000
 
 _ROUNDS = 700
 _FAULT_PERIOD = 0.35
@@ -49,8 +51,11 @@ def create_random_scenario(seed: int) -> Scenario:
     if seed < FIRST_ROLLBACK_SEED:
         plan = [_create_random_fault(rng, members) for _ in range(rng.randint(1, 7))]
         amendments = _add_permanent_change(rng, sites, members, plan)
-    else:
+    elif seed < FIRST_MULTIPLE_DISK_SEED:
         plan, amendments = _create_rollback_with_restarts(rng, members), []
+    else:
+        plan = _create_simultaneous_disk_faults(rng, members)
+        amendments = _add_permanent_change(rng, sites, members, plan)
     settings = ProtocolSettings(
         rounds=_ROUNDS,
         seed=seed,
@@ -157,6 +162,36 @@ def _create_rollback_with_restarts(rng: random.Random, members: list[Member]) ->
         faults.DiskRollback(workers=(index,), start=start, backup=backup),
         faults.Kill(workers=tuple(restarted), start=start, end=start),
     ]
+
+
+def _create_simultaneous_disk_faults(
+    rng: random.Random, members: list[Member]
+) -> list[faults.Fault]:
+    indexes = [member.index for member in members]
+    start = rng.uniform(0.1, 0.3)
+
+    def sample_workers() -> tuple[int, ...]:
+        return tuple(rng.sample(indexes, rng.randint(1, len(indexes))))
+
+    def sample_end() -> float:
+        return start + rng.choice((0, 0, 0.005, 0.05)) * rng.random()
+
+    backup = start * rng.choice((0.3, 0.9))
+    disk_faults: list[faults.Fault] = [
+        faults.DiskLoss(),
+        faults.DiskCorruption(),
+        faults.DiskRollback(backup=backup),
+    ]
+    disk_faults_in_use = rng.sample(disk_faults, rng.randint(1, len(disk_faults)))
+    plan: list[faults.Fault] = [
+        replace(rng.choice(disk_faults_in_use), workers=(index,), start=start, end=sample_end())
+        for index in sample_workers()
+    ]
+    for _ in range(rng.randint(0, 2)):
+        outage_type = rng.choice((faults.Partition, faults.Pause, faults.Kill))
+        outage_start = start - rng.choice((0, 0.03, 0.1))
+        plan.append(outage_type(workers=sample_workers(), start=outage_start, end=sample_end()))
+    return plan
 
 
 def _add_permanent_change(
