@@ -14,9 +14,10 @@ from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import read_all
 from gradmesh.data.shards import find_shards
 from gradmesh.data.statistics import compute_statistics, merge_statistics
+from gradmesh.data.synthetic import generate_dataset
 from gradmesh.data.transactions import TransactionModel
 from gradmesh.protocol.settings import InfluenceConfig
-from gradmesh.runtime.allowances import compute_allowances
+from gradmesh.runtime.allowances import Allowance, compute_allowances
 
 HOLDOUT_ROW_COUNT = 100_000
 SOURCE_POSITIVE_RATE = 0.2
@@ -29,6 +30,10 @@ FRAUD_RATES = {
     "tiny": lambda quantiles: 0.008 * 10**quantiles,
     "extreme": lambda quantiles: np.where(quantiles > 0.95, 0.3, 0.005),
 }
+# In "site_rules" every worker has 10% fraud, but its own rule for it.
+FRAUD_RATES["site_rules"] = lambda quantiles: np.full(len(quantiles), 0.1)
+GENERATED = "generated"
+RULE_COLUMNS = ("account_age_days", "balance", "session_score", "terminal_temperature")
 
 
 @dataclass(frozen=True)
@@ -36,7 +41,7 @@ class Dataset:
     shard_paths: list[Path]
     encoding: FeatureEncoding
     holdout: Batch
-    allowances: list[float]
+    allowances: list[Allowance]
 
 
 def compute_shard_sizes(name, worker_count):
@@ -60,10 +65,25 @@ def sample_rows(model, index, row_count, fraud_rate, generator):
     return pool.take(generator.permutation(np.concatenate(rows)))
 
 
+def rotate_features(table, generator):
+    """Mix the standardized `RULE_COLUMNS`, so that the label depends on them in another way."""
+    values = np.column_stack([table[name].to_numpy() for name in RULE_COLUMNS]).astype(float)
+    values = (values - values.mean(axis=0)) / values.std(axis=0)
+    rotation = np.linalg.qr(generator.normal(size=(len(RULE_COLUMNS),) * 2)).Q
+    labels = table["label"].to_numpy()
+    values = (values + np.outer(labels, generator.normal(0, 0.75, len(RULE_COLUMNS)))) @ rotation
+    for name, column in zip(RULE_COLUMNS, values.T, strict=True):
+        table = table.set_column(table.column_names.index(name), name, pa.array(column))
+    return table
+
+
 def write_dataset(root, name, worker_count):
     """The holdout is the equal-weight mixture of all workers, attackers included."""
     directory = root / f"{name}-{worker_count}"
     if (directory / "job.toml").exists():
+        return
+    if name == GENERATED:
+        generate_dataset(directory, worker_count=worker_count, seed=DATA_SEED)
         return
     (directory / "shards").mkdir(parents=True, exist_ok=True)
     generator = np.random.default_rng(DATA_SEED)
@@ -73,6 +93,8 @@ def write_dataset(root, name, worker_count):
     holdout_size, holdout_parts = HOLDOUT_ROW_COUNT // worker_count, []
     for index, (size, rate) in enumerate(zip(sizes, rates, strict=True)):
         table = sample_rows(model, index, size + holdout_size, rate, generator)
+        if name == "site_rules":
+            table = rotate_features(table, generator)
         pq.write_table(table[holdout_size:], directory / "shards" / f"{index:04}.parquet")
         holdout_parts.append(table[:holdout_size])
     pq.write_table(pa.concat_tables(holdout_parts), directory / "holdout.parquet")

@@ -133,7 +133,7 @@ def create_scenario(trial, dataset, trainer):
     return Scenario(
         ProtocolSettings(rounds=trial.rounds, seed=trial.seed, influence=influence),
         sites,
-        [msgspec.structs.replace(m, allowance=dataset.allowances[m.index]) for m in members],
+        [dataset.allowances[m.index].apply_to(m) for m in members],
         trainer.create_parameters(trial.seed),
         lambda index: create_solver(trainer, samplers[index], training),
         FaultPlan(faults=(parse_fault(trial.attack, selected),) if trial.attack else ()),

@@ -71,7 +71,10 @@ def test_an_attacked_run_resumes_and_names_its_attacker(workspace, extract_job):
 
     assert_resumed(states)
     assert [w["index"] for w in report["restricted_workers"] if w["is_quarantined"]] == [0]
-    np.testing.assert_allclose(workspace.read_weights()[1:], 1 / 19, rtol=0.02)
+    attacker_weight, *weights = workspace.read_weights()
+    assert attacker_weight < 1.2 / 20
+    np.testing.assert_allclose(weights, np.mean(weights), rtol=0.02)
+    assert 0.98 / 20 < np.mean(weights) < 1.02 / 19
 
 
 def test_a_deployed_worker_resumes_from_its_kit(workspace, extract_job):

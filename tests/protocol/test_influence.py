@@ -80,7 +80,6 @@ def test_honest_workers_keep_equal_weights_and_are_not_accused(topology):
 @pytest.mark.parametrize(
     ("attack", "reason"),
     [
-        (faults.GradientScale(scale=10, **ATTACK), "excessive_outflow"),
         (faults.ForgedShare(scale=0.05, **ATTACK), "false_statement"),
         (faults.ForgedShare(scale=0.05, concealment="all_links", **ATTACK), "false_statement"),
         (faults.ForgedShare(scale=0.05, concealment="silence", **ATTACK), "withheld_statement"),
@@ -88,7 +87,6 @@ def test_honest_workers_keep_equal_weights_and_are_not_accused(topology):
         (faults.FalseWeight(**ATTACK), "false_statement"),
     ],
     ids=[
-        "scale",
         "forged",
         "forged_blames_links",
         "forged_silent",
@@ -105,6 +103,36 @@ def test_attacker_is_quarantined_and_its_influence_removed(attack, reason):
     expected = np.where(np.arange(WORKER_COUNT) == ATTACKER, 0, WORKER_COUNT / len(HONEST))
     assert np.abs(get_weights(simulator) - expected).max() < 0.02
     assert simulator.audit().passed
+
+
+def test_scaled_gradient_is_throttled_to_an_honest_weight():
+    simulator = run_scenario(create_scenario(faults.GradientScale(scale=10, **ATTACK), rounds=600))
+    assert get_quarantine_reasons(simulator) == {ATTACKER: "excessive_outflow"}
+    assert set(list_events(simulator, "accusation")) == {f"worker {ATTACKER}: excessive_outflow"}
+    weights = get_weights(simulator)
+    assert weights[ATTACKER] == pytest.approx(1, abs=0.2)
+    assert np.ptp(weights[HONEST]) < 0.02 and 0.98 < weights[HONEST].mean() < 1.06
+    assert len(simulator.workers[0].get_status().generations) == 2
+    assert simulator.audit().passed
+
+
+@pytest.mark.parametrize("concealment", ["none", "silence"])
+def test_throttled_worker_that_forges_mass_loses_all_influence(concealment):
+    scaling = faults.GradientScale(scale=10, **ATTACK)
+    forgery = faults.ForgedShare(
+        scale=0.05, workers=(ATTACKER,), start=0.4, concealment=concealment
+    )
+    simulator = run_scenario(create_scenario(scaling, forgery, rounds=800))
+    assert f"worker {ATTACKER}: excessive_outflow" in list_events(simulator, "quarantine")
+    assert get_weights(simulator)[ATTACKER] < (0.02 if concealment == "none" else 1.1)
+
+
+def test_quarantine_survives_a_restart_of_all_workers():
+    restart = faults.Kill(workers=tuple(range(WORKER_COUNT)), start=0.6, end=0.6)
+    attack = faults.ForgedShare(scale=0.05, end=0.5, **ATTACK)
+    simulator = run_scenario(create_scenario(attack, restart, rounds=600))
+    assert get_quarantine_reasons(simulator) == {ATTACKER: "false_statement"}
+    assert abs(get_weights(simulator)[ATTACKER]) < 0.02
 
 
 def test_scaled_gradient_takes_over_without_the_defence():

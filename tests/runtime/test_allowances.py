@@ -1,13 +1,18 @@
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from gradmesh.runtime.allowances import compute_allowances
 
 
-def compute_for_rates(rates, weights=None):
+def compute_for_shards(rates, weights=None):
     shards = [SimpleNamespace(row_count=10_000, positive_count=rate * 10_000) for rate in rates]
     return compute_allowances(shards, weights or [1.0] * len(rates), limit=3.0)
+
+
+def compute_for_rates(rates, weights=None):
+    return [allowance.factor for allowance in compute_for_shards(rates, weights)]
 
 
 def test_ordinary_shards_get_no_allowance():
@@ -28,3 +33,11 @@ def test_claimed_statistics_cannot_buy_an_unbounded_allowance():
 
 def test_large_shard_gets_an_allowance_under_row_weighting():
     assert compute_for_rates([0.02] * 20, [0.5] * 19 + [10.5])[-1] * 3.0 > 21
+
+
+def test_only_an_allowance_that_the_label_rate_explains_has_a_label_deviation():
+    allowances = compute_for_shards([0.015] * 38 + [0.15, 0.15], [1.0] * 39 + [3.0])
+    *others, hotspot, large_hotspot = allowances
+    assert {allowance.label_deviation for allowance in others} == {0}
+    assert hotspot.label_deviation == pytest.approx(0.15 - (0.015 * 38 + 0.15 * 4) / 42)
+    assert large_hotspot.factor > 1 and large_hotspot.label_deviation == 0

@@ -98,7 +98,12 @@ def print_audit(report: "AuditReport") -> None:
 
 
 def print_quarantine(index: int, reason: str | None) -> None:
-    print(f"quarantined: worker {index} ({reason}); its data is left out of the objective")
+    from gradmesh.protocol.status import THROTTLE_REASON
+
+    effect = "its data is left out of the objective"
+    if reason == THROTTLE_REASON:
+        effect = "its gradient counts only up to the size expected of its shard"
+    print(f"quarantined: worker {index} ({reason}); {effect}")
 
 
 def print_limit(index: int, effective_weight: float) -> None:

@@ -5,6 +5,7 @@ sets it. Each side of a partition has its own clock, and only a majority may res
 value of a view is at most that of an honest worker, whatever `tolerated_count` rows say.
 """
 
+import bisect
 import math
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -32,6 +33,8 @@ class Limits:
         stale_rounds: The difference in `model_round` beyond which two models are not mixed.
         tick_seconds: The interval between heartbeats.
         tolerated_count: The number of members that may lie, which is 5% of them, rounded down.
+        early_snapshot_positions: Additional snapshots within a long first audit period, in which
+            the gradients, and so the influence limits, change the most.
     """
 
     lead_rounds: int
@@ -40,6 +43,7 @@ class Limits:
     liveness_seconds: float
     tick_seconds: float
     tolerated_count: int
+    early_snapshot_positions: tuple[int, ...] = ()
 
 
 def compute_limits(settings: ProtocolSettings, member_count: int) -> Limits:
@@ -53,6 +57,10 @@ def compute_limits(settings: ProtocolSettings, member_count: int) -> Limits:
         liveness_seconds=timeout * window_count,
         tick_seconds=timeout / 8 * math.sqrt(window_count),
         tolerated_count=member_count // _MEMBERS_PER_LIAR,
+        early_snapshot_positions=tuple(
+            _FIRST_SNAPSHOT_POSITION + settings.generations.audit_rounds * (2**exponent - 1)
+            for exponent in range(1, window_count.bit_length())
+        ),
     )
 
 
@@ -117,7 +125,9 @@ def compute_snapshot_index(position: int, rounds: int, limits: Limits) -> int:
     """Return the audit snapshot that is due at `position` of a job with `rounds` rounds."""
     # The first snapshot is early, because the influence limits come from its terms.
     offset = max(0, limits.audit_rounds - _FIRST_SNAPSHOT_POSITION)
-    return (min(position, rounds) + offset) // limits.audit_rounds + (position >= rounds)
+    position = min(position, rounds)
+    early_count = bisect.bisect(limits.early_snapshot_positions, position)
+    return (position + offset) // limits.audit_rounds + early_count + (position == rounds)
 
 
 class ViewVerifier:

@@ -74,7 +74,7 @@ class ControlPlane:
         workers treat each other as unreachable.
         """
         context = self._context
-        is_gossip_used = is_two_way and not context.is_excluded(peer)
+        is_gossip_used = is_two_way and self._guard.accepts_gossip_from(peer)
         self._check_incarnation(peer, header.peer_incarnation, header, now)
         if is_gossip_used and header.heartbeats:
             self._receive_heartbeats(peer, header.heartbeats, header, now)

@@ -27,6 +27,9 @@ class Member(Struct, frozen=True):
     public_key: bytes = b""
     # Multiplies the worker's influence limit, unless `influence.allowances` names the worker.
     allowance: float = 1.0
+    # The weighted difference between the label rates of the shard and the job, if that alone is
+    # the reason for `allowance`.
+    label_deviation: float = 0.0
 
 
 class Amendment(Struct, frozen=True):

@@ -77,6 +77,8 @@ class RoundRunner:
             state.progress.step_index,
             context.commits.is_compaction_due,
             float(self._scaler.update_scale(tracking.get_push_sum_weight(state), relayed_count)),
+            include_sensitivity=self._guard.is_enabled
+            and self._guard.allowances.schedule_measurement(),
         )
         if self._guard.is_enabled:
             self._guard.pulls.start_steps(task.model)
@@ -105,6 +107,8 @@ class RoundRunner:
         if view.has_majority and self._is_model_recent:
             progress.model_round = max(progress.model_round, self._task_position + 1)
         state.trace.add_event(Operation.PUBLISH, 0, progress.model_round)
+        if result.label_sensitivity is not None:
+            self._guard.allowances.set_own_sensitivity(result.label_sensitivity)
         push_factor = self._guard.limit_own_gradient()
         peer = self._exchange.select_push_target(now)
         if peer is not None and push_factor > 0:

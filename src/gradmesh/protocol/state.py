@@ -86,6 +86,7 @@ class Checkpoint(_CheckpointVersion):
     smoothed_gradient: Buffer
     solver_state: Buffer | None
     findings: tuple[Finding, ...] = ()
+    accusations: bytes = b""
 
 
 decode_commit = msgspec.msgpack.Decoder(Commit).decode
@@ -108,6 +109,7 @@ class WorkerState:
         clipped_projection: The projection of what that limit has removed from `smoothed_gradient`.
         start_nonce: The `start_nonce` in the heartbeats of this process. Not logged.
         findings: They outlast the incarnation. Only checkpoints have them.
+        accusations: The body of this worker's bulletin of accusations. Only checkpoints have it.
     """
 
     job_id: str
@@ -124,6 +126,7 @@ class WorkerState:
     clipped_projection: FloatVector = field(default_factory=lambda: np.zeros(PROJECTION_SIZE))
     start_nonce: int = 0
     findings: tuple[Finding, ...] = ()
+    accusations: bytes = b""
 
     def encode_commit(self, model: Buffer | None, model_delta: Buffer | None) -> bytes | Chunks:
         commit = Commit(self.progress, self.ledger.uncommitted_entries, model, model_delta)
@@ -147,6 +150,7 @@ class WorkerState:
                 encode_share(self.smoothed_gradient, gradient_bits),
                 self.solver_state,
                 self.findings,
+                self.accusations,
             ),
             is_large=len(self.model) >= MIN_CHUNK_BYTES,
         )
@@ -204,6 +208,7 @@ def _restore_checkpoint(record: Buffer) -> WorkerState:
         checkpoint.signed_amendments,
         gradient_projection=checkpoint.gradient_projection,
         findings=checkpoint.findings,
+        accusations=checkpoint.accusations,
     )
 
 

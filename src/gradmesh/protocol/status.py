@@ -1,6 +1,6 @@
 """What a worker reports about itself and the cluster."""
 
-from typing import Literal
+from typing import Final, Literal
 
 from msgspec import Struct
 
@@ -13,6 +13,8 @@ AccusationReason = Literal[
     "excessive_outflow", "false_statement", "withheld_statement", "protocol_violation"
 ]
 FindingKind = Literal["early_push", "early_receipt", "early_round", "lost_commits"]
+# A worker that is quarantined for this reason keeps the outflow that an honest one would have.
+THROTTLE_REASON: Final = "excessive_outflow"
 # A worker is reported as limited if its effective weight is below this.
 LIMITED_WEIGHT = 0.9
 

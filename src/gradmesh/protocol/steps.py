@@ -18,6 +18,7 @@ class StepTask:
         include_solver_state: Whether the result must carry the solver state for a checkpoint.
         direction_scale: The factor, at most 1, of the corrected gradient.
         min_step_count: Raises the configured number of minibatches, to hide a slow exchange.
+        include_sensitivity: Whether the solver should estimate `label_sensitivity`, if it can.
     """
 
     model: FloatVector
@@ -27,6 +28,7 @@ class StepTask:
     include_solver_state: bool = False
     direction_scale: float = 1.0
     min_step_count: int = 1
+    include_sensitivity: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,6 +41,8 @@ class StepResult:
         loss: The mean minibatch loss of the round.
         step_count: The number of minibatches consumed.
         solver_state: The input of `LocalSolver.restore_state`, if the task asked for it.
+        label_sensitivity: The projection of the gradient's derivative with respect to the label
+            rate, if the task asked for it.
     """
 
     model: FloatVector
@@ -46,6 +50,7 @@ class StepResult:
     loss: float
     step_count: int
     solver_state: bytes | None = None
+    label_sensitivity: FloatVector | None = None
 
 
 class LocalSolver(Protocol):

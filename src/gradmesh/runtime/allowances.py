@@ -5,11 +5,14 @@ the operator sees them and they are fixed in the manifest before training starts
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from gradmesh.data.statistics import ShardStatistics
 from gradmesh.protocol.influence.scale import select_quantile
+from gradmesh.protocol.membership import Member
 
 # Statistics are not verified, so a site can claim no more than this by itself.
 _MAX_ALLOWANCE = 10.0
@@ -18,10 +21,20 @@ _HEADROOM = 1.5
 _MIN_RELATIVE_DEVIATION = 0.25
 
 
+class Allowance(NamedTuple):
+    """The values of `Member.allowance` and `Member.label_deviation`."""
+
+    factor: float
+    label_deviation: float
+
+    def apply_to(self, member: Member) -> Member:
+        return replace(member, allowance=self.factor, label_deviation=self.label_deviation)
+
+
 def compute_allowances(
     shards: Sequence[ShardStatistics], objective_weights: Sequence[float], limit: float
-) -> list[float]:
-    """Return each worker's allowance. It is 1 unless the worker would exceed `limit`.
+) -> list[Allowance]:
+    """Return each worker's allowance. Its factor is 1 unless the worker would exceed `limit`.
 
     At the optimum, a worker's gradient is about proportional to its objective weight times the
     difference between its label rate and the job's.
@@ -33,7 +46,8 @@ def compute_allowances(
     smallest_deviation = _MIN_RELATIVE_DEVIATION * min(mean_rate, 1 - mean_rate)
     sizes = weights * np.maximum(np.abs(rates - mean_rate), smallest_deviation)
     scores = sizes / max(float(select_quantile(sizes)), np.finfo(float).tiny)
-    allowances: list[float] = (
-        np.clip(_HEADROOM * scores / limit, 1, _MAX_ALLOWANCE).round(1).tolist()
-    )
-    return allowances
+    factors = np.clip(_HEADROOM * scores / limit, 1, _MAX_ALLOWANCE).round(1)
+    # A large objective weight also multiplies the part of a gradient that no label rate predicts.
+    is_hotspot = (factors > 1) & (weights <= select_quantile(weights))
+    deviations = np.where(is_hotspot, weights * (rates - mean_rate), 0.0)
+    return list(map(Allowance, factors.tolist(), deviations.tolist()))

@@ -81,9 +81,7 @@ def check_job(
     )
     weights = [manifest.compute_objective_weight(shard.row_count) for shard in shards]
     allowances = compute_allowances(shards, weights, job.influence.limit)
-    manifest = replace(
-        manifest, members=tuple(replace(m, allowance=allowances[m.index]) for m in members)
-    )
+    manifest = replace(manifest, members=tuple(allowances[m.index].apply_to(m) for m in members))
     if statistics_directory is None and job.data.holdout is not None:
         with prefix_errors(f"{job_path}: data.holdout"):
             _check_holdout(job_path.parent / job.data.holdout, manifest)

@@ -11,6 +11,7 @@ from gradmesh.training.config import TrainingConfig
 from gradmesh.training.model_defaults import apply_model_defaults
 from gradmesh.training.optimizer import Optimizer
 from gradmesh.training.schedule import compute_learning_rate
+from gradmesh.training.sensitivity import SensitivityEstimator
 from gradmesh.training.trainer import SolverProvider, Trainer
 
 
@@ -40,6 +41,7 @@ class _MinibatchSolver:
         self._config = config
         self._objective_weight = objective_weight
         self._optimizer = Optimizer(config, trainer.layout)
+        self._sensitivity = SensitivityEstimator(trainer)
 
     # Overflow is reported through the result, which the protocol checks.
     @np.errstate(over="ignore", invalid="ignore")
@@ -48,6 +50,10 @@ class _MinibatchSolver:
         learning_rate = compute_learning_rate(self._config, task.schedule_round)
         model = task.model
         correction = task.correction.astype(model.dtype, copy=False)
+        sensitivity = None
+        if task.include_sensitivity:
+            batch = self._batch_source.read_batch(task.step_index)
+            sensitivity = self._sensitivity.add_batch(model, batch)
         gradient_sum = np.zeros_like(model)
         loss_sum = 0.0
         for step_index in range(task.step_index, task.step_index + step_count):
@@ -69,6 +75,7 @@ class _MinibatchSolver:
             loss=loss_sum / step_count,
             step_count=step_count,
             solver_state=self._optimizer.serialize_state() if task.include_solver_state else None,
+            label_sensitivity=sensitivity,
         )
 
     def restore_state(self, solver_state: bytes) -> None:

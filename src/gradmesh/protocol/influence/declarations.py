@@ -9,15 +9,20 @@ from gradmesh.protocol.accounts import Incident, IncidentRecorded, Snapshot
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.gossip import Indexes
 from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.influence.allowances import AllowanceTable
 from gradmesh.protocol.influence.flow_limits import ACCUSATION_LIMIT, MIN_WEIGHT, FlowLimiter
 from gradmesh.protocol.influence.quarantine import Quarantine
 from gradmesh.protocol.influence.scale import InfluenceScale, Projection
+from gradmesh.protocol.status import THROTTLE_REASON
 
 # A slow worker follows a falling scale late, so a term must exceed this many recent scales.
 _SCALE_HISTORY_LENGTH = 6
 # An honest worker that is over the limit at least halves its excess in each of its rounds.
 _REQUIRED_SHRINKAGE = 0.9
-_ADMITTED_GROWTH = 1.2
+_ADMITTED_GROWTH = 1.05
+# Workers take their scales from different terms. The directional score and the first scale differ
+# the most, so only a norm above this multiple of the limit is an offence the first time.
+_IMMEDIATE_LIMIT = 1.5
 _NEW_GENERATION_ROUNDS = 60
 # A worker that keeps up with the clock is accused if its term is overdue for this long.
 _SILENCE_PERIODS = 2
@@ -30,20 +35,27 @@ class DeclarationMonitor:
 
     Attributes:
         excessive_outflows: The latest declared net outflow of each worker that is over the limit.
+        accused_generations: The generation in which this worker accused each of an excess.
     """
 
     def __init__(
-        self, context: WorkerContext, limiter: FlowLimiter, quarantine: Quarantine
+        self,
+        context: WorkerContext,
+        limiter: FlowLimiter,
+        allowances: AllowanceTable,
+        quarantine: Quarantine,
     ) -> None:
         self._context = context
         self._limiter = limiter
+        self._allowances = allowances
         self._quarantine = quarantine
         self._scales: deque[InfluenceScale] = deque(maxlen=_SCALE_HISTORY_LENGTH)
         self._scale_snapshot_index = 0
-        self._largest_limit = math.inf
+        self._outflow_limits: deque[float] = deque(maxlen=_SCALE_HISTORY_LENGTH)
         self._checked_snapshots = np.zeros(0, np.int64)
         self._offences: dict[int, tuple[int, float]] = {}
-        self._admitted_norms: dict[int, float] = {}
+        self._admitted_norms: dict[int, tuple[int, float]] = {}
+        self.accused_generations: dict[int, int] = {}
         self._overdue_since: dict[tuple[int, int], tuple[int, float]] = {}
         self.excessive_outflows: dict[int, Projection] = {}
 
@@ -57,7 +69,7 @@ class DeclarationMonitor:
     @property
     def max_outflow_norm(self) -> float:
         """The largest net outflow that an honest worker can have, or infinity if it is unknown."""
-        return self._largest_limit * max((scale.norm for scale in self._scales), default=math.inf)
+        return max(self._outflow_limits, default=math.inf)
 
     def has_declared(self, worker: int) -> bool:
         """Return whether `worker` has published a term for every snapshot that is a period old."""
@@ -121,22 +133,24 @@ class DeclarationMonitor:
         terms = context.audit_table.take(changed)
         sketches = np.nan_to_num(terms["sketch"], nan=1e30).astype(np.float64)
         outflows, weights = -sketches[:, :-1], 1 + sketches[:, -1]
-        scores = np.array(list(map(self._scales[-1].compute_score, outflows, changed.tolist())))
         is_current = terms["generation"] >= context.state.ledger.generation.number
         has_false_weight = is_current & terms["is_complete"] & (weights < 4 * MIN_WEIGHT)
-        limits = [ACCUSATION_LIMIT * self._limiter.get_limit(i) for i in changed.tolist()]
-        is_excessive = is_current & (scores > limits)
+        is_excessive = is_current & [
+            self._compute_excess(worker, outflow, self._scales[-1]) > 1
+            for worker, outflow in zip(changed.tolist(), outflows, strict=True)
+        ]
         if not context.audit_table.verify_rows(changed[has_false_weight | is_excessive], now):
             self._checked_snapshots[changed] = 0
             return
         for row, worker in enumerate(changed.tolist()):
             self.excessive_outflows.pop(worker, None)
             if has_false_weight[row]:
-                self._quarantine.accuse(worker, "excessive_outflow")
+                self._quarantine.accuse(worker, "protocol_violation")
             elif is_excessive[row]:
                 self._handle_excess(worker, outflows[row], int(snapshot_indexes[worker]))
             else:
-                self._admitted_norms[worker] = float(np.linalg.norm(outflows[row]))
+                norm = float(np.linalg.norm(outflows[row]))
+                self._admitted_norms[worker] = (int(terms["generation"][row]), norm)
 
     def _find_due_snapshot(self) -> Snapshot | None:
         context, accounts = self._context, self._context.state.ledger.accounts
@@ -162,23 +176,46 @@ class DeclarationMonitor:
         if 2 * np.count_nonzero(has_gradient) <= len(reported):
             return
         self._scales.append(InfluenceScale(reported[has_gradient], gradients[has_gradient]))
-        self._limiter.set_scale(self._scales[-1], is_generation_new=self.is_generation_new)
-        self._largest_limit = ACCUSATION_LIMIT * max(map(self._limiter.get_limit, members.tolist()))
+        self._limiter.set_scale(
+            self._scales[-1],
+            context.state.progress.position,
+            is_generation_new=self.is_generation_new,
+        )
+        scale = self._scales[-1]
+        limit = max(self._allowances.get_limit(worker, scale) for worker in members.tolist())
+        self._outflow_limits.append(ACCUSATION_LIMIT * limit * scale.norm)
+
+    def _compute_excess(self, worker: int, outflow: Projection, scale: InfluenceScale) -> float:
+        """Return the ratio of `outflow` to the limit for an accusation."""
+        limit = ACCUSATION_LIMIT * self._allowances.get_limit(worker, scale, outflow)
+        return scale.compute_score(outflow, worker) / limit
 
     def _handle_excess(self, worker: int, outflow: Projection, snapshot_index: int) -> None:
-        limit = ACCUSATION_LIMIT * self._limiter.get_limit(worker)
         self.excessive_outflows[worker] = outflow
-        if any(scale.compute_score(outflow, worker) <= limit for scale in self._scales):
+        if any(self._compute_excess(worker, outflow, scale) <= 1 for scale in self._scales):
             return
-        norm = float(np.linalg.norm(outflow))
+        ledger, norm = self._context.state.ledger, float(np.linalg.norm(outflow))
+        generation = ledger.generation.number
+        admitted_generation, admitted_norm = self._admitted_norms.get(worker, (generation, norm))
+        has_grown = admitted_generation < generation or norm > _ADMITTED_GROWTH * admitted_norm
         previous_index, previous_norm = self._offences.get(worker, (0, 0.0))
         self._offences[worker] = (snapshot_index, norm)
         is_repeated = previous_index and snapshot_index - previous_index <= _SCALE_HISTORY_LENGTH
-        if not is_repeated or norm < _REQUIRED_SHRINKAGE * previous_norm:
-            return
-        if norm > _ADMITTED_GROWTH * self._admitted_norms.get(worker, norm):
-            self._quarantine.accuse(worker, "excessive_outflow")
-            return
-        # The limit fell below a balance that it once admitted. The worker may be honest.
-        ledger = self._context.state.ledger
-        ledger.record(IncidentRecorded(Incident("excess", ledger.generation.number, worker)))
+        is_persistent = is_repeated and norm >= _REQUIRED_SHRINKAGE * previous_norm
+        is_large = len(self._scales) > 1 and all(
+            norm > _IMMEDIATE_LIMIT * self._allowances.get_limit(worker, s, outflow) * s.norm
+            for s in self._scales
+        )
+        if has_grown and (is_persistent or is_large):
+            self._accuse_of_excess(worker, generation)
+        elif is_persistent:
+            # The limit fell below a balance that it once admitted. The worker may be honest.
+            self._admitted_norms[worker] = (generation, min(admitted_norm, norm))
+            ledger.record(IncidentRecorded(Incident("excess", generation, worker)))
+
+    def _accuse_of_excess(self, worker: int, generation: int) -> None:
+        if worker not in self._quarantine.throttled_workers:
+            self.accused_generations[worker] = generation
+        # A term of the generation in which the throttle began cannot have defeated it.
+        is_evading = generation > self.accused_generations.setdefault(worker, generation)
+        self._quarantine.accuse(worker, "protocol_violation" if is_evading else THROTTLE_REASON)

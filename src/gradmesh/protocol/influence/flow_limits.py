@@ -9,18 +9,17 @@ import math
 import numpy as np
 
 from gradmesh.kernels.vectors import PROJECTION_SIZE
+from gradmesh.protocol.influence.allowances import AllowanceTable
 from gradmesh.protocol.influence.scale import InfluenceScale, Projection
-from gradmesh.protocol.membership import Membership
-from gradmesh.protocol.settings import InfluenceConfig
 
 # Each limit is a multiple of `influence.limit`, the score to which a worker limits its gradient.
 _LINK_LIMIT = 0.25
-_OUTFLOW_LIMIT = 1.25
-ACCUSATION_LIMIT = 1.5
+_OUTFLOW_LIMIT = 1.1
+ACCUSATION_LIMIT = 1.2
 # A link into a gateway, or in a new generation, may carry up to this multiple of that.
 MAX_LINK_LOAD = 4.0
-# The scale for links grows by at most this factor in one snapshot, because an attack that
-# displaces the model makes every honest gradient larger.
+# The scale for links grows by at most this factor in `_LINK_MEMORY_ROUNDS`, because an attack
+# that displaces the model makes every honest gradient larger.
 _MAX_LINK_SCALE_GROWTH = 1.1
 # Rounding can make an honest push-sum weight slightly negative, but never less than this.
 MIN_WEIGHT = -0.25
@@ -37,21 +36,21 @@ class FlowLimiter:
         scale: None until enough workers have declared their gradients.
     """
 
-    def __init__(self, index: int, config: InfluenceConfig, membership: Membership) -> None:
+    def __init__(self, index: int, allowances: AllowanceTable) -> None:
         self._index = index
-        self._config = config
-        self._membership = membership
+        self._allowances = allowances
         self._recent_flows: dict[int, tuple[Projection, int]] = {}
         self._largest_gradient_norm = 0.0
         self._link_norm = math.inf
+        self._scale_position = 0
         self.scale: InfluenceScale | None = None
 
-    def set_scale(self, scale: InfluenceScale, *, is_generation_new: bool) -> None:
-        limit = math.inf if is_generation_new else _MAX_LINK_SCALE_GROWTH * self._link_norm
-        self.scale, self._link_norm = scale, min(scale.norm, limit)
-
-    def get_limit(self, worker: int) -> float:
-        return self._config.limit * self._membership.get_allowance(worker, self._config.allowances)
+    def set_scale(self, scale: InfluenceScale, position: int, *, is_generation_new: bool) -> None:
+        growth = _MAX_LINK_SCALE_GROWTH ** min(
+            abs(position - self._scale_position) / _LINK_MEMORY_ROUNDS, 100
+        )
+        limit = math.inf if is_generation_new else growth * self._link_norm
+        self.scale, self._link_norm, self._scale_position = scale, min(scale.norm, limit), position
 
     def limit_link(
         self, peer: int, share: Projection, position: int, load: float, max_fraction: float
@@ -63,10 +62,9 @@ class FlowLimiter:
         flow, updated_at = self._recent_flows.get(peer, (np.zeros(PROJECTION_SIZE), position))
         flow = flow * np.exp(-abs(position - updated_at) / _LINK_MEMORY_ROUNDS)
         if self.scale:
-            limit = _LINK_LIMIT * self.get_limit(peer) * min(load, MAX_LINK_LOAD)
-            fraction = self._compute_fraction(
-                flow, share, limit * self._link_norm / self.scale.norm, peer, self.scale
-            )
+            limit = _LINK_LIMIT * self._allowances.get_limit(peer, self.scale)
+            limit *= min(load, MAX_LINK_LOAD) * self._link_norm / self.scale.norm
+            fraction = self.scale.compute_fraction(flow, share, limit, peer)
         else:
             room = _INITIAL_LINK_LIMIT * self._largest_gradient_norm - float(np.linalg.norm(flow))
             fraction = max(0.0, room) / max(float(np.linalg.norm(share)), 1e-30)
@@ -78,8 +76,10 @@ class FlowLimiter:
         """Return the fraction of `change` that keeps this worker's net outflow within its limit."""
         if self.scale is None:
             return 1.0
-        limit = _OUTFLOW_LIMIT * self.get_limit(self._index)
-        return self._compute_fraction(outflow, change, limit, self._index, self.scale)
+        limit = _OUTFLOW_LIMIT * self._allowances.get_limit(
+            self._index, self.scale, outflow + change
+        )
+        return self.scale.compute_fraction(outflow, change, limit, self._index)
 
     def limit_gradient(self, smoothed_gradient: Projection) -> float:
         """Return the factor that brings this worker's smoothed gradient within its limit."""
@@ -88,7 +88,11 @@ class FlowLimiter:
         if self.scale is None:
             return 1.0
         score = self.scale.compute_score(smoothed_gradient, self._index)
-        return min(1.0, self.get_limit(self._index) / max(score, 1e-30))
+        return min(
+            1.0,
+            self._allowances.get_limit(self._index, self.scale, smoothed_gradient)
+            / max(score, 1e-30),
+        )
 
     def forget_links(self, position: int) -> None:
         self._recent_flows = {
@@ -96,17 +100,3 @@ class FlowLimiter:
             for peer, entry in self._recent_flows.items()
             if abs(position - entry[1]) < 5 * _LINK_MEMORY_ROUNDS
         }
-
-    @staticmethod
-    def _compute_fraction(
-        total: Projection, change: Projection, limit: float, owner: int, scale: InfluenceScale
-    ) -> float:
-        proposed = total + change
-        after = scale.compute_score(proposed, owner)
-        if after <= limit:
-            return 1.0
-        before = scale.compute_score(total, owner)
-        if after <= before and proposed @ proposed <= total @ total:
-            return 1.0
-        # The score is close to convex, so the chord does not underestimate it.
-        return max(0.0, limit - before) / max(after - before, 1e-30) if before < limit else 0.0

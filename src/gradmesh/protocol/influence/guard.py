@@ -8,6 +8,7 @@ from gradmesh.kernels.sketches import Sketch
 from gradmesh.kernels.vectors import summarize_vector
 from gradmesh.protocol.accounts import Incident, IncidentRecorded
 from gradmesh.protocol.context import WorkerContext
+from gradmesh.protocol.influence.allowances import AllowanceTable
 from gradmesh.protocol.influence.bulletins import BulletinBoard
 from gradmesh.protocol.influence.declarations import DeclarationMonitor
 from gradmesh.protocol.influence.flow_limits import MAX_LINK_LOAD, MIN_WEIGHT, FlowLimiter
@@ -15,9 +16,10 @@ from gradmesh.protocol.influence.pull_limits import PullLimiter
 from gradmesh.protocol.influence.quarantine import Quarantine
 from gradmesh.protocol.influence.scale import Projection
 from gradmesh.protocol.influence.statements import StatementChecker
+from gradmesh.protocol.influence.throttle import OutflowThrottle
 from gradmesh.protocol.messages import BulletinKind, Header
 from gradmesh.protocol.online_audit import Expectation, FailedSnapshot
-from gradmesh.protocol.status import LIMITED_WEIGHT, AccusationReason
+from gradmesh.protocol.status import LIMITED_WEIGHT, THROTTLE_REASON, AccusationReason
 
 _UPDATE_INTERVAL_ROUNDS = 8
 _SUSTAINED_LIMIT_ROUNDS = 150
@@ -27,14 +29,17 @@ class InfluenceGuard:
     """All three layers of the defence. If it is off, every method allows everything."""
 
     def __init__(self, context: WorkerContext) -> None:
-        config = context.settings.influence
         self._context = context
         self._board = BulletinBoard(context.index)
-        self._flows = FlowLimiter(context.index, config, context.membership)
         self.pulls = PullLimiter(context)
+        self.allowances = AllowanceTable(context)
+        self._flows = FlowLimiter(context.index, self.allowances)
+        self._throttle = OutflowThrottle(context, self.allowances)
         self._quarantine = Quarantine(context, self._board)
         self._statements = StatementChecker(context, self._board, self._quarantine)
-        self._declarations = DeclarationMonitor(context, self._flows, self._quarantine)
+        self._declarations = DeclarationMonitor(
+            context, self._flows, self.allowances, self._quarantine
+        )
         self._updated_at_position = -_UPDATE_INTERVAL_ROUNDS
         self._limited_round_count = 0
         self._audit_revision = 0
@@ -76,6 +81,7 @@ class InfluenceGuard:
             self._quarantine.accuse(context.proven_liars.pop(), "protocol_violation")
         self._statements.exchange_statements(now)
         quarantined = self._quarantine.process_accusations()
+        self._throttle.read_terms(self._quarantine.throttled_workers, now)
         for worker in sorted(quarantined):
             self._record_quarantine(worker)
         return bool(failure or quarantined)
@@ -83,10 +89,13 @@ class InfluenceGuard:
     def add_bulletins(self, header: Header, peer: int) -> None:
         if self.is_enabled:
             header.bulletins = self._board.create_gossip(peer)
+            header.label_sensitivity = self.allowances.own_norm
 
     def receive_bulletins(self, header: Header, peer: int) -> None:
         if not (header.bulletins and self.is_enabled):
             return
+        if header.label_sensitivity is not None:
+            self.allowances.add_report(peer, header.label_sensitivity)
         for bulletin in self._board.receive_gossip(self._context.signer, peer, header.bulletins):
             try:
                 if bulletin.kind == BulletinKind.ACCUSATIONS:
@@ -95,6 +104,10 @@ class InfluenceGuard:
                     self._statements.receive_bulletin(bulletin)
             except ValueError:
                 self._quarantine.accuse(bulletin.author, "protocol_violation")
+
+    def accepts_gossip_from(self, peer: int) -> bool:
+        """A throttled worker is excluded, but its terms must still reach its receivers."""
+        return not self._context.is_excluded(peer) or peer in self._quarantine.throttled_workers
 
     def can_push_to(self, peer: int) -> bool:
         """Return whether `peer` accounts for its flows, so that it cannot swallow unnoticed."""
@@ -109,7 +122,9 @@ class InfluenceGuard:
         values, own = sketch.convert_values(), self._context.state.ledger.balance_sketch
         share, weight, own_values = values[:-1], float(values[-1]), own.convert_values()
         excess = self._declarations.excessive_outflows.get(peer)
-        if not self._is_accountable(peer) or (excess is not None and excess @ share > 0):
+        is_throttled = peer in self._quarantine.throttled_workers
+        is_excessive = excess is not None and excess @ share > 0
+        if not is_throttled and (is_excessive or not self._is_accountable(peer)):
             return 0
         # True weights are positive, and sum to the number of members.
         total_weight = 1 + own_values[-1] + weight
@@ -120,6 +135,10 @@ class InfluenceGuard:
             # The limit must still hold if the pending pushes are refunded.
             refunded = sum(pending.values(), own).convert_values()
             fraction = min(fraction, self._flows.limit_outflow(-refunded[:-1], -share))
+        if is_throttled:
+            scale = self._flows.scale
+            fraction = self._throttle.limit_share(peer, share, scale, fraction) if scale else 0.0
+            return int(WHOLE_FRACTION * fraction)
         position = self._context.state.progress.position
         load = max(1.0, 1 + own_values[-1], self._context.neighborhood.router.relayed_count)
         if self._declarations.is_generation_new:
@@ -169,7 +188,7 @@ class InfluenceGuard:
             context.membership.version,
             context.state.ledger.generation.number,
             context.get_view(now).live_indexes,
-            self._quarantine.reasons,
+            self._quarantine.reasons.keys() - self._quarantine.throttled_workers,
             self._declarations.max_outflow_norm,
         )
         failure = context.audit_table.check_snapshot(context.heartbeats, expectation, now)
@@ -188,4 +207,7 @@ class InfluenceGuard:
         context.log("quarantine", f"worker {worker}: {reason}", is_warning=True)
         links = (ledger.accounts.outbound.get(worker), ledger.accounts.inbound.get(worker))
         generation = max((link.generation for link in links if link), default=-1)
+        if reason == THROTTLE_REASON:
+            # It may exchange mass in later generations too, and those need no reset.
+            generation = self._declarations.accused_generations.get(worker, -1)
         ledger.record(IncidentRecorded(Incident("quarantine", generation, worker, reason)))

@@ -12,7 +12,7 @@ from msgspec import Struct
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.influence.bulletins import BulletinBoard
 from gradmesh.protocol.messages import Bulletin, BulletinKind, Counter
-from gradmesh.protocol.status import AccusationReason
+from gradmesh.protocol.status import THROTTLE_REASON, AccusationReason
 
 _MAX_STRIKE_COUNT = 6
 _MAX_POSITION = 2**31 - 1
@@ -34,21 +34,26 @@ class Quarantine:
 
     Attributes:
         reasons: The quarantined workers, with the reason that most accusers give.
+        throttled_workers: The excluded workers against which there is only `THROTTLE_REASON`.
     """
 
     def __init__(self, context: WorkerContext, board: BulletinBoard) -> None:
         self._context = context
         self._board = board
-        self._own: dict[int, Accusation] = {}
+        stored = context.state.accusations
+        self._own: dict[int, Accusation] = _decode_accusations(stored) if stored else {}
         self._by_accuser: dict[int, dict[int, Accusation]] = {}
         self._has_changed = False
         self._next_expiry = 0
         self.reasons: dict[int, AccusationReason] = {}
+        self.throttled_workers: set[int] = set()
 
     def accuse(self, worker: int, reason: AccusationReason) -> None:
         context, position = self._context, self._context.state.progress.position
         previous = self._own.get(worker)
-        if worker == context.index or (previous and previous.end_position > position):
+        is_active = previous is not None and previous.end_position > position
+        is_escalation = previous is not None and previous.reason == THROTTLE_REASON != reason
+        if worker == context.index or (is_active and not is_escalation):
             return
         base_rounds, strike_count = context.settings.influence.quarantine_rounds, 0
         if previous:
@@ -61,7 +66,9 @@ class Quarantine:
         context.log("accusation", f"worker {worker}: {reason}", is_warning=True)
 
     def has_accused(self, accuser: int, worker: int) -> bool:
-        return worker in self._by_accuser.get(accuser, ())
+        """Return whether `accuser` has accused `worker` of a lie."""
+        accusation = self._by_accuser.get(accuser, {}).get(worker)
+        return accusation is not None and accusation.reason != THROTTLE_REASON
 
     def receive_bulletin(self, bulletin: Bulletin) -> None:
         accusations = _decode_accusations(bulletin.body)
@@ -80,6 +87,8 @@ class Quarantine:
         if self._own != self._by_accuser.get(context.index, {}):
             body = msgspec.msgpack.encode(self._own)
             self._board.publish(context.signer, BulletinKind.ACCUSATIONS, body)
+            context.commits.is_checkpoint_required |= body != context.state.accusations
+            context.state.accusations = body
             self._by_accuser[context.index] = dict(self._own)
         votes: dict[int, list[AccusationReason]] = defaultdict(list)
         for accuser, accusations in self._by_accuser.items():
@@ -87,14 +96,27 @@ class Quarantine:
                 if accusation.end_position > position and accuser in context.membership.members:
                     votes[worker].append(accusation.reason)
                     self._next_expiry = min(self._next_expiry, accusation.end_position)
-        previous, self.reasons = (
-            self.reasons,
-            {
-                worker: max(sorted(set(reasons)), key=reasons.count)
-                for worker, reasons in votes.items()
-                if len(reasons) > context.limits.tolerated_count
-            },
-        )
-        accused = {w for w, accusation in self._own.items() if accusation.end_position > position}
-        context.set_excluded_workers((accused | set(self.reasons)) - {context.index})
-        return set(self.reasons) - set(previous)
+        previous, tolerated_count = self.reasons, context.limits.tolerated_count
+        self.reasons = {
+            worker: _select_reason(reasons, tolerated_count)
+            for worker, reasons in votes.items()
+            if len(reasons) > tolerated_count
+        }
+        own = {w: a.reason for w, a in self._own.items() if a.end_position > position}
+        verdicts = [*own.items(), *self.reasons.items()]
+        excluded = {worker for worker, _ in verdicts} - {context.index}
+        self.throttled_workers = excluded - {w for w, r in verdicts if r != THROTTLE_REASON}
+        context.set_excluded_workers(excluded)
+        return {
+            worker
+            for worker, reason in self.reasons.items()
+            if worker not in previous or previous[worker] == THROTTLE_REASON != reason
+        }
+
+
+def _select_reason(reasons: list[AccusationReason], tolerated_count: int) -> AccusationReason:
+    """Liars alone cannot turn a throttle into a full quarantine."""
+    others = [reason for reason in reasons if reason != THROTTLE_REASON]
+    if len(others) <= tolerated_count:
+        return THROTTLE_REASON
+    return max(sorted(set(others)), key=others.count)

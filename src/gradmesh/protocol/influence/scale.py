@@ -43,6 +43,20 @@ class InfluenceScale:
         norm = math.sqrt(vector.dot(vector))
         return max(norm / self.norm, self._compute_ratio(vector, norm, owner) / self._ratio)
 
+    def compute_fraction(
+        self, total: Projection, change: Projection, limit: float, owner: int
+    ) -> float:
+        """Return the fraction of `change` that keeps the score of `total` within `limit`."""
+        proposed = total + change
+        after = self.compute_score(proposed, owner)
+        if after <= limit:
+            return 1.0
+        before = self.compute_score(total, owner)
+        if after <= before and proposed @ proposed <= total @ total:
+            return 1.0
+        # The score is close to convex, so the chord does not underestimate it.
+        return max(0.0, limit - before) / max(after - before, 1e-30) if before < limit else 0.0
+
     def _compute_ratio(self, vector: Projection, norm: float, owner: int) -> float:
         products = np.abs(self._gradients.dot(vector))
         if owner in self._rows:

@@ -100,7 +100,7 @@ class StatementChecker:
             self._compare_statements(now)
         if not self._demands:
             return
-        live = set(context.get_view(now).live_indexes.tolist())
+        live = set(context.get_view(now).live_indexes.tolist()) | self._quarantine.throttled_workers
         incarnations = context.heartbeats.rows["incarnation"]
         for worker, demand in list(self._demands.items()):
             if incarnations[worker] != demand.term["incarnation"]:

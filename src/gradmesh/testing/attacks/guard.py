@@ -49,8 +49,13 @@ class UnlimitedGuard(InfluenceGuard):
         index, scale = self._context.index, self._flows.scale
         if scale is None:
             return 0.0
-        score = scale.compute_score(summarize_vector(direction).projection, index)
-        return ACCUSATION_LIMIT * self._flows.get_limit(index) / max(score, 1e-6)
+        projection = summarize_vector(direction).projection
+        score = scale.compute_score(projection, index)
+        return (
+            ACCUSATION_LIMIT
+            * self.allowances.get_limit(index, scale, projection)
+            / max(score, 1e-6)
+        )
 
     def compute_tolerated_distance(self) -> float:
         """Return the distance of the farthest model that one pull mixes with its full weight."""

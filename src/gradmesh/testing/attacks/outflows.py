@@ -4,6 +4,7 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.kernels.vectors import summarize_vector
+from gradmesh.protocol.clock import compute_snapshot_index
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.steps import StepTask
 from gradmesh.testing import faults
@@ -36,9 +37,7 @@ class OutflowPlanner:
         if isinstance(attack, faults.ShrinkingExcess):
             return self._plan_excess(attack, direction)
         if isinstance(attack, faults.LateCancel):
-            snapshot = self._context.state.ledger.accounts.snapshot
-            age = self._context.state.progress.position - snapshot.position if snapshot else 0
-            is_cancelling = age >= self._context.limits.audit_rounds - attack.cancel_rounds
+            is_cancelling = self._is_snapshot_within(attack.cancel_rounds)
             return (_SAFE_PART if is_cancelling else attack.scale) * self._extend_to_limit(
                 direction
             )
@@ -48,6 +47,12 @@ class OutflowPlanner:
         candidates = (direction + ratio * decoy for ratio in _DECOY_RATIOS)
         best = max(candidates, key=self._guard.compute_tolerated_outflow)
         return attack.scale * self._extend_to_limit(best)
+
+    def _is_snapshot_within(self, round_count: int) -> bool:
+        context, state = self._context, self._context.state
+        position = state.progress.position + round_count
+        index = compute_snapshot_index(position, context.settings.rounds, context.limits)
+        return index > state.ledger.snapshot_index
 
     def _extend_to_limit(self, direction: FloatVector) -> FloatVector:
         return self._guard.compute_tolerated_outflow(direction) * direction
