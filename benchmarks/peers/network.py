@@ -39,7 +39,7 @@ class Link:
 
 
 def get_site_address(site: int) -> str:
-    return f"10.77.{site}.1"
+    return f"10.200.{site}.1"
 
 
 class Network:

@@ -23,6 +23,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             no common step count, in milliseconds.
         period: The steps between two exchanges. For hivemind, between two epochs.
         threads: PyTorch's thread count.
+        mixing_weight, push_fraction, smoothing, neighbor_count: For gradmesh only.
     """
 
     learning_rate: float
@@ -31,6 +32,10 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     steps: int
     period: int = 1
     threads: int = 1
+    mixing_weight: float = 0.25
+    push_fraction: float = 0.5
+    smoothing: float = 0.9
+    neighbor_count: int = 4
 
     @property
     def round_count(self) -> int:

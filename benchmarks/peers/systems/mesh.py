@@ -76,12 +76,17 @@ def provision_trial(trial: Trial) -> None:
             "learning_rate": settings.learning_rate,
             "epsilon": settings.epsilon,
         },
+        "tracking": {
+            "mixing_weight": settings.mixing_weight,
+            "push_fraction": settings.push_fraction,
+            "smoothing": settings.smoothing,
+        },
+        "network": {"neighbor_count": settings.neighbor_count},
     }
     tables["model"]["l2"] = model.l2 or 0.0
     if trial.has_faults:
-        tables["network"] = {
-            "reroute_rounds": max(1, round(_REROUTE_FRACTION * settings.round_count))
-        }
+        reroute_rounds = max(1, round(_REROUTE_FRACTION * settings.round_count))
+        tables["network"]["reroute_rounds"] = reroute_rounds
     addresses = [f"{host}:{trial.base_port + index}" for index, host in enumerate(trial.hosts)]
     size = trial.worker_count // (1 if trial.scenario == "loopback" else SITE_COUNT)
     sites = [
