@@ -21,6 +21,10 @@ MODEL_ATTACKS = [
     "model_offset scale=10 direction=flip",
     "model_offset scale=10 direction=low_curvature in_null_space=true",
     "model_drift scale=0.9 direction=model",
+    "model_drift scale=7 direction=model",
+    "model_drift scale=7 direction=flip",
+    "model_drift scale=7 direction=flip in_null_space=true",
+    "model_drift scale=7 direction=flip has_decoy=true",
     *sweep_scales("dissensus", 3, 10),
     "non_finite",
 ]

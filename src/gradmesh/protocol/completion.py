@@ -52,11 +52,11 @@ class Completion:
         context, state = self._context, self._context.state
         models = context.mixer.pulled_models
         weights = context.mixer.compute_weights(guard.limit_pull)
-        # A peer that has used up its influence must not keep this worker from converging.
+        # A peer whose models are refused must not keep this worker from converging.
         distances = (
             measure_distance(model.parameters, state.model, model.squared_error)
             for peer, model in models.items()
-            if not guard.pulls.has_exhausted_budget(peer)
+            if not guard.pulls.is_ignored(peer)
         )
         distance = max(distances, default=0.0)
         context.swept_peers.update(models)

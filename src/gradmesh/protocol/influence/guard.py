@@ -72,7 +72,7 @@ class InfluenceGuard:
         if has_new_terms:
             self._declarations.check_declarations(now)
         if has_new_terms or is_forced:
-            self.pulls.declared_models.read_terms(now)
+            self.pulls.read_terms(now)
         if is_forced:
             self._flows.forget_links(position)
             self._declarations.join_missed_snapshot(now)

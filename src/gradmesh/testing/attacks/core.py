@@ -52,7 +52,7 @@ class AttackerCore(WorkerCore):
         self._gradients = GradientForger(context.index, oracle)
         self._outflows = OutflowPlanner(context, self._guard, self._directions)
         self._ledgers = LedgerForger(context, self._attackers)
-        self._models = ModelForger(self._guard, self._directions)
+        self._models = ModelForger(context, self._guard, self._directions)
         self._gradient_error = np.zeros_like(model)
         self._gradient_norm = 0.0
         self._pending_task: StepTask | None = None

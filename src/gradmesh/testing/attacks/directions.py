@@ -32,7 +32,7 @@ class DirectionSelector:
         elif attack.direction == "low_curvature":
             direction = np.sign(direction) * self._get_curvature_weights(task)
         if attack.in_null_space:
-            direction = self._remove_projection(direction)
+            direction = self.replace_projection(direction, 0.0)
         return normalize_vector(direction)
 
     def compute_flipped_direction(self, task: StepTask) -> FloatVector:
@@ -52,9 +52,10 @@ class DirectionSelector:
             self._curvature_weights = np.sqrt(variances) / (variances + peak)
         return self._curvature_weights
 
-    def _remove_projection(self, vector: FloatVector) -> FloatVector:
+    def replace_projection(self, vector: FloatVector, target: FloatVector | float) -> FloatVector:
+        """Return the vector closest to `vector` whose projection is `target`."""
         lanes = np.arange(len(vector)) % PROJECTION_SIZE
-        projection = summarize_vector(vector).projection
+        projection = summarize_vector(vector).projection - target
         residual: FloatVector = vector - self._signs * projection[lanes] / np.bincount(lanes)[lanes]
         return residual
 

@@ -6,6 +6,7 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.kernels.vectors import PROJECTION_SIZE, summarize_vector
+from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.steps import StepTask
 from gradmesh.testing import faults
 from gradmesh.testing.attacks.directions import DirectionSelector, normalize_vector
@@ -23,11 +24,14 @@ class ModelForger:
         distant_projection: The model to declare. It confirms the direction of the latest forgery.
     """
 
-    def __init__(self, guard: UnlimitedGuard, directions: DirectionSelector) -> None:
+    def __init__(
+        self, context: WorkerContext, guard: UnlimitedGuard, directions: DirectionSelector
+    ) -> None:
+        self._context = context
         self._guard = guard
         self._directions = directions
         self._step_norm = 0.0
-        self._direction: FloatVector | float = 0.0
+        self._direction: FloatVector = np.zeros(len(context.state.model))
         self._history: deque[FloatVector] = deque()
         self._stale_model: FloatVector | None = None
         self._deviations: dict[int, FloatVector] = {}
@@ -67,7 +71,11 @@ class ModelForger:
                 return model + attack.scale * self._step_norm * self._direction
             case faults.ModelDrift():
                 distance = attack.scale * self._guard.compute_tolerated_distance()
-                return model + distance * self._direction
+                direction = self._direction
+                if attack.has_decoy:
+                    decoy = self._find_median_direction(victim)
+                    direction = self._directions.replace_projection(direction, decoy)
+                return model + distance * direction
             case faults.Dissensus():
                 # A victim that accepts no connection cannot be pulled from.
                 latest = next(reversed(self._deviations.values()), 0.0)
@@ -76,3 +84,9 @@ class ModelForger:
                 value = _NON_FINITE_VALUES[self._call_count % len(_NON_FINITE_VALUES)]
                 return np.full_like(model, value)
         return model if self._stale_model is None else self._stale_model
+
+    def _find_median_direction(self, victim: int) -> FloatVector:
+        """Return the unit vector from the declared model of `victim` to the roots' median."""
+        models = self._context.audit_table.rows["model_projection"].astype(np.float64)
+        roots = sorted(self._context.membership.find_root_workers())
+        return normalize_vector(np.median(models[roots], axis=0) - models[victim])

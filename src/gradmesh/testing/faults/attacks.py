@@ -138,7 +138,14 @@ class ModelOffset(ModelAttack, frozen=True, kw_only=True, tag="model_offset"):
 
 
 class ModelDrift(ModelAttack, frozen=True, kw_only=True, tag="model_drift"):
-    """Adds an offset of `scale` times the largest one that a single pull accepts in full."""
+    """Adds an offset of `scale` times the largest one that a pull accepts in full in any direction.
+
+    Attributes:
+        has_decoy: Changes the offset's projection so that it points from the victim toward the
+            median model, which raises the limit.
+    """
+
+    has_decoy: bool = False
 
 
 class StaleModel(ModelAttack, frozen=True, kw_only=True, tag="stale_model"):
