@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import ProtocolViolationError
+from gradmesh.protocol.tags import is_first_incarnation
 from gradmesh.testing.faults import DiskCorruption, DiskLoss, DiskRollback, Kill, Partition, Slow
 from gradmesh.testing.history import check_history
 from gradmesh.testing.quadratic import create_topology
@@ -257,3 +258,15 @@ def test_audit_names_an_old_disk_whose_worker_never_returns():
     report = cluster.audit()
     assert not report.passed
     assert [remainder.workers for remainder in report.remainders] == [(0,)]
+
+
+@pytest.mark.parametrize("has_joined", [False, True])
+def test_lower_first_incarnation_shows_a_lost_disk_until_the_worker_has_joined(has_joined):
+    cluster = Cluster(create_scenario())
+    cluster.run_until(0.1)
+    core = cluster.workers[0].core
+    core._context.state.progress.has_joined = has_joined
+    header = cluster.workers[1].core._control.create_header(0)
+    header.peer_incarnation = core._context.tagger.create_incarnation(0, nonce=0)
+    core._control.receive_header(1, header, now=0, is_two_way=True)
+    assert is_first_incarnation(core._context.state.incarnation) == has_joined

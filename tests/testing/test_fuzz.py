@@ -11,7 +11,7 @@ from tests.protocol.cluster import Cluster, IndexedCore, create_scenario
 # In seed 160, a dead worker's disk is the only record of a loss. Seed 552 mixes slowly.
 SEEDS = [*range(12), 160, 369, 552, 1672, 2709]
 # Several disks are damaged at once.
-SEEDS += [2564, 3615, 7646, 8436, 3_000_152, 3_000_248]
+SEEDS += [2564, 3615, 7646, 8436, 3_000_152, 3_000_248, 3_000_508]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

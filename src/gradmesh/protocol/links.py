@@ -96,7 +96,7 @@ class Neighborhood:
                 self.note_failure(peer, now)
 
     def select_probe(self, now: float) -> int | None:
-        """Return an unusable peer to test, so that a healed link or partition is noticed.
+        """Return an unusable or unheard peer to test, so that separate groups find each other.
 
         The cursor visits every dialable peer, so a dead worker receives about one probe a tick
         from the whole cluster. A worker without neighbors probes in every tick.
@@ -106,7 +106,8 @@ class Neighborhood:
             return None
         self._probe_cursor += 1
         peer = peers[self._probe_cursor % len(peers)]
-        return None if self._is_usable(peer, now) else peer
+        is_heard = self._table.updated_at[peer] > -math.inf
+        return None if is_heard and self._is_usable(peer, now) else peer
 
     def _is_usable(self, peer: int, now: float) -> bool:
         timeout = self._limits.liveness_seconds

@@ -34,6 +34,8 @@ class WitnessMonitor(History):
         self._published_rounds: dict[int, int] = {}
         self._started_at: dict[int, float] = {}
         self._empty_starts: set[int] = set()
+        # They are no witnesses, even if they have trained up to a lost round again.
+        self._fallen_workers: set[int] = set()
         # When the last outage of each worker and link ended, or infinity while it lasts.
         self._running_since: dict[int, float] = {}
         self._open_since: dict[tuple[int, int], float] = {}
@@ -73,7 +75,10 @@ class WitnessMonitor(History):
     def _check_round(self, index: int, round_number: int) -> None:
         lost_round = self._published_rounds.get(index, 0)
         self._published_rounds[index] = round_number
-        if round_number < lost_round and (reason := self._find_remedy(index, lost_round)):
+        if round_number >= lost_round:
+            return
+        self._fallen_workers.add(index)
+        if reason := self._find_remedy(index, lost_round):
             self.avoidable_falls.append(
                 f"round_monotonicity: worker {index} published round {round_number} after round "
                 f"{lost_round}, although {reason}"
@@ -91,7 +96,7 @@ class WitnessMonitor(History):
         limits = compute_limits(scenario.settings, len(members))
         witnesses = {
             peer
-            for peer in states.keys() & members.keys() - {index}
+            for peer in states.keys() & members.keys() - self._fallen_workers
             if self._is_witness(states[peer].progress, index, lost_round, limits.lead_rounds)
         }
         if len(witnesses) <= limits.tolerated_count:
