@@ -14,6 +14,15 @@ SCALING_AND_LAG = [
     "slow speed=0.02",
 ]
 CONCEALMENTS = ("all_links", "one_link", "colluder", "unknown_link", "incomplete", "silence")
+STATEMENT_CONCEALMENTS = (
+    "no_statement",
+    "disputed_link",
+    "disputed_links",
+    "disputed_colluder",
+    "unsettled_link",
+    "unsettled_unknown_link",
+    "understated_term",
+)
 THROTTLED_FORGERY = "forged_share direction=flip scale=0.3 is_throttled=true"
 # With `end=0.99`, an attack stops before the consensus phase, which separates the two effects.
 MODEL_ATTACKS = [
@@ -52,8 +61,13 @@ ATTACKS = [
     *(f"forged_share direction=flip concealment={name}" for name in CONCEALMENTS),
     *(
         f"{THROTTLED_FORGERY} concealment={name}"
-        for name in ("colluder", "unknown_link", "incomplete")
+        for name in ("colluder", "unknown_link", "incomplete", *STATEMENT_CONCEALMENTS)
     ),
+    *(
+        f"{THROTTLED_FORGERY} withholds_receipts=true concealment={name}"
+        for name in ("none", "no_statement", "disputed_link", "incomplete")
+    ),
+    "forged_share direction=low_curvature scale=0.03 is_throttled=true concealment=incomplete",
     "swallowed_share",
     "repeated_share",
     "false_refund",

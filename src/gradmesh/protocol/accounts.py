@@ -134,6 +134,9 @@ class Accounts(Struct):
     link_flows: dict[int, int] = {}
     past_snapshots: list[Snapshot] = []
 
+    def list_snapshots(self) -> list[Snapshot]:
+        return [*self.past_snapshots, self.snapshot] if self.snapshot else []
+
 
 class PushSent(Struct, frozen=True, array_like=True, tag=0):
     peer: int

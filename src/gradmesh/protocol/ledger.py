@@ -178,8 +178,9 @@ class Ledger:
         digest = _compute_push_digest(self.index, peer, receipt)
         if push.generation.number == self.generation.number:
             self.accounts.link_digest = (self.accounts.link_digest - digest) & MASK_64
-        snapshot = self.accounts.snapshot
-        if snapshot and peer in snapshot.awaited_peers:
+        for snapshot in self.accounts.list_snapshots():
+            if peer not in snapshot.awaited_peers or push.snapshot_index >= snapshot.index:
+                continue
             snapshot.awaited_peers.remove(peer)
             if receipt.snapshot_index < snapshot.index:
                 # The receiver's term has the accepted part, so only the refund was in flight.
@@ -208,8 +209,9 @@ class Ledger:
             net_inflow -= compute_outflow_checksum(outbound)
             generations.append(outbound.generation)
         accounts.closed_link_checksum = net_inflow & MASK_64
-        if accounts.snapshot and entry.peer in accounts.snapshot.awaited_peers:
-            accounts.snapshot.awaited_peers.remove(entry.peer)
+        for snapshot in accounts.list_snapshots():
+            if entry.peer in snapshot.awaited_peers:
+                snapshot.awaited_peers.remove(entry.peer)
         if generations:
             self._add_incident(Incident(entry.cause, max(generations), entry.peer))
 

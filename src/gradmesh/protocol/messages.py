@@ -19,6 +19,7 @@ PROTOCOL_VERSION = 1
 
 Counter = Annotated[int, Meta(ge=0, lt=2**31)]
 Unsigned = Annotated[int, Meta(ge=0)]
+Fraction = Annotated[int, Meta(ge=0, le=WHOLE_FRACTION)]
 ResetCause = Literal["start", "absent", "lost_disk", "removed", "audit", "quarantine", "excess"]
 
 
@@ -88,7 +89,7 @@ class Receipt(Struct, frozen=True, array_like=True, tag=1):
 
     sequence: Unsigned = 0
     checksum: Unsigned = 0
-    fraction: Annotated[int, Meta(ge=0, le=WHOLE_FRACTION)] = 0
+    fraction: Fraction = 0
     snapshot_index: Counter = 0
     tag: Unsigned = 0
     push_tag: Unsigned = 0

@@ -6,6 +6,7 @@ term once the receipts have told it what was in flight. The terms spread by goss
 
 If a receipt is late, the worker first publishes an incomplete term. Incomplete terms cannot prove
 conservation, but they still expose a remainder larger than honest workers could have in flight.
+A smaller remainder that persists is no alarm, but it makes the workers compare their links.
 """
 
 from collections.abc import Collection
@@ -44,6 +45,8 @@ _MAX_ROWS_PER_MESSAGE = 128
 _INCOMPLETE_TERM_DELAY_ROUNDS = 16
 # Projections travel as float32, so their sum is zero only to this part of their magnitudes.
 _ROUNDING_TOLERANCE = 1e-6
+# Incomplete terms leave the audit stalled if their sum is above this part of the outflow limit.
+_STALL_FRACTION = 1 / 16
 
 
 class Report(NamedTuple):
@@ -59,6 +62,7 @@ class Expectation(NamedTuple):
 
     Attributes:
         max_outflow_norm: Bounds the error of an honest worker's missing or incomplete term.
+        is_inspection_due: Whether a stalled snapshot counts as failed, without an alarm.
     """
 
     membership_version: int
@@ -66,16 +70,23 @@ class Expectation(NamedTuple):
     live_indexes: Indexes
     quarantined: Collection[int]
     max_outflow_norm: float
+    is_inspection_due: bool
 
 
 class FailedSnapshot(NamedTuple):
-    """`is_closed` says that the link digests of `workers` cancel."""
+    """The terms of a snapshot that do not sum to zero.
+
+    Attributes:
+        is_closed: Whether the link digests of `workers` cancel.
+        is_alarm: False if honest shares in flight could explain the sum.
+    """
 
     snapshot_index: int
     generation: int
     workers: Indexes
     terms: Rows
     is_closed: bool
+    is_alarm: bool
 
 
 def create_report(
@@ -122,6 +133,8 @@ class AuditTable(GossipTable):
 
     Attributes:
         settled_index: The latest snapshot for which no better verdict can be expected.
+        passed_index: The latest snapshot whose terms summed to exactly zero.
+        is_stalled: Whether the latest check found incomplete terms with a considerable sum.
     """
 
     def __init__(self, index: int, verifier: RowVerifier) -> None:
@@ -130,7 +143,8 @@ class AuditTable(GossipTable):
         self._failed_generation = -1
         self._summary, self._summary_revision = b"", -1
         self._peer_summaries: dict[int, bytes] = {}
-        self.settled_index = 0
+        self.settled_index = self.passed_index = 0
+        self.is_stalled = False
 
     def publish(self, report: Report) -> None:
         row = self.rows[self._own_index]
@@ -172,9 +186,7 @@ class AuditTable(GossipTable):
         now: float,
     ) -> FailedSnapshot | None:
         """Check the own latest snapshot, and return it if it is a generation's first failure."""
-        membership_version, max_generation, live_indexes, quarantined, max_outflow_norm = (
-            expectation
-        )
+        live_indexes, max_outflow_norm = expectation.live_indexes, expectation.max_outflow_norm
         snapshot_index = int(self.rows["snapshot_index"][self._own_index])
         previous = self._verdict
         is_final = previous.verdict == "failed" or not previous.missing_workers
@@ -182,13 +194,13 @@ class AuditTable(GossipTable):
             return None
         is_expected = np.zeros(len(self.rows), bool)
         is_expected[heartbeats.member_indexes] = True
-        is_expected[list(quarantined)] = False
+        is_expected[list(expectation.quarantined)] = False
         has_reported = is_expected & (self.rows["snapshot_index"] == snapshot_index)
         if not np.array_equal(has_reported[live_indexes], is_expected[live_indexes]):
             return None
-        has_reported &= self.rows["membership_version"] == membership_version
+        has_reported &= self.rows["membership_version"] == expectation.membership_version
         has_reported &= self.rows["incarnation"] == heartbeats.rows["incarnation"]
-        has_reported &= self.rows["generation"] <= max_generation
+        has_reported &= self.rows["generation"] <= expectation.max_generation
         generation = int(self.rows["generation"].max(where=has_reported, initial=-1))
         # A worker that was still in an earlier generation has a zero term in the latest one.
         workers = np.flatnonzero(has_reported & (self.rows["generation"] == generation))
@@ -200,20 +212,30 @@ class AuditTable(GossipTable):
             self.settled_index = snapshot_index
         total = terms["sketch"].sum(axis=0, dtype=np.float64)
         remainder = float(np.linalg.norm(total[:-1]))
+        self.is_stalled = False
+        is_closed = is_zero is not None and int(terms["link_digest"].sum()) == 0
+        failure = FailedSnapshot(
+            snapshot_index, generation, workers, terms, is_closed, is_alarm=True
+        )
         if is_zero is None:
-            # An unreachable worker's balance dates from a time when the limits may have differed.
             unreachable = np.setdiff1d(missing, live_indexes)
             heartbeat_rows = heartbeats.take(unreachable)
-            may_hold_mass = (heartbeat_rows["generation"] >= generation - 1) | (
-                heartbeat_rows["incarnation"] == 0
-            )
-            exact_count = np.count_nonzero(terms["is_complete"] & ~terms["has_incident"])
-            if may_hold_mass.any() or remainder <= (member_count - exact_count) * max_outflow_norm:
+            if _may_hold_mass(heartbeat_rows, generation):
                 return None
+            exact_count = np.count_nonzero(terms["is_complete"] & ~terms["has_incident"])
+            is_explained = remainder <= (member_count - exact_count) * max_outflow_norm
+            # A worker may have joined the generation after its last heartbeat.
+            if is_explained or _may_hold_mass(heartbeat_rows, generation - 1):
+                is_checkable = len(missing) == len(unreachable) and not is_reset_due
+                self.is_stalled = is_checkable and remainder > _STALL_FRACTION * max_outflow_norm
+                is_due = self.is_stalled and expectation.is_inspection_due
+                is_verified = is_due and self.verify_rows(workers, now)
+                return failure._replace(is_alarm=False) if is_verified else None
         if generation <= self._failed_generation:
             return None
         self.settled_index, missing_workers = snapshot_index, tuple(missing.tolist())
         if is_zero:
+            self.passed_index = snapshot_index
             verdict: Literal["incomplete", "passed"] = "incomplete" if len(missing) else "passed"
             self._verdict = AuditVerdict(verdict, snapshot_index, generation, 0.0, missing_workers)
             return None
@@ -223,8 +245,13 @@ class AuditTable(GossipTable):
         error = remainder / max(gradient, 1 / FIXED_POINT_SCALE)
         self._verdict = AuditVerdict("failed", snapshot_index, generation, error, missing_workers)
         self._failed_generation = generation
-        is_closed = is_zero is not None and int(terms["link_digest"].sum()) == 0
-        return FailedSnapshot(snapshot_index, generation, workers, terms, is_closed)
+        return failure
+
+
+def _may_hold_mass(heartbeat_rows: Rows, generation: int) -> bool:
+    """An unreachable worker's balance dates from a time when the limits may have differed."""
+    is_recent = heartbeat_rows["generation"] >= generation
+    return bool(np.any(is_recent | (heartbeat_rows["incarnation"] == 0)))
 
 
 def _check_exactly(terms: Rows, member_count: int) -> bool | None:

@@ -185,6 +185,10 @@ class DeclarationMonitor:
         limit = max(self._allowances.get_limit(worker, scale) for worker in members.tolist())
         self._outflow_limits.append(ACCUSATION_LIMIT * limit * scale.norm)
 
+    def measure_excess(self, worker: int, outflow: Projection) -> float:
+        """Return the smallest `_compute_excess` over the recent scales."""
+        return min((self._compute_excess(worker, outflow, s) for s in self._scales), default=0.0)
+
     def _compute_excess(self, worker: int, outflow: Projection, scale: InfluenceScale) -> float:
         """Return the ratio of `outflow` to the limit for an accusation."""
         limit = ACCUSATION_LIMIT * self._allowances.get_limit(worker, scale, outflow)
@@ -192,7 +196,7 @@ class DeclarationMonitor:
 
     def _handle_excess(self, worker: int, outflow: Projection, snapshot_index: int) -> None:
         self.excessive_outflows[worker] = outflow
-        if any(self._compute_excess(worker, outflow, scale) <= 1 for scale in self._scales):
+        if self.measure_excess(worker, outflow) <= 1:
             return
         ledger, norm = self._context.state.ledger, float(np.linalg.norm(outflow))
         generation = ledger.generation.number

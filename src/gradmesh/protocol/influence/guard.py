@@ -15,7 +15,7 @@ from gradmesh.protocol.influence.flow_limits import MAX_LINK_LOAD, MIN_WEIGHT, F
 from gradmesh.protocol.influence.pull_limits import PullLimiter
 from gradmesh.protocol.influence.quarantine import Quarantine
 from gradmesh.protocol.influence.scale import Projection
-from gradmesh.protocol.influence.statements import StatementChecker
+from gradmesh.protocol.influence.statement_checker import StatementChecker
 from gradmesh.protocol.influence.throttle import OutflowThrottle
 from gradmesh.protocol.messages import BulletinKind, Header
 from gradmesh.protocol.online_audit import Expectation, FailedSnapshot
@@ -36,9 +36,11 @@ class InfluenceGuard:
         self._flows = FlowLimiter(context.index, self.allowances)
         self._throttle = OutflowThrottle(context, self.allowances)
         self._quarantine = Quarantine(context, self._board)
-        self._statements = StatementChecker(context, self._board, self._quarantine)
         self._declarations = DeclarationMonitor(
             context, self._flows, self.allowances, self._quarantine
+        )
+        self._statements = StatementChecker(
+            context, self._board, self._quarantine, self._declarations.measure_excess
         )
         self._updated_at_position = -_UPDATE_INTERVAL_ROUNDS
         self._limited_round_count = 0
@@ -123,6 +125,7 @@ class InfluenceGuard:
         share, weight, own_values = values[:-1], float(values[-1]), own.convert_values()
         excess = self._declarations.excessive_outflows.get(peer)
         is_throttled = peer in self._quarantine.throttled_workers
+        is_throttled &= not self._statements.is_refused(peer)
         is_excessive = excess is not None and excess @ share > 0
         if not is_throttled and (is_excessive or not self._is_accountable(peer)):
             return 0
@@ -190,15 +193,18 @@ class InfluenceGuard:
             context.get_view(now).live_indexes,
             self._quarantine.reasons.keys() - self._quarantine.throttled_workers,
             self._declarations.max_outflow_norm,
+            self.is_enabled and self._statements.is_inspection_due(now),
         )
         failure = context.audit_table.check_snapshot(context.heartbeats, expectation, now)
-        if failure:
+        if failure and failure.is_alarm:
             context.state.ledger.record(IncidentRecorded(Incident("audit", failure.generation)))
             message = f"trackers and gradients of generation {failure.generation} have unequal sums"
             context.log("audit_alarm", message, is_warning=True)
         return failure
 
     def _is_accountable(self, peer: int) -> bool:
+        if self._statements.is_refused(peer):
+            return False
         return self._declarations.has_declared(peer) and not self._context.is_excluded(peer)
 
     def _record_quarantine(self, worker: int) -> None:

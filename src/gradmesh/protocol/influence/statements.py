@@ -1,53 +1,70 @@
-"""Finds the worker that made an audit snapshot fail.
+"""A worker's statements of its net inflow on each link, and its check of its own links.
 
-Every worker publishes its net inflow on each link at that snapshot. The two ends of a link have
-exactly opposite values, and a worker's values add up to the term that it declared. A worker that
-forged or swallowed mass must therefore contradict either its own term or the other end of a link.
+The two ends of a link have exactly opposite values at a snapshot. A push that had no receipt yet
+leaves its link unsettled, until the receiver's statement says how much of it the snapshot has.
 """
 
-import math
-from dataclasses import dataclass
-
 import msgspec
-import numpy as np
 from msgspec import Struct
 
 from gradmesh.kernels.hashing import MASK_64
+from gradmesh.kernels.shares import get_refunded_part
 from gradmesh.kernels.sketches import Sketch
 from gradmesh.protocol.accounts import Snapshot
 from gradmesh.protocol.context import WorkerContext
-from gradmesh.protocol.gossip import Rows
 from gradmesh.protocol.influence.bulletins import BulletinBoard
 from gradmesh.protocol.influence.quarantine import Quarantine
-from gradmesh.protocol.messages import Bulletin, BulletinKind, Counter, Unsigned
-from gradmesh.protocol.online_audit import FailedSnapshot
+from gradmesh.protocol.messages import BulletinKind, Counter, Fraction, Unsigned
 
-# A live worker has this many liveness timeouts and audit periods to publish its statement.
-_DEADLINE_PERIODS = 2
+# Added to the snapshot index of a provisional statement, so that release 0.1.0 ignores it.
+_PROVISIONAL_OFFSET = 2**30
 
 
 class Statement(Struct, frozen=True, array_like=True):
-    """`link_flows` and `sketch` are those of the author's `Snapshot`."""
+    """`link_flows` and `sketch` are those of the author's `Snapshot`. Keys are incarnations.
+
+    Attributes:
+        receipts: The sequence number and fraction of each link's last push, if the author accepted
+            it before the snapshot. None in a statement of release 0.1.0.
+        unsettled: The receivers of the pushes that `link_flows` does not account for yet.
+        is_provisional: Whether the snapshot awaits a receipt, so that a new statement may follow.
+    """
 
     incarnation: Unsigned
     generation: Counter
     sketch: Sketch
     link_flows: dict[Unsigned, Unsigned]
+    receipts: dict[Unsigned, tuple[Unsigned, Fraction]] | None = None
+    unsettled: frozenset[Unsigned] = frozenset()
+    is_provisional: bool = False
+
+    def find_used_links(self) -> set[int]:
+        return {link for link, flow in self.link_flows.items() if flow} | self.unsettled
+
+    def contradicts(self, other: "Statement") -> bool:
+        """Return whether the statements prove that one of their authors lies."""
+        if other.incarnation in self.unsettled or self.incarnation in other.unsettled:
+            return False
+        flows = self.link_flows.get(other.incarnation, 0), other.link_flows.get(self.incarnation, 0)
+        return self.generation == other.generation and sum(flows) & MASK_64 != 0
 
 
-_decode_statements = msgspec.msgpack.Decoder(dict[Counter, Statement]).decode
+_decode_body = msgspec.msgpack.Decoder(dict[Counter, Statement]).decode
 
 
-@dataclass(slots=True)
-class _Demand:
-    """The term that a statement must explain, and since when its author has been live."""
-
-    term: Rows
-    live_since: float
-    live_since_position: int
+def decode_statements(body: bytes) -> dict[int, Statement]:
+    """Return the statements in a bulletin by snapshot index. Raise ValueError if malformed."""
+    return {key % _PROVISIONAL_OFFSET: statement for key, statement in _decode_body(body).items()}
 
 
-class StatementChecker:
+class StatementPublisher:
+    """Publishes a statement for each snapshot that failed, or that a peer has published one for.
+
+    Attributes:
+        disputed_peers: The peers that contradicted this start. It exchanges no more mass with them,
+            even after its accusation has expired.
+    """
+
     def __init__(
         self, context: WorkerContext, board: BulletinBoard, quarantine: Quarantine
     ) -> None:
@@ -55,139 +72,105 @@ class StatementChecker:
         self._board = board
         self._quarantine = quarantine
         self._published: dict[int, Statement] = {}
-        self._requested_indexes: set[int] = set()
-        self._failed_index = 0
-        self._demands: dict[int, _Demand] = {}
-        self._statements: dict[int, Statement] = {}
-        self._comparison_deadline = math.inf
-        self._participants: dict[int, int] = {}
-        self._is_closed = self._has_new_statement = False
+        # By snapshot index and author, the statements of others, reduced to this worker's link.
+        self._claims: dict[int, dict[int, Statement]] = {}
+        self._has_new_claim = False
+        self.disputed_peers: set[int] = set()
 
-    def demand_statements(self, failure: FailedSnapshot, now: float) -> None:
-        """Expect a statement from each worker whose complete term is in the failed snapshot."""
-        position = self._context.state.progress.position
-        self._requested_indexes.add(failure.snapshot_index)
-        self._failed_index = failure.snapshot_index
-        self._statements, self._is_closed = {}, failure.is_closed
-        incarnations = failure.terms["incarnation"].tolist()
-        self._participants = dict(zip(incarnations, failure.workers.tolist(), strict=True))
-        self._demands = {
-            worker: _Demand(term, now, position)
-            for worker, term in zip(failure.workers.tolist(), failure.terms, strict=True)
-            if worker != self._context.index and term["is_complete"]
-        }
-        for worker in list(self._demands):
-            if body := self._board.get_body(worker, BulletinKind.STATEMENTS):
-                self._check_statements(worker, body)
+    def request_statement(self, snapshot_index: int) -> None:
+        self._claims.setdefault(snapshot_index, {})
 
-    def receive_bulletin(self, bulletin: Bulletin) -> None:
-        if bulletin.author == self._context.index:
-            self._published = _decode_statements(bulletin.body)
-        else:
-            self._check_statements(bulletin.author, bulletin.body)
-
-    def exchange_statements(self, now: float) -> None:
-        """Publish the statements that others have begun, and accuse those who withhold theirs."""
-        context, position = self._context, self._context.state.progress.position
-        if self._requested_indexes:
-            self._publish_statements()
-        if self._has_new_statement:
-            # The honest end of a disputed link needs time to see the statement and to object.
-            self._has_new_statement = False
-            self._comparison_deadline = now + context.limits.liveness_seconds / 2
-        if now >= self._comparison_deadline:
-            self._comparison_deadline = math.inf
-            self._compare_statements(now)
-        if not self._demands:
+    def receive_statements(self, author: int, statements: dict[int, Statement]) -> None:
+        if author == self._context.index:
+            self._published = statements
             return
-        live = set(context.get_view(now).live_indexes.tolist()) | self._quarantine.throttled_workers
-        incarnations = context.heartbeats.rows["incarnation"]
-        for worker, demand in list(self._demands.items()):
-            if incarnations[worker] != demand.term["incarnation"]:
-                del self._demands[worker]
-            elif worker not in live:
-                demand.live_since, demand.live_since_position = now, position
-            elif (
-                now - demand.live_since > _DEADLINE_PERIODS * context.limits.liveness_seconds
-                and position - demand.live_since_position
-                > _DEADLINE_PERIODS * context.limits.audit_rounds
-            ):
-                del self._demands[worker]
-                self._quarantine.accuse(worker, "withheld_statement")
+        state = self._context.state
+        own, snapshots = state.incarnation, state.ledger.accounts.list_snapshots()
+        for index, statement in statements.items():
+            if any(snapshot.index == index for snapshot in snapshots):
+                receipts = statement.receipts
+                self._claims.setdefault(index, {})[author] = msgspec.structs.replace(
+                    statement,
+                    link_flows={own: statement.link_flows.get(own, 0)},
+                    receipts=receipts and ({own: receipts[own]} if own in receipts else {}),
+                )
+                self._has_new_claim = True
 
-    def _publish_statements(self) -> None:
-        context, snapshots = self._context, self._get_snapshots()
-        self._requested_indexes &= set(snapshots)
-        if self._requested_indexes <= set(self._published):
+    def publish_statements(self) -> None:
+        """Publish new and newly settled statements, and accuse the peers that contradict them."""
+        if not self._claims:
             return
-        self._published = {
-            index: Statement(
-                context.state.incarnation, snapshot.generation, snapshot.sketch, snapshot.link_flows
-            )
-            for index, snapshot in snapshots.items()
-            if index in self._requested_indexes
-        }
-        body = msgspec.msgpack.encode(self._published)
-        self._board.publish(context.signer, BulletinKind.STATEMENTS, body)
+        accounts = self._context.state.ledger.accounts
+        snapshots = {s.index: s for s in accounts.list_snapshots() if s.index in self._claims}
+        self._claims = {index: self._claims[index] for index in snapshots}
+        incarnation, published = self._context.state.incarnation, self._context.commits.published
+        self._published = {i: s for i, s in self._published.items() if s.incarnation == incarnation}
+        report = published.audit_report if published else None
+        statements = {}
+        for index, snapshot in snapshots.items():
+            statement = self._published.get(index)
+            if statement and not statement.is_provisional:
+                statements[index] = statement
+            elif report and index <= report.version // 2:
+                # The snapshot is durable, because its term or a later one is.
+                statements[index] = self.create_statement(snapshot)
+        is_changed = any(s != self._published.get(index) for index, s in statements.items())
+        if is_changed:
+            self._published = statements
+            self.publish_bulletin(statements)
+        if is_changed or self._has_new_claim:
+            self._has_new_claim = False
+            self._check_claims(statements)
 
-    def _check_statements(self, author: int, body: bytes) -> None:
-        snapshots = self._get_snapshots()
-        for index, statement in _decode_statements(body).items():
-            demand = self._demands.pop(author, None) if index == self._failed_index else None
-            if demand and not _explains_term(statement, demand.term):
-                self._quarantine.accuse(author, "false_statement")
-                continue
-            if demand:
-                self._statements[author] = statement
-                self._has_new_statement = True
-            if snapshot := snapshots.get(index):
-                self._requested_indexes.add(index)
-                if self._contradicts_snapshot(statement, snapshot):
-                    self._quarantine.accuse(author, "false_statement")
-
-    def _compare_statements(self, now: float) -> None:
-        """Accuse the authors of link flows that no honest worker is in a position to dispute."""
-        context, has_accused = self._context, self._quarantine.has_accused
-        has_had_time = context.heartbeats.updated_at > now - context.limits.liveness_seconds / 4
-        for author, statement in self._statements.items():
-            for incarnation, flow in statement.link_flows.items():
-                peer = self._participants.get(incarnation)
-                if peer is None or peer == author:
-                    # In a closed snapshot, all mass moved between the workers that have terms.
-                    is_false = flow != 0 and self._is_closed
-                elif (other := self._statements.get(peer)) and has_had_time[[author, peer]].all():
-                    is_false = (
-                        flow + other.link_flows.get(statement.incarnation, 0)
-                    ) & MASK_64 != 0
-                    is_false &= not (has_accused(author, peer) or has_accused(peer, author))
-                else:
-                    is_false = False
-                if is_false:
-                    self._quarantine.accuse(author, "false_statement")
-
-    def _contradicts_snapshot(self, statement: Statement, snapshot: Snapshot) -> bool:
-        claimed_flow = statement.link_flows.get(self._context.state.incarnation, 0)
-        own_flow = snapshot.link_flows.get(statement.incarnation, 0)
-        is_comparable = statement.generation == snapshot.generation
-        return is_comparable and (claimed_flow + own_flow) & MASK_64 != 0
-
-    def _get_snapshots(self) -> dict[int, Snapshot]:
-        """Return the complete snapshots that the ledger still has, if they are all durable."""
-        ledger, published = self._context.state.ledger, self._context.commits.published
-        durable_index = (
-            (published.audit_report.version - 1) // 2 if published and published.audit_report else 0
+    def create_statement(self, snapshot: Snapshot) -> Statement:
+        state = self._context.state
+        accounts = state.ledger.accounts
+        sketch, flows, unsettled = snapshot.sketch, dict(snapshot.link_flows), set()
+        for peer in snapshot.awaited_peers:
+            incarnation = accounts.incarnations[peer]
+            if in_flight := self._compute_in_flight(snapshot, peer):
+                sketch += in_flight
+                flows[incarnation] = (flows.get(incarnation, 0) + in_flight.fold_values()) & MASK_64
+            else:
+                unsettled.add(incarnation)
+        # Later pushes replace the receipts in the ledger, which is no reason for a new statement.
+        previous = self._published.get(snapshot.index)
+        receipts = (
+            previous.receipts
+            if previous
+            else {
+                accounts.incarnations[peer]: (link.receipt.sequence, link.receipt.fraction)
+                for peer, link in accounts.inbound.items()
+                if link.receipt.snapshot_index < snapshot.index
+                and link.generation == snapshot.generation
+            }
         )
-        return {
-            snapshot.index: snapshot
-            for snapshot in (*ledger.accounts.past_snapshots, ledger.accounts.snapshot)
-            if snapshot and not snapshot.awaited_peers and snapshot.index <= durable_index
-        }
+        return Statement(
+            *(state.incarnation, snapshot.generation, sketch, flows, receipts),
+            unsettled=frozenset(unsettled),
+            is_provisional=bool(snapshot.awaited_peers),
+        )
 
+    def publish_bulletin(self, statements: dict[int, Statement]) -> None:
+        keyed = {i + _PROVISIONAL_OFFSET * s.is_provisional: s for i, s in statements.items()}
+        body = msgspec.msgpack.encode(keyed)
+        self._board.publish(self._context.signer, BulletinKind.STATEMENTS, body)
 
-def _explains_term(statement: Statement, term: Rows) -> bool:
-    return bool(
-        statement.incarnation == int(term["incarnation"])
-        and statement.generation == int(term["generation"])
-        and sum(statement.link_flows.values()) & MASK_64 == statement.sketch.fold_values()
-        and np.array_equal(statement.sketch.convert_values().astype("<f4"), term["sketch"])
-    )
+    def _compute_in_flight(self, snapshot: Snapshot, peer: int) -> Sketch | None:
+        """Return the part of the pending push that is not in the snapshot of `peer`, if known."""
+        state, claim = self._context.state, self._claims[snapshot.index].get(peer)
+        link = state.ledger.accounts.outbound.get(peer)
+        push = link.pending if link else None
+        # In a log of release 0.1.0, an earlier snapshot may await a push that has been settled.
+        if not (claim and push) or claim.receipts is None or push.snapshot_index >= snapshot.index:
+            return None
+        sequence, fraction = claim.receipts.get(state.incarnation, (0, 0))
+        part = get_refunded_part(fraction if sequence == push.sequence else 0)
+        return state.ledger.sketch_share(push.share, part)
+
+    def _check_claims(self, statements: dict[int, Statement]) -> None:
+        for index, statement in statements.items():
+            for author, claim in self._claims[index].items():
+                if claim.contradicts(statement):
+                    self.disputed_peers.add(author)
+                    self._quarantine.accuse(author, "false_statement")

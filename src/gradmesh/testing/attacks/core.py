@@ -51,7 +51,7 @@ class AttackerCore(WorkerCore):
         )
         self._gradients = GradientForger(context.index, oracle)
         self._outflows = OutflowPlanner(context, self._guard, self._directions)
-        self._ledgers = LedgerForger(context, self._attackers)
+        self._ledgers = LedgerForger(context, self._guard, self._attackers)
         self._models = ModelForger(context, self._guard, self._directions)
         self._gradient_error = np.zeros_like(model)
         self._gradient_norm = 0.0
@@ -114,6 +114,8 @@ class AttackerCore(WorkerCore):
             self._declare_distant_model()
         actions = super().poll(now)
         for action in actions:
+            if ledger_attack and ledger_attack.withholds_receipts and isinstance(action, Send):
+                self._ledgers.remove_receipts(action.message)
             if model_attack and isinstance(action, Send) and action.peer not in self._attackers:
                 self._replace_model(model_attack, action.peer, action.message)
         return actions

@@ -9,6 +9,7 @@ from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.influence.flow_limits import ACCUSATION_LIMIT
 from gradmesh.protocol.influence.guard import InfluenceGuard
 from gradmesh.protocol.influence.quarantine import Quarantine
+from gradmesh.protocol.influence.statements import StatementPublisher
 
 
 class UnlimitedGuard(InfluenceGuard):
@@ -28,6 +29,10 @@ class UnlimitedGuard(InfluenceGuard):
     def is_enabled(self) -> bool:
         """The attacker tracks the limits without the defence too, so that it attacks alike."""
         return True
+
+    @property
+    def statement_publisher(self) -> StatementPublisher:
+        return self._statements.publisher
 
     def can_push_to(self, *_: Any) -> bool:
         return True

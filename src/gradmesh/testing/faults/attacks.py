@@ -91,12 +91,27 @@ class LedgerAttack(Attack, frozen=True, kw_only=True):
     Attributes:
         concealment: The attacker's statement attributes the mass to all its links, to one link, to
             a link with another attacker or to a link that does not exist. Or the attacker
-            publishes only incomplete audit terms, or none.
+            publishes only incomplete audit terms, or none. docs/faults.md has the other values.
+        withholds_receipts: Acknowledges no push, which leaves the terms of its peers incomplete.
     """
 
     concealment: Literal[
-        "none", "all_links", "one_link", "colluder", "unknown_link", "incomplete", "silence"
+        "none",
+        "all_links",
+        "one_link",
+        "colluder",
+        "unknown_link",
+        "incomplete",
+        "silence",
+        "no_statement",
+        "disputed_link",
+        "disputed_links",
+        "disputed_colluder",
+        "unsettled_link",
+        "unsettled_unknown_link",
+        "understated_term",
     ] = "none"
+    withholds_receipts: bool = False
 
 
 class ForgedShare(LedgerAttack, frozen=True, kw_only=True, tag="forged_share"):
