@@ -82,11 +82,16 @@ class Probe(Observer):
         self._round_ended_at = None
         self.solver = None
 
-    def observe_send(self, peer, payload):
-        self._totals["sent_bytes"] += len(payload)
+    def count_bytes(self, key, function):
+        """Wrap `function`, whose first argument is data that leaves the process."""
+
+        def count_and_call(data, *arguments):
+            self._totals[key] += len(data)
+            return function(data, *arguments)
+
+        return count_and_call
 
     def observe_write(self, record, is_checkpoint):
-        self._totals["written_bytes"] += len(record)
         self._totals["checkpoint_count"] += is_checkpoint
 
     def observe_reply(self, payload):
@@ -124,17 +129,25 @@ def create_driver_type(link_mbit):
                 transport.get_extra_info("socket").setsockopt(*option)
             super().connection_made(transport)
 
-    class PacedEndpoint(Endpoint):
-        def create_connection(self, context, max_frame_bytes):
-            return PacedConnection(context, max_frame_bytes)
-
     class ProbedDriver(WorkerDriver):
         def __init__(self, components):
             probe = components.observer
             probe.solver = components.solver
+            log = components.commit_log
+            log.append = probe.count_bytes("written_bytes", log.append)
+            log.write_checkpoint = probe.count_bytes("written_bytes", log.write_checkpoint)
             super().__init__(dataclasses.replace(components, solver=probe))
 
         def create_endpoint(self):
+            count_bytes = self.components.observer.count_bytes
+
+            class PacedEndpoint(Endpoint):
+                def create_connection(self, context, max_frame_bytes):
+                    connection = PacedConnection(context, max_frame_bytes)
+                    write_slice = connection.write_frame_slice
+                    connection.write_frame_slice = count_bytes("sent_bytes", write_slice)
+                    return connection
+
             return super().create_endpoint(PacedEndpoint)
 
         def handle_reply(self, peer, payload):

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 MIN_POOLED_BYTES = 2**22
 # Each capacity keeps free blocks up to this total, and at least one.
-_MAX_FREE_BYTES = 2**27
+_MAX_FREE_BYTES = 2**29
 # Capacities are rounded up to this many significant bits, so that a share, a delta and the residues
 # of one model usually have the same. Unwritten pages occupy no memory.
 _CLASS_BITS = 3
@@ -49,5 +49,5 @@ def allocate_bytes(byte_count: int) -> memoryview:
 
 def release_free_blocks() -> None:
     """Return unused memory to the kernel, before an allocation that sets the process's peak."""
-    for free_blocks in _free_blocks.values():
+    for free_blocks in list(_free_blocks.values()):
         free_blocks.clear()

@@ -12,10 +12,14 @@ MODEL_SIZES = [1, 63, 64, 4097, 300_001]
 
 
 def create_vector(size, dtype, seed=0):
-    """Return values whose scale differs by many orders of magnitude from block to block."""
+    """Return values whose scale differs by many orders of magnitude from block to block.
+
+    Half of the runs of 48 values are zero, so that the kernels skip some blocks.
+    """
     rng = np.random.default_rng(seed)
     scales = (10.0 ** rng.uniform(-14, 7, size // 64 + 1)).repeat(64)[:size]
-    return (rng.standard_normal(size) * scales).astype(dtype)
+    is_zero = (rng.random(size // 48 + 1) < 0.5).repeat(48)[:size]
+    return np.where(is_zero, 0, rng.standard_normal(size) * scales).astype(dtype)
 
 
 @pytest.mark.parametrize("mantissa_bits", [8, 16, 64])
@@ -76,6 +80,7 @@ def test_float_kernels_match(dtype, size):
     difference = first.astype(np.float64) - second
     summary = vectors.summarize_vector(first, second)
     assert summary.magnitude == np.abs(difference).max()
+    assert vectors.measure_magnitude(first) == np.abs(first).max()
     assert summary.squared_norm == pytest.approx(difference @ difference, rel=1e-12)
     expected = reference.compute_projection(difference)
     assert summary.projection == pytest.approx(expected, abs=1e-12 * summary.magnitude)
@@ -88,9 +93,11 @@ def test_float_kernels_match(dtype, size):
 
 
 @pytest.mark.parametrize("value", [np.nan, -np.nan, np.inf, -np.inf])
-def test_magnitude_reports_non_finite_values(dtype, value):
+@pytest.mark.parametrize("index", [70, 199])
+def test_magnitude_reports_non_finite_values(dtype, value, index):
     values = create_vector(200, dtype)
-    values[199] = value
+    values[index] = value
+    assert not np.isfinite(vectors.measure_magnitude(values))
     assert not np.isfinite(vectors.summarize_vector(values).magnitude)
 
 
@@ -117,6 +124,25 @@ def test_residues_decode_or_keep_the_own_block(dtype, size):
     expected = reference.transfer_residues(model, own_model, exponents)
     assert np.array_equal(decoded.parameters, expected)
     assert np.isinf(decoded.squared_error) == (np.abs(expected - model).max() > 2**-10)
+
+
+def test_skipping_zero_blocks_changes_no_result(dtype):
+    """The kernels skip no float64 block, and float64 holds every float32 value."""
+    first, second = (create_vector(64_000, np.float32, seed) / 1e7 for seed in (0, 1))
+    balance = (create_vector(64_000, np.float64, 2) * 2**20).astype(np.int64)
+    share = shares.encode_share(first.astype(dtype), 8)
+    expected = balance + shares.decode_share(share, 64_000)
+    assert shares.add_share(balance, share, shares.WHOLE_SHARE) > 0
+    assert np.array_equal(balance, expected)
+    converted = shares.convert_balance(balance, first.astype(dtype))
+    assert np.array_equal(converted, (balance / shares.FIXED_POINT_SCALE).astype(dtype))
+    exponents = residues.create_initial_exponents(64_000)
+    encoded = residues.encode_residues(first.astype(dtype), exponents)
+    assert encoded == residues.encode_residues(first.astype(np.float64), exponents)
+    decoded = residues.decode_residues(encoded, second.astype(dtype))
+    expected = residues.decode_residues(encoded, second.astype(np.float64))
+    assert np.array_equal(decoded.parameters, expected.parameters.astype(dtype))
+    assert decoded[1:] == expected[1:]
 
 
 @pytest.mark.parametrize("distance", [1e-5, 1e-2, 1e4])

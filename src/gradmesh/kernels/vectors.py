@@ -34,6 +34,11 @@ def summarize_vector(values: FloatVector, reference: FloatVector | None = None) 
     return Summary(magnitude, squared_norm, np.frombuffer(data))
 
 
+def measure_magnitude(values: FloatVector) -> float:
+    """Return `summarize_vector(values).magnitude`, in a third of the time."""
+    return _native.measure_magnitude(values)
+
+
 def add_difference(
     start: FloatVector,
     target: FloatVector,

@@ -161,6 +161,7 @@ class Header(Struct, array_like=True):
         model_round: The last round in which the sender's model was trained with a majority.
         is_final: Whether the sender's model is the result of the job.
         label_sensitivity: The norm of the sender's latest `StepResult.label_sensitivity`.
+        accepts_packing: Whether the sender's driver can unpack the format of `gradmesh.packing`.
     """
 
     incarnation: Unsigned
@@ -178,6 +179,7 @@ class Header(Struct, array_like=True):
     bulletins: BulletinGossip | None = None
     extension_rounds: Counter = 0
     label_sensitivity: float | None = None
+    accepts_packing: bool = False
 
 
 class Request(Struct, array_like=True, tag=2):

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from gradmesh.arrays import Buffer, FloatVector
-from gradmesh.kernels.vectors import add_difference, summarize_vector
+from gradmesh.kernels.vectors import add_difference, measure_magnitude, summarize_vector
 from gradmesh.protocol.messages import Header
 from gradmesh.protocol.state import WorkerState
 
@@ -49,7 +49,7 @@ class Mixer:
         if len(model) != own_model.nbytes:
             raise ValueError(f"a model has {len(model)} bytes, expected {own_model.nbytes}")
         parameters = np.frombuffer(model, own_model.dtype)
-        if not math.isfinite(summarize_vector(parameters).magnitude):
+        if not math.isfinite(measure_magnitude(parameters)):
             raise ValueError("a model has non-finite values")
         pulled = PulledModel(parameters, header.model_round, header.is_final, squared_error)
         if self.is_superseded_by(header):

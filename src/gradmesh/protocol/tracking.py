@@ -13,7 +13,7 @@ from gradmesh.kernels.shares import (
     convert_balance,
     encode_share,
 )
-from gradmesh.kernels.vectors import add_difference, summarize_vector
+from gradmesh.kernels.vectors import add_difference, measure_magnitude, summarize_vector
 from gradmesh.protocol.ledger import WEIGHT_INDEX
 from gradmesh.protocol.settings import TrackingConfig
 from gradmesh.protocol.state import WorkerState
@@ -69,7 +69,7 @@ def update_gradient(state: WorkerState, result: StepResult, config: TrackingConf
     if not (
         math.isfinite(result.loss)
         and summary.magnitude < MAX_SHARE_VALUE
-        and summarize_vector(result.model).magnitude < _MAX_MODEL_VALUE
+        and measure_magnitude(result.model) < _MAX_MODEL_VALUE
     ):
         return False
     state.gradient_projection = tuple(summary.projection.tolist())

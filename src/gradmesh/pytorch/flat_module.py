@@ -1,5 +1,7 @@
 """A module whose parameters and floating-point buffers are views of one flat vector."""
 
+import math
+from collections.abc import Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -7,6 +9,7 @@ import torch
 from torch import Tensor, nn
 
 from gradmesh.arrays import FloatVector
+from gradmesh.buffers import allocate_array
 from gradmesh.errors import InputError
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 
@@ -75,6 +78,13 @@ class FlatModule:
             ):
                 tensors.setdefault(id(value), (name, value))
         return dict(tensors.values())
+
+
+def create_tensor(shape: Sequence[int], device: torch.device) -> Tensor:
+    """Return an uninitialized float32 tensor. On the CPU it reuses the pages of an earlier one."""
+    if device.type != "cpu":
+        return torch.empty(shape, dtype=torch.float32, device=device)
+    return torch.from_numpy(allocate_array(math.prod(shape), np.dtype(np.float32))).view(shape)
 
 
 def _check_tensors(tensors: dict[str, Tensor]) -> None:

@@ -8,9 +8,9 @@ journal/pytorch-adapter.md compares the alternatives.
 
 import math
 from collections.abc import Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer, SparseAdam
@@ -19,7 +19,8 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.errors import InputError
 from gradmesh.protocol.steps import StepResult, StepTask
 from gradmesh.pytorch import optimizer_state
-from gradmesh.pytorch.flat_module import FlatModule
+from gradmesh.pytorch.active_rows import ActiveRows
+from gradmesh.pytorch.flat_module import FlatModule, create_tensor
 from gradmesh.pytorch.schedule import ClockSchedule
 
 
@@ -67,8 +68,7 @@ class LocalSteps:
             for module in flat_module.module.modules()
             if isinstance(module, nn.Embedding | nn.EmbeddingBag) and module.sparse
         }
-        # Reusing these buffers avoids the page faults of a new allocation in every round.
-        self._table_directions = {table: torch.empty_like(table) for table in tables}
+        self._tables = {table: ActiveRows(table, optimizers) for table in tables}
         self._slots: list[_Slot] = []
         self._remaining_step_count = 0
         self._direction_scale = 1.0
@@ -83,7 +83,7 @@ class LocalSteps:
         flat_module.bind_vector(task.model)
         for schedule in self._schedules:
             schedule.set_round(task.schedule_round)
-        self._mean_gradient = _create_zeros(len(task.model), flat_module.device)
+        self._mean_gradient = create_tensor((len(task.model),), flat_module.device).zero_()
         self._slots = [
             _Slot(tensor, correction, mean_gradient, self._l2 * spec.is_penalized)
             for tensor, correction, mean_gradient, spec in zip(
@@ -103,29 +103,17 @@ class LocalSteps:
     def apply_step(self) -> None:
         """Consume each parameter's `grad` and step the optimizers. A missing one counts as zero."""
         self._remaining_step_count -= 1
-        squared_norm = torch.zeros((), device=self._flat_module.device)
-        changes: dict[Tensor, Tensor] = {}
-        for slot in self._slots:
-            is_table = slot.parameter in self._table_directions
-            direction = self._accumulate_table(slot) if is_table else self._correct_gradient(slot)
-            if direction is not None:
-                change = slot.correction
-                if self._direction_scale != 1.0:
-                    change = change.add(direction, alpha=self._direction_scale - 1)
-                    direction *= self._direction_scale
-                changes[slot.parameter] = change
-                values = direction.reshape(-1)
-                squared_norm += values.dot(values)
-                if slot.parameter in self._sparse_only:
-                    direction = direction.to_sparse(1)
-            slot.parameter.grad = direction
-        # The protocol discards a round with a non-finite gradient, but not the optimizer's moments.
-        if math.isfinite(squared_norm):
-            for optimizer in self._optimizers:
-                _add_to_second_moments(optimizer, changes)
-                optimizer.step()
-        for slot in self._slots:
-            slot.parameter.grad = None
+        with ExitStack() as selections:
+            directions: dict[Tensor, tuple[Tensor, Tensor]] = {}
+            for slot in self._slots:
+                if (rows := self._tables.get(slot.parameter)) is None:
+                    directions[slot.parameter] = self._correct_gradient(slot), slot.correction
+                    continue
+                self._accumulate_table(slot)
+                if self.is_round_complete:
+                    selection = rows.select_rows(slot.mean_gradient, slot.correction)
+                    directions[slot.parameter] = selections.enter_context(selection)
+            self._step_optimizers(directions)
 
     def finish_round(self, task: StepTask, loss: float) -> StepResult:
         """Return the result. The module must not be modified until the next `start_round`."""
@@ -142,6 +130,28 @@ class LocalSteps:
     def restore_state(self, solver_state: bytes) -> None:
         buffers = self._flat_module.get_integer_buffers()
         optimizer_state.restore_state(solver_state, self._optimizers, buffers)
+        for rows in self._tables.values():
+            rows.mark_state()
+
+    def _step_optimizers(self, directions: dict[Tensor, tuple[Tensor, Tensor]]) -> None:
+        """`directions` has the corrected gradient and the correction of each stepped parameter."""
+        squared_norm = torch.zeros((), device=self._flat_module.device)
+        changes: dict[Tensor, Tensor] = {}
+        for parameter, (direction, change) in directions.items():
+            changes[parameter] = change
+            if self._direction_scale != 1.0:
+                changes[parameter] = change.add(direction, alpha=self._direction_scale - 1)
+                direction.mul_(self._direction_scale)
+            values = direction.reshape(-1)
+            squared_norm += values.dot(values)
+            parameter.grad = direction.to_sparse(1) if parameter in self._sparse_only else direction
+        # The protocol discards a round with a non-finite gradient, but not the optimizer's moments.
+        if math.isfinite(squared_norm):
+            for optimizer in self._optimizers:
+                _add_to_second_moments(optimizer, changes)
+                optimizer.step()
+        for parameter in directions:
+            parameter.grad = None
 
     def _correct_gradient(self, slot: _Slot) -> Tensor:
         parameter = slot.parameter
@@ -154,16 +164,14 @@ class LocalSteps:
         slot.mean_gradient.add_(gradient, alpha=1 / self._step_count)
         return gradient.add_(slot.correction)
 
-    def _accumulate_table(self, slot: _Slot) -> Tensor | None:
-        """Add a table's gradient to its mean, and return its direction in the round's last step."""
+    def _accumulate_table(self, slot: _Slot) -> None:
+        """Move a table's gradient into its mean. The round's last step adds the regularizer's."""
         parameter, weight = slot.parameter, self._objective_weight
         if parameter.grad is not None:
             slot.mean_gradient.add_(parameter.grad, alpha=weight / self._step_count)
-        if not self.is_round_complete:
-            return None
-        if slot.l2:
+            parameter.grad = None
+        if slot.l2 and self.is_round_complete:
             slot.mean_gradient.add_(parameter, alpha=slot.l2 * weight)
-        return torch.add(slot.mean_gradient, slot.correction, out=self._table_directions[parameter])
 
 
 def _add_to_second_moments(optimizer: Optimizer, changes: dict[Tensor, Tensor]) -> None:
@@ -183,11 +191,3 @@ def _add_to_second_moments(optimizer: Optimizer, changes: dict[Tensor, Tensor]) 
 def _collect_parameters(optimizers: Sequence[Optimizer]) -> set[Tensor]:
     groups = (group for optimizer in optimizers for group in optimizer.param_groups)
     return {parameter for group in groups for parameter in group["params"]}
-
-
-def _create_zeros(size: int, device: torch.device) -> Tensor:
-    # NumPy requests zeroed huge pages from the kernel, while torch.zeros writes every small page.
-    is_cpu = device.type == "cpu"
-    return (
-        torch.from_numpy(np.zeros(size, np.float32)) if is_cpu else torch.zeros(size, device=device)
-    )

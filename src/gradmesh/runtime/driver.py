@@ -14,6 +14,7 @@ import msgspec
 from gradmesh.arrays import Buffer
 from gradmesh.errors import GradmeshError
 from gradmesh.monitoring.recorder import HistoryRecorder
+from gradmesh.packing import pack_payload, unpack_payload
 from gradmesh.protocol.actions import Log, Persist, Send
 from gradmesh.protocol.commits import Publication
 from gradmesh.protocol.core import WorkerCore
@@ -87,6 +88,7 @@ class WorkerDriver:
         self._membership_version = components.membership.version
         self._durable_membership_version = 0
         self._is_result_saved = False
+        self._accepts_packing: dict[int, bool] = {}
 
     def create_endpoint(self, create: Callable[..., Endpoint] = Endpoint) -> Endpoint:
         kit, max_bytes = self.components.kit, self.components.max_message_bytes
@@ -176,8 +178,9 @@ class WorkerDriver:
             host.report_port(await self._endpoint.listen(*address))
 
     def _receive_message(self, peer: int, payload: Buffer, expected_type: type) -> None:
-        self.components.observer.observe_receive(peer, payload)
         try:
+            payload = unpack_payload(payload, self.components.max_message_bytes)
+            self.components.observer.observe_receive(peer, payload)
             message = decode_message(payload)
             if not isinstance(message, expected_type):
                 raise ValueError(f"expected a {expected_type.__name__} on this connection")
@@ -185,6 +188,7 @@ class WorkerDriver:
             problem = f"worker {peer}: {error}"
             self.components.event_log.write_peer_warning("invalid_message", peer, problem)
             return
+        self._accepts_packing[peer] = message.header.accepts_packing
         self._core.handle_message(peer, message, time.monotonic())
         if isinstance(message, Reply) and message.model:
             self.components.history_recorder.note_pulled_model()
@@ -230,6 +234,7 @@ class WorkerDriver:
         if self._planner and isinstance(message, Request) and message.is_pull:
             self._planner.note_pull_request(action.peer)
         self._core.durability_monitor.check_message(action.peer, message)
+        message.header.accepts_packing = True
         payload = encode_message(message)
         if isinstance(payload, bytes) and self._endpoint.has_bulk_frame(
             action.peer, is_request=is_request
@@ -238,6 +243,8 @@ class WorkerDriver:
             message.request_id = 0
             payload = encode_message(message)
         self.components.observer.observe_send(action.peer, payload)
+        if self._accepts_packing.get(action.peer):
+            payload = pack_payload(payload)
         if is_request:
             self._endpoint.send_request(action.peer, payload)
         else:

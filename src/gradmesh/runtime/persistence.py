@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.errors import InputError
+from gradmesh.packing import UnpackedRecords, pack_payload
 from gradmesh.protocol.actions import Persist
 from gradmesh.protocol.ledger import Ledger
 from gradmesh.protocol.messages import Generation
@@ -24,7 +25,7 @@ def load_state(
 ) -> WorkerState:
     """Recover the state. A corrupt log is set aside, and its ledger is lost."""
     try:
-        records = log.recover()
+        records: Sequence[Buffer] = UnpackedRecords(log.recover())
     except CorruptLogError as error:
         _logger.warning("worker %d sets its log aside: %s", index, error)
         log.discard()
@@ -34,7 +35,7 @@ def load_state(
         return _recover_own_state(records, job_id, index)
     salvage = log.salvage()
     if salvage and salvage.records:
-        state = _recover_own_state(salvage.records, job_id, index)
+        state = _recover_own_state(UnpackedRecords(salvage.records), job_id, index)
         state.incarnation = state.progress.commit_index = 0
         state.ledger = Ledger.create_empty(index, len(state.ledger.balance), Generation())
         state.progress.has_joined = state.progress.is_finished = False
@@ -49,10 +50,11 @@ def load_state(
 def persist_record(log: CommitLog, action: Persist, observer: Observer) -> None:
     """Write and sync one record."""
     observer.observe_write(action.record, action.is_checkpoint)
+    record = pack_payload(action.record)
     if action.is_checkpoint:
-        log.write_checkpoint(action.record, action.round)
+        log.write_checkpoint(record, action.round)
     else:
-        log.append(action.record, action.round)
+        log.append(record, action.round)
     observer.observe_sync()
 
 

@@ -6,6 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from gradmesh.arrays import Buffer
+from gradmesh.packing import UnpackedRecords, unpack_payload
 from gradmesh.protocol.state import (
     Progress,
     WorkerState,
@@ -25,7 +26,7 @@ def is_state_directory(path: Path) -> bool:
 
 def read_state(directory: Path) -> WorkerState | None:
     with suppress(CorruptLogError, FileNotFoundError):
-        return scan_records(directory, lambda records: recover_state(records) if records else None)
+        return scan_records(directory, _decode_state)
     return None
 
 
@@ -53,7 +54,11 @@ def read_progress(directory: Path) -> Progress:
     return Progress()
 
 
+def _decode_state(records: Sequence[Buffer]) -> WorkerState | None:
+    return recover_state(UnpackedRecords(records)) if records else None
+
+
 def _decode_progress(records: Sequence[Buffer]) -> Progress:
     if len(records) > 1:
-        return decode_commit(records[-1]).progress
-    return decode_checkpoint(records[0]).progress if records else Progress()
+        return decode_commit(unpack_payload(records[-1])).progress
+    return decode_checkpoint(unpack_payload(records[0])).progress if records else Progress()

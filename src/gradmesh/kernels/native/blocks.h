@@ -20,6 +20,7 @@
 #define INLINE static inline __attribute__((always_inline))
 
 #define BLOCK_SIZE 64
+#define FLOAT_BLOCK_BYTES (BLOCK_SIZE * sizeof(float))
 /* Complete unrolling would come before vectorization, and prevent that of reductions. */
 #define FOR_EACH_LANE(i) _Pragma("GCC unroll 8") for (int i = 0; i < BLOCK_SIZE; i++)
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
@@ -39,6 +40,7 @@ typedef struct {
 typedef float UnalignedFloat __attribute__((aligned(1), may_alias));
 typedef double UnalignedDouble __attribute__((aligned(1), may_alias));
 typedef int16_t UnalignedInt16 __attribute__((aligned(1), may_alias));
+typedef uint32_t UnalignedUint32 __attribute__((aligned(1), may_alias));
 typedef int64_t UnalignedInt64 __attribute__((aligned(1), may_alias));
 
 INLINE ptrdiff_t count_blocks(ptrdiff_t size) { return (size + BLOCK_SIZE - 1) / BLOCK_SIZE; }
@@ -56,10 +58,55 @@ INLINE UnalignedInt64 *get_fixed_block(Vector fixed, ptrdiff_t block) {
     return values;
 }
 
+/* The kernels skip the arithmetic of zero and unchanged blocks, with bit-identical results. */
+INLINE bool is_zero(const void *data, ptrdiff_t byte_count) {
+    uint32_t bits = 0;
+    prefetch_ahead(data, byte_count);
+    _Pragma("GCC unroll 8") for (ptrdiff_t i = 0; i < byte_count / 4; i++) {
+        bits |= ((const UnalignedUint32 *)data)[i];
+    }
+    return !bits;
+}
+
+INLINE char *get_block(Vector vector, ptrdiff_t block) {
+    return vector.data + block * BLOCK_SIZE * vector.item_bytes;
+}
+
+/* Only whole float32 blocks are skipped, because a constant length makes the test cheap. */
+INLINE bool is_skippable(Vector vector, ptrdiff_t block) {
+    return vector.item_bytes == sizeof(float) && (block + 1) * BLOCK_SIZE <= vector.size;
+}
+
+INLINE bool is_zero_block(Vector vector, ptrdiff_t block) {
+    return is_skippable(vector, block) && is_zero(get_block(vector, block), FLOAT_BLOCK_BYTES);
+}
+
+INLINE bool is_equal_block(Vector first, Vector second, ptrdiff_t block) {
+    if (!is_skippable(first, block) || !is_skippable(second, block)) return false;
+    const UnalignedUint32 *left = (void *)get_block(first, block);
+    const UnalignedUint32 *right = (void *)get_block(second, block);
+    uint32_t bits = 0;
+    prefetch_ahead(left, FLOAT_BLOCK_BYTES);
+    prefetch_ahead(right, FLOAT_BLOCK_BYTES);
+    FOR_EACH_LANE(i) bits |= left[i] ^ right[i];
+    return !bits;
+}
+
+/* Return false, and copy nothing, unless both blocks are skippable. */
+INLINE bool copy_block(Vector target, Vector source, ptrdiff_t block) {
+    if (!is_skippable(target, block) || !is_skippable(source, block)) return false;
+    prefetch_ahead(get_block(target, block), FLOAT_BLOCK_BYTES);
+    if (target.data != source.data) {
+        prefetch_ahead(get_block(source, block), FLOAT_BLOCK_BYTES);
+        memcpy(get_block(target, block), get_block(source, block), FLOAT_BLOCK_BYTES);
+    }
+    return true;
+}
+
 /* Values beyond the end of `source` are zero. */
 INLINE void load_block(double *restrict values, Vector source, ptrdiff_t block) {
     ptrdiff_t count = source.size - block * BLOCK_SIZE;
-    const char *data = source.data + block * BLOCK_SIZE * source.item_bytes;
+    const char *data = get_block(source, block);
     char padded[BLOCK_SIZE * sizeof(double)];
     if (count < BLOCK_SIZE) {
         memset(padded, 0, sizeof padded);
@@ -67,7 +114,7 @@ INLINE void load_block(double *restrict values, Vector source, ptrdiff_t block) 
         data = padded;
     }
     if (source.item_bytes == sizeof(float)) {
-        prefetch_ahead(data, BLOCK_SIZE * sizeof(float));
+        prefetch_ahead(data, FLOAT_BLOCK_BYTES);
         FOR_EACH_LANE(i) values[i] = ((const UnalignedFloat *)data)[i];
     } else {
         FOR_EACH_LANE(i) values[i] = ((const UnalignedDouble *)data)[i];
@@ -77,10 +124,11 @@ INLINE void load_block(double *restrict values, Vector source, ptrdiff_t block) 
 /* Values beyond the end of `target` are dropped. */
 INLINE void store_block(Vector target, ptrdiff_t block, const double *restrict values) {
     ptrdiff_t count = target.size - block * BLOCK_SIZE;
-    char *destination = target.data + block * BLOCK_SIZE * target.item_bytes;
+    char *destination = get_block(target, block);
     char padded[BLOCK_SIZE * sizeof(double)];
     char *data = count < BLOCK_SIZE ? padded : destination;
     if (target.item_bytes == sizeof(float)) {
+        prefetch_ahead(destination, FLOAT_BLOCK_BYTES);
         FOR_EACH_LANE(i) ((UnalignedFloat *)data)[i] = (float)values[i];
     } else {
         FOR_EACH_LANE(i) ((UnalignedDouble *)data)[i] = values[i];

@@ -10,6 +10,11 @@ KERNEL void encode_delta(uint8_t *delta, Vector output, Vector target, Vector ba
     for (ptrdiff_t block = 0; block < count_blocks(output.size); block++) {
         double differences[BLOCK_SIZE], values[BLOCK_SIZE];
         uint8_t *encoded = delta + block * (1 + BLOCK_SIZE);
+        prefetch_ahead(encoded, 2 * BLOCK_SIZE);
+        if (is_equal_block(target, base, block) && copy_block(output, base, block)) {
+            memset(encoded, 0, 1 + BLOCK_SIZE);
+            continue;
+        }
         load_block(differences, target, block);
         load_block(values, base, block);
         FOR_EACH_LANE(i) differences[i] -= values[i];
@@ -28,8 +33,9 @@ KERNEL void encode_delta(uint8_t *delta, Vector output, Vector target, Vector ba
 KERNEL void apply_delta(Vector values, const uint8_t *delta) {
     for (ptrdiff_t block = 0; block < count_blocks(values.size); block++) {
         double sums[BLOCK_SIZE];
-        load_block(sums, values, block);
         const uint8_t *encoded = delta + block * (1 + BLOCK_SIZE);
+        if (is_zero(encoded + 1, BLOCK_SIZE)) continue;
+        load_block(sums, values, block);
         double step = get_power_of_two(encoded[0] - EXPONENT_BIAS);
         /* Subtraction preserves a negative zero. */
         FOR_EACH_LANE(i) sums[i] -= step * (double)-(int32_t)(int8_t)encoded[1 + i];

@@ -7,6 +7,7 @@
 #include "rows.h"
 #include "shares.h"
 #include "vectors.h"
+#include "zeros.h"
 
 #define MAX_BUFFER_COUNT 6
 /* Below this size, taking the GIL back from a busy thread would cost more than the kernel. */
@@ -140,6 +141,12 @@ BIND(summarize_vector, "ffn") {
     );
 }
 
+BIND(measure_magnitude, "f") {
+    double magnitude;
+    RUN(vectors[0].size, magnitude = measure_magnitude(vectors[0]));
+    return PyFloat_FromDouble(magnitude);
+}
+
 BIND(add_difference, "Ffffn") {
     Py_ssize_t size = vectors[0].size;
     REQUIRE(vectors[1].size == size && vectors[2].size == size && vectors[3].size == size);
@@ -176,6 +183,39 @@ BIND(decode_residues, "FBbf") {
     REQUIRE(distances.size == count_groups(own.size));
     RUN(own.size,
         decode_residues(output, (uint8_t *)distances.data, (uint8_t *)residues.data, own));
+    Py_RETURN_NONE;
+}
+
+BIND(mark_words, "Bbn") {
+    Vector bitmap = vectors[0], data = vectors[1];
+    Py_ssize_t count;
+    REQUIRE(data.size == bitmap.size * LINE_BYTES);
+    RUN(data.size, count = mark_words(bitmap, (UnalignedInt64 *)data.data, numbers[0]));
+    return PyLong_FromSsize_t(count);
+}
+
+static bool is_packed_size(Vector packed, Vector data, Vector bitmap) {
+    return data.size == bitmap.size * LINE_BYTES && packed.size == 8 * count_marks(bitmap);
+}
+
+BIND(gather_words, "Bbb") {
+    Vector packed = vectors[0], data = vectors[1], bitmap = vectors[2];
+    REQUIRE(is_packed_size(packed, data, bitmap));
+    RUN(data.size, gather_words((void *)packed.data, (void *)data.data, bitmap));
+    Py_RETURN_NONE;
+}
+
+BIND(scatter_words, "Bbb") {
+    Vector data = vectors[0], packed = vectors[1], bitmap = vectors[2];
+    REQUIRE(is_packed_size(packed, data, bitmap));
+    RUN(data.size, scatter_words((void *)data.data, (void *)packed.data, bitmap));
+    Py_RETURN_NONE;
+}
+
+BIND(mark_rows, "Bf") {
+    Vector flags = vectors[0], values = vectors[1];
+    REQUIRE(flags.size > 0 && values.size % flags.size == 0);
+    RUN(values.size, mark_rows(flags, values));
     Py_RETURN_NONE;
 }
 
@@ -219,7 +259,12 @@ static PyMethodDef methods[] = {
     METHOD(encode_residues),
     METHOD(encode_share),
     METHOD(gather_rows),
+    METHOD(gather_words),
+    METHOD(mark_rows),
+    METHOD(mark_words),
+    METHOD(measure_magnitude),
     METHOD(merge_routine_rows),
+    METHOD(scatter_words),
     METHOD(sketch_share),
     METHOD(sketch_vector),
     METHOD(summarize_vector),

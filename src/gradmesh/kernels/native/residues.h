@@ -36,6 +36,12 @@ KERNEL void encode_residues(uint8_t *output, Vector model, const uint8_t *reques
         for (ptrdiff_t block = first; block < end; block++) {
             double values[BLOCK_SIZE];
             uint32_t cells[BLOCK_SIZE];
+            uint8_t *encoded = output + group_count + block * RESIDUE_BLOCK_BYTES;
+            prefetch_ahead(encoded, 2 * BLOCK_SIZE);
+            if (is_zero_block(model, block)) {
+                memset(encoded, 0, RESIDUE_BLOCK_BYTES);
+                continue;
+            }
             load_block(values, model, block);
             double magnitude = find_magnitude(values);
             int finest_exponent = get_exponent(magnitude) - precision_bits;
@@ -48,7 +54,6 @@ KERNEL void encode_residues(uint8_t *output, Vector model, const uint8_t *reques
             int whole_exponent = MAX(get_exponent(magnitude * (1.0 / INT8_MAX)), -EXPONENT_BIAS);
             int block_exponent = MIN(exponent, whole_exponent);
             double factor = get_power_of_two(-block_exponent);
-            uint8_t *encoded = output + group_count + block * RESIDUE_BLOCK_BYTES;
             FOR_EACH_LANE(i) cells[i] = round_to_integer(values[i] * factor);
             FOR_EACH_LANE(i) encoded[i] = cells[i];
             *(UnalignedInt16 *)(encoded + HASH_OFFSET) = hash_cells(cells, multipliers);
@@ -105,6 +110,8 @@ KERNEL void decode_residues(Vector output, uint8_t *distances, const uint8_t *in
         const uint8_t *encoded = input + group_count + block * RESIDUE_BLOCK_BYTES;
         int exponent = input[group] - EXPONENT_BIAS;
         double values[BLOCK_SIZE];
+        bool is_zero_input = is_zero(encoded, BLOCK_SIZE) && is_zero(encoded + 3, BLOCK_SIZE);
+        if (is_zero_input && is_zero_block(own, block) && copy_block(output, own, block)) continue;
         load_block(values, own, block);
         int distance = encoded[EXPONENT_OFFSET] < input[group]
                            ? decode_whole_block(values, encoded, exponent)

@@ -20,12 +20,22 @@ INLINE ptrdiff_t count_share_bytes(ptrdiff_t block_count, int mantissa_bits) {
     return 1 + block_count * (1 + BLOCK_SIZE * mantissa_bits / 8);
 }
 
+INLINE bool is_zero_share_block(Share share, ptrdiff_t block) {
+    return share.data[0] == 8 && share.data[1 + block] == 0 &&
+           is_zero(share.data + 1 + share.block_count + block * BLOCK_SIZE, BLOCK_SIZE);
+}
+
+INLINE bool is_zero_fixed_block(Vector fixed, ptrdiff_t block) {
+    return is_zero(get_block(fixed, block), BLOCK_SIZE * sizeof(int64_t));
+}
+
 /* Return whether the block's values are within MAX_SHARE_BITS. */
 INLINE bool decode_block(uint64_t *restrict values, Share share, ptrdiff_t block) {
     int mantissa_bits = share.data[0], exponent = share.data[1 + block];
     const void *data = share.data + 1 + share.block_count + block * BLOCK_SIZE * mantissa_bits / 8;
     int shift = exponent % 64, magnitude_bits = mantissa_bits - 1;
     if (mantissa_bits == 8) {
+        prefetch_ahead(data, BLOCK_SIZE);
         FOR_EACH_LANE(i) values[i] = (uint64_t)((const int8_t *)data)[i] << shift;
     } else if (mantissa_bits == 16) {
         FOR_EACH_LANE(i) values[i] = (uint64_t)((const UnalignedInt16 *)data)[i] << shift;
@@ -57,6 +67,14 @@ KERNEL void encode_share(uint8_t *share, Vector values, Vector balance, double s
     share[0] = bits;
     for (ptrdiff_t block = 0; block < block_count; block++) {
         double sums[BLOCK_SIZE];
+        void *data = share + 1 + block_count + block * BLOCK_SIZE * bits / 8;
+        prefetch_ahead(data, BLOCK_SIZE);
+        if (bits == 8 && is_zero_block(values, block) &&
+            (!balance.data || is_zero_fixed_block(balance, block))) {
+            share[1 + block] = 0;
+            memset(data, 0, BLOCK_SIZE);
+            continue;
+        }
         load_block(sums, values, block);
         if (balance.data) {
             const UnalignedInt64 *fixed = get_fixed_block(balance, block);
@@ -70,7 +88,6 @@ KERNEL void encode_share(uint8_t *share, Vector values, Vector balance, double s
         }
         int exponent = MAX(get_exponent(magnitude * exponent_scale), 0);
         double factor = get_power_of_two(FIXED_POINT_BITS - exponent);
-        void *data = share + 1 + block_count + block * BLOCK_SIZE * bits / 8;
         share[1 + block] = exponent;
         if (bits == 8) {
             FOR_EACH_LANE(i) ((int8_t *)data)[i] = round_to_integer(sums[i] * factor);
@@ -87,6 +104,7 @@ KERNEL uint64_t add_share(Vector balance, Share share) {
     uint64_t used_bits[BLOCK_SIZE] = {0}, bound = 0;
     for (ptrdiff_t block = 0; block < share.block_count; block++) {
         uint64_t values[BLOCK_SIZE];
+        if (is_zero_share_block(share, block) && is_zero_fixed_block(balance, block)) continue;
         UnalignedInt64 *fixed = get_fixed_block(balance, block);
         decode_block(values, share, block);
         FOR_EACH_LANE(i) {
@@ -107,6 +125,9 @@ KERNEL bool compute_sketch(
     bool is_in_range = true;
     for (ptrdiff_t block = 0; block < share.block_count; block++) {
         uint64_t values[BLOCK_SIZE];
+        if (share.data ? is_zero_share_block(share, block) : is_zero_fixed_block(fixed, block)) {
+            continue;
+        }
         if (share.data) {
             is_in_range &= decode_block(values, share, block);
         } else {
@@ -130,6 +151,11 @@ KERNEL bool compute_sketch(
 KERNEL void convert_balance(Vector output, Vector balance, Vector gradient, double shrinkage) {
     double unit = get_power_of_two(-FIXED_POINT_BITS);
     for (ptrdiff_t block = 0; block < count_blocks(output.size); block++) {
+        if (shrinkage == 0 && is_skippable(output, block) && is_zero_fixed_block(balance, block)) {
+            prefetch_ahead(get_block(output, block), FLOAT_BLOCK_BYTES);
+            memset(get_block(output, block), 0, FLOAT_BLOCK_BYTES);
+            continue;
+        }
         double values[BLOCK_SIZE], gradients[BLOCK_SIZE];
         const UnalignedInt64 *fixed = get_fixed_block(balance, block);
         FOR_EACH_LANE(i) values[i] = (double)fixed[i] * unit;

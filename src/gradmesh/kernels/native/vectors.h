@@ -16,6 +16,9 @@ KERNEL void summarize_vector(
     double squares[BLOCK_SIZE] = {0}, signed_sums[BLOCK_SIZE] = {0};
     int64_t magnitudes[BLOCK_SIZE] = {0};
     for (ptrdiff_t block = 0; block < count_blocks(values.size); block++) {
+        if (is_zero_block(values, block) && (!reference.data || is_zero_block(reference, block))) {
+            continue;
+        }
         double differences[BLOCK_SIZE], references[BLOCK_SIZE], sign = get_block_sign(block);
         load_block(differences, values, block);
         if (reference.data) {
@@ -36,11 +39,31 @@ KERNEL void summarize_vector(
     summary->magnitude = find_magnitude(squares);
 }
 
+/* The largest absolute value, or any NaN. It converts nothing, and runs at the memory's speed. */
+KERNEL double measure_magnitude(Vector values) {
+    uint32_t float_bits[BLOCK_SIZE] = {0};
+    double magnitudes[BLOCK_SIZE];
+    int64_t largest = 0;
+    for (ptrdiff_t block = 0; block < count_blocks(values.size); block++) {
+        if (is_skippable(values, block)) {
+            const UnalignedUint32 *bits = (void *)get_block(values, block);
+            prefetch_ahead(bits, FLOAT_BLOCK_BYTES);
+            FOR_EACH_LANE(i) float_bits[i] = MAX(float_bits[i], bits[i] & INT32_MAX);
+        } else {
+            load_block(magnitudes, values, block);
+            largest = MAX(largest, get_bits(find_magnitude(magnitudes)));
+        }
+    }
+    load_block(magnitudes, (Vector){(char *)float_bits, BLOCK_SIZE, sizeof(float)}, 0);
+    return from_bits(MAX(largest, get_bits(find_magnitude(magnitudes))));
+}
+
 /* Store `start + weight * (target - origin)`. `output` may be any of the inputs. */
 KERNEL void add_difference(
     Vector output, Vector start, Vector target, Vector origin, double weight
 ) {
     for (ptrdiff_t block = 0; block < count_blocks(output.size); block++) {
+        if (is_equal_block(target, origin, block) && copy_block(output, start, block)) continue;
         double values[BLOCK_SIZE], targets[BLOCK_SIZE], origins[BLOCK_SIZE];
         load_block(values, start, block);
         load_block(targets, target, block);

@@ -1,0 +1,40 @@
+"""Finds and removes the zeros of sparse data, such as the untouched rows of an embedding table.
+
+Encoding: a bit for each 8-byte word, which is set if the word is nonzero, then those words.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.buffers import allocate_bytes
+from gradmesh.kernels import _native
+
+WORD_BYTES = 8
+# The bytes that one byte of the bitmap describes.
+LINE_BYTES = 64
+
+
+def pack_words(data: Buffer, max_density: float) -> tuple[Buffer, Buffer] | None:
+    """Return the bitmap and the nonzero words, or None if their fraction exceeds `max_density`.
+
+    The length of `data` must be a multiple of `LINE_BYTES`.
+    """
+    bitmap = allocate_bytes(len(data) // LINE_BYTES)
+    max_count = int(max_density * len(data) / WORD_BYTES)
+    count = _native.mark_words(bitmap, data, max_count)
+    if count > max_count:
+        return None
+    words = allocate_bytes(count * WORD_BYTES)
+    _native.gather_words(words, data, bitmap)
+    return bitmap, words
+
+
+def unpack_words(output: memoryview, bitmap: Buffer, words: Buffer) -> None:
+    """Raise ValueError if the three lengths do not match `bitmap`."""
+    _native.scatter_words(output, words, bitmap)
+
+
+def mark_nonzero_rows(flags: NDArray[np.bool_], values: FloatVector) -> None:
+    """Set the flag of each of the `len(flags)` rows of `values` that has a nonzero bit."""
+    _native.mark_rows(flags, values)

@@ -1,0 +1,98 @@
+"""Restricts the optimizer step of an embedding table to the rows that it can change.
+
+Without weight decay, Adam and SGD leave a row unchanged while its gradient and its state are zero.
+They are also elementwise, so a step on the other rows alone gives the result of a dense step.
+"""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.optim import SGD, Adam, AdamW, Optimizer
+
+from gradmesh.kernels.zeros import mark_nonzero_rows
+from gradmesh.pytorch.flat_module import create_tensor
+
+# Above this fraction of the rows, gathering and scattering cost more than a dense step.
+_MAX_ACTIVE_FRACTION = 0.25
+
+
+class ActiveRows:
+    """The rows of one table that have had a gradient or a correction."""
+
+    def __init__(self, table: Tensor, optimizers: Sequence[Optimizer]) -> None:
+        self._table = table
+        self._optimizers = optimizers
+        self._is_active = np.zeros(len(table), np.bool_)
+        self.mark_state()
+
+    def mark_state(self) -> None:
+        """Include the rows that have optimizer state, after it was loaded."""
+        if self._table.is_cpu:
+            self._mark_rows(*(state[key] for state, key in self._find_state()))
+
+    @contextmanager
+    def select_rows(self, gradient: Tensor, correction: Tensor) -> Iterator[tuple[Tensor, Tensor]]:
+        """Reduce the table and its optimizer state to the active rows, until the block ends.
+
+        Yields the corrected gradient and the correction of those rows.
+        """
+        table = self._table
+        if (indexes := self._find_indexes(gradient, correction)) is None:
+            direction = create_tensor(table.shape, table.device)
+            yield torch.add(gradient, correction, out=direction), correction
+            return
+        values, correction = table.data, _gather_rows(correction, indexes)
+        tensors = {(id(state), key): state[key] for state, key in self._find_state()}
+        for state, key in self._find_state():
+            state[key] = _gather_rows(state[key], indexes)
+        table.data = _gather_rows(values, indexes)
+        try:
+            yield _gather_rows(gradient, indexes).add_(correction), correction
+        finally:
+            for state, key in self._find_state():
+                # The optimizer creates its state in the first step.
+                if (tensor := tensors.get((id(state), key))) is None:
+                    tensor = torch.from_numpy(np.zeros(values.shape, np.float32))
+                state[key] = tensor.index_copy_(0, indexes, state[key])
+            table.data = values.index_copy_(0, indexes, table.data)
+
+    def _find_indexes(self, gradient: Tensor, correction: Tensor) -> Tensor | None:
+        """Return the active rows, or None if the step must be dense."""
+        if not self._table.is_cpu or not self._is_step_elementwise():
+            # A dense step may leave state in any row.
+            self._is_active[:] = True
+        max_count = _MAX_ACTIVE_FRACTION * len(self._is_active)
+        if np.count_nonzero(self._is_active) <= max_count:
+            self._mark_rows(gradient, correction)
+        is_sparse = 0 < np.count_nonzero(self._is_active) <= max_count
+        return torch.from_numpy(np.flatnonzero(self._is_active)) if is_sparse else None
+
+    def _is_step_elementwise(self) -> bool:
+        return all(
+            type(optimizer) in (Adam, AdamW, SGD) and not group["weight_decay"]
+            for optimizer in self._optimizers
+            for group in optimizer.param_groups
+            if any(parameter is self._table for parameter in group["params"])
+        )
+
+    def _mark_rows(self, *tensors: Tensor) -> None:
+        for tensor in tensors:
+            mark_nonzero_rows(self._is_active, tensor.to_dense().reshape(-1).numpy())
+
+    def _find_state(self) -> list[tuple[dict[str, Tensor], str]]:
+        """Return the dictionary and the key of each optimizer tensor with a value for each row."""
+        states = (optimizer.state.get(self._table, {}) for optimizer in self._optimizers)
+        return [
+            (state, key)
+            for state in states
+            for key, value in state.items()
+            if isinstance(value, Tensor) and value.shape == self._table.shape
+        ]
+
+
+def _gather_rows(tensor: Tensor, indexes: Tensor) -> Tensor:
+    rows = create_tensor((len(indexes), *tensor.shape[1:]), tensor.device)
+    return torch.index_select(tensor, 0, indexes, out=rows)

@@ -1,0 +1,53 @@
+"""The removal of zeros from messages and log records."""
+
+import numpy as np
+import pytest
+
+from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks
+from gradmesh.kernels.zeros import mark_nonzero_rows
+from gradmesh.packing import UnpackedRecords, pack_payload, unpack_payload
+
+
+def create_buffer(density, length=MIN_CHUNK_BYTES + 37):
+    rng = np.random.default_rng(0)
+    is_nonzero = (rng.random(length // 32 + 1) < density).repeat(32)[:length]
+    return (rng.integers(0, 256, length, np.uint8) * is_nonzero).tobytes()
+
+
+@pytest.mark.parametrize("density", [0, 0.1, 0.45])
+def test_sparse_buffers_shrink_and_are_restored(density):
+    sparse, dense = create_buffer(density), create_buffer(1)
+    payload = Chunks([b"head", sparse, b"", dense, sparse[:MIN_CHUNK_BYTES], b"tail"])
+    packed = bytes(pack_payload(payload))
+    assert len(packed) < len(dense) + 2 * len(sparse) * (density + 0.03)
+    assert unpack_payload(packed, len(payload)) == bytes(payload)
+    records = UnpackedRecords([b"\x90", packed])
+    assert list(records) == [b"\x90", bytes(payload)]
+    assert list(records[1:]) == [bytes(payload)]
+
+
+@pytest.mark.parametrize("payload", [bytes(99), Chunks([b"head", create_buffer(0.6)])])
+def test_small_and_dense_payloads_are_not_copied(payload):
+    assert pack_payload(payload) is payload
+
+
+def test_malformed_payloads_are_refused():
+    buffer = create_buffer(0.1)
+    packed = bytes(pack_payload(Chunks([buffer])))
+    with pytest.raises(ValueError, match="above"):
+        unpack_payload(packed, len(buffer) - 1)
+    damaged = [packed[:length] for length in (8, 16, 31, 32, 9999, len(packed) - 1)]
+    damaged += (packed + b"\0", packed + packed[-53:])
+    # The total length, the two lengths of the first section, and the start of its bitmap.
+    damaged += (packed[:i] + bytes([packed[i] ^ 1]) + packed[i + 1 :] for i in range(8, 40))
+    for payload in damaged:
+        with pytest.raises(ValueError, match=r"packed|expected"):
+            unpack_payload(payload, 2**24)
+
+
+@pytest.mark.parametrize("row_size", [1, 3, 32, 100])
+def test_nonzero_rows_are_added_to_the_flags(row_size):
+    values, flags = np.zeros((6, row_size), np.float32), np.arange(6) == 0
+    values[2, -1], values[4, 0], values[5, row_size // 2] = 1e-45, np.nan, -0.0
+    mark_nonzero_rows(flags, values.ravel())
+    assert np.flatnonzero(flags).tolist() == [0, 2, 4, 5]
