@@ -27,6 +27,7 @@ from gradmesh.transport.endpoint import Endpoint
 SO_MAX_PACING_RATE = 47
 # Only a reply with a model is this long.
 MIN_MODEL_BYTES = 30_000
+SLOW_SPEED = 1 / 3
 
 
 class VectorTrainer:
@@ -76,8 +77,8 @@ class IdleSolver:
 class Probe(Observer):
     """Appends a line to a file after each `period` rounds. Times are on the monotonic clock."""
 
-    def __init__(self, path, period):
-        self._path, self._period = path, period
+    def __init__(self, path, period, speed):
+        self._path, self._period, self._speed = path, period, speed
         self._totals = defaultdict(float)
         self._round_ended_at = None
         self.solver = None
@@ -111,6 +112,8 @@ class Probe(Observer):
             with self._path.open("a") as file:
                 print(json.dumps(totals), file=file)
         result = self.solver.run_steps(task)
+        if self._speed < 1:
+            time.sleep((time.monotonic() - started_at) * (1 / self._speed - 1))
         self._round_ended_at = time.monotonic()
         totals["round_count"] += 1
         totals["step_count"] += result.step_count
@@ -185,13 +188,17 @@ def describe_vector_model(parameter_count):
     )
 
 
-def run_job(job_path, *, link_mbit=None, kill_round=None, period=1):
+def run_job(job_path, *, link_mbit=None, kill_round=None, period=1, slow_indexes=()):
     """Return the run, each worker's samples, and the time of the kill."""
     directory = job_path.parent
     run = RunDirectory(directory / "run")
     processes = WorkerProcesses(
         run,
-        lambda index: Probe(directory / f"probe-{index:04}.jsonl", period),
+        lambda index: Probe(
+            directory / f"probe-{index:04}.jsonl",
+            period,
+            SLOW_SPEED if index in slow_indexes else 1,
+        ),
         create_driver_type(link_mbit),
     )
     listener = KillListener(processes, kill_round)

@@ -2,6 +2,7 @@
 
 python benchmarks/large_model.py                     # sleeping solver: the exchange alone
 python benchmarks/large_model.py --pytorch --kill    # examples/fraud_model.py, and a SIGKILL
+python benchmarks/large_model.py --pytorch --workers 10 --slow-workers 1    # compare with 0
 """
 
 import argparse
@@ -19,6 +20,8 @@ from gradmesh.runtime.states import read_member_states
 
 EXAMPLE = Path(__file__).parents[1] / "examples" / "fraud_model.py"
 WARM_UP_ROUNDS = 4
+# The rounds that end within this time of a SIGKILL are reported separately.
+KILL_WINDOW_SECONDS = 10
 
 
 def parse_arguments():
@@ -31,6 +34,7 @@ def parse_arguments():
     parser.add_argument("--local-steps", type=int, help="default: chosen by each worker")
     parser.add_argument("--link-mbit", type=float, help="default: loopback speed")
     parser.add_argument("--kill", action="store_true", help="kill worker 0 at 3/4 of the job")
+    parser.add_argument("--slow-workers", type=int, default=0, help="at a third of the speed")
     parser.add_argument("--exact", action="store_true", help="do not compress pulls and commits")
     return parser.parse_args()
 
@@ -51,6 +55,17 @@ def write_job(directory, arguments):
     return job_path
 
 
+def print_durations(label, samples, start=-np.inf, end=np.inf):
+    """Describe the rounds that ended between the times `start` and `end`."""
+    times = [np.array([row["time"] for row in rows]) for rows in samples]
+    durations = np.concatenate([np.diff(t)[(t[1:] >= start) & (t[1:] <= end)] for t in times])
+    median, percentile, slowest = np.percentile(durations, [50, 99, 100])
+    print(
+        f"{len(durations)} {label}: median {median:.2f} s, 99th percentile {percentile:.2f} s, "
+        f"slowest {slowest:.2f} s"
+    )
+
+
 def print_rounds(samples, killed_at):
     peak_bytes = max(row["peak_bytes"] for rows in samples for row in rows)
     if killed_at:
@@ -60,7 +75,6 @@ def print_rounds(samples, killed_at):
     samples = [rows[WARM_UP_ROUNDS:] for rows in samples]
     totals = {key: sum_increase(samples, key) for key in samples[0][-1]}
     round_count = totals["round_count"]
-    durations = np.concatenate([np.diff([row["time"] for row in rows]) for rows in samples])
     overhead = (totals["cpu_seconds"] - totals["compute_cpu_seconds"]) / round_count
     exchange_seconds = totals["exchange_seconds"] / totals["pull_count"]
     print(f"sent: {totals['sent_bytes'] / round_count / 1e6:.1f} MB a round")
@@ -68,7 +82,10 @@ def print_rounds(samples, killed_at):
     print(f"peak resident: {peak_bytes / 2**30:.2f} GiB")
     print(f"local steps: {totals['step_count'] / round_count:.1f} a round")
     print(f"pulls: {totals['pull_count'] / round_count:.2f} a round")
-    print(f"round: median {np.median(durations):.2f} s, slowest {durations.max():.2f} s")
+    print(f"throughput: {totals['step_count'] / totals['time']:.2f} steps a second")
+    print_durations("rounds", samples)
+    if killed_at:
+        print_durations("rounds after SIGKILL", samples, killed_at, killed_at + KILL_WINDOW_SECONDS)
     print(f"computing: {totals['compute_seconds'] / totals['time']:.1%} of the time")
     print(
         f"pause between rounds: {(totals['time'] - totals['compute_seconds']) / round_count:.3f} s"
@@ -80,15 +97,18 @@ def print_rounds(samples, killed_at):
 def main():
     arguments = parse_arguments()
     VectorTrainer.step_seconds = arguments.step_seconds
+    # The last workers are slow, and the figures describe the others.
+    fast_count = arguments.workers - arguments.slow_workers
     with tempfile.TemporaryDirectory() as directory:
         run, samples, killed_at = run_job(
             write_job(directory, arguments),
             link_mbit=arguments.link_mbit,
             kill_round=arguments.rounds * 3 // 4 if arguments.kill else None,
+            slow_indexes=range(fast_count, arguments.workers),
         )
         last_round_at = max(rows[-1]["time"] for rows in samples)
         print(f"last round, consensus and exit: {time.monotonic() - last_round_at:.1f} s")
-        print_rounds(samples, killed_at)
+        print_rounds(samples[:fast_count], killed_at)
         kit = load_kit(run.kits_directory)
         states, indexes = read_member_states(run, kit)
         report = create_report(kit.manifest, states, indexes)

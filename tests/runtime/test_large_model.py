@@ -1,15 +1,18 @@
-"""A 40-million-parameter job on real processes, whose link is cut in the middle of a push."""
+"""Large models on real processes."""
 
 import shutil
 import socket
 import threading
 from contextlib import suppress
 
+import pytest
+
 from gradmesh.audit.offline import audit_states
 from gradmesh.runtime.provision import provision_job
 from gradmesh.runtime.states import read_state
 from gradmesh.runtime.topology import parse_address
-from tests.runtime.workspace import ENDLESS_ROUNDS, wait_until
+from gradmesh.storage.segments import FILE_NAMES
+from tests.runtime.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
 
 # A share has one byte for each parameter.
 SHARE_BYTES = 40_000_000
@@ -86,3 +89,22 @@ def test_a_push_of_40_million_parameters_is_applied_once_after_a_cut(workspace):
     assert states[1].ledger.accounts.outbound[0].sequence >= 1
     audit = audit_states(states, [0, 1])
     assert (audit.passed, audit.relative_error, audit.generation) == (True, 0, 0)
+
+
+def test_a_sparse_model_has_a_short_log_that_resumes_and_exports(workspace):
+    job_path = workspace.create_weight_job([2, 2], tables="local_steps = 1\n")
+    job_path.write_text(job_path.read_text().replace("MeanTrainer", "SparseTrainer"))
+    workspace.set_step_seconds(HOLD_SECONDS)
+    process = workspace.start(*TRAIN)
+    workspace.wait_for_round(5)
+    workspace.kill_everything()
+    process.wait()
+    workspace.set_step_seconds(0)
+    workspace.run(*TRAIN)
+
+    assert workspace.read_weights()[:3] == pytest.approx([0.5, 0.5, 0], abs=0.01)
+    assert workspace.run_json("audit", "run")["relative_error"] == 0
+    # An unpacked checkpoint has 13 bytes for each of the 2**21 parameters.
+    assert (
+        sum((workspace.path / "run/workers/0" / name).stat().st_size for name in FILE_NAMES) < 2**23
+    )

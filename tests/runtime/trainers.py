@@ -45,3 +45,15 @@ class LargeTrainer(MeanTrainer):
 
     def compute_gradient(self, parameters, batch):
         return 1.0, parameters - np.float32(1 + batch.numeric[0].argmax())
+
+
+class SparseTrainer(MeanTrainer):
+    """As `MeanTrainer`, with zeros appended up to 2 million parameters."""
+
+    def __init__(self, config, encoding):
+        self.layout = ParameterLayout([TensorSpec("mean", (2**21,))])
+
+    def compute_gradient(self, parameters, batch):
+        count, gradient = batch.numeric.shape[1], np.zeros_like(parameters)
+        loss, gradient[:count] = super().compute_gradient(parameters[:count], batch)
+        return loss, gradient
