@@ -104,7 +104,7 @@ def test_a_sparse_model_has_a_short_log_that_resumes_and_exports(workspace):
 
     assert workspace.read_weights()[:3] == pytest.approx([0.5, 0.5, 0], abs=0.01)
     assert workspace.run_json("audit", "run")["relative_error"] == 0
-    # An unpacked checkpoint has 13 bytes for each of the 2**21 parameters.
+    # An unpacked checkpoint has 13 bytes for each of the 2**20 parameters.
     assert (
-        sum((workspace.path / "run/workers/0" / name).stat().st_size for name in FILE_NAMES) < 2**23
+        sum((workspace.path / "run/workers/0" / name).stat().st_size for name in FILE_NAMES) < 2**22
     )

@@ -48,10 +48,10 @@ class LargeTrainer(MeanTrainer):
 
 
 class SparseTrainer(MeanTrainer):
-    """As `MeanTrainer`, with zeros appended up to 2 million parameters."""
+    """As `MeanTrainer`, with zeros appended up to 2**20 parameters."""
 
     def __init__(self, config, encoding):
-        self.layout = ParameterLayout([TensorSpec("mean", (2**21,))])
+        self.layout = ParameterLayout([TensorSpec("mean", (2**20,))])
 
     def compute_gradient(self, parameters, batch):
         count, gradient = batch.numeric.shape[1], np.zeros_like(parameters)
