@@ -7,6 +7,9 @@ counted, closed or diagnosed. journal/transport.md compares the two.
 import ssl
 
 _RECORD_BYTES = 16384
+# A `MemoryBIO` never shrinks, so each gets about one record at a time. This leaves room for the
+# header, the content type and the authentication tag.
+_SEALED_RECORD_BYTES = _RECORD_BYTES + 22
 
 
 class TlsStream:
@@ -16,29 +19,44 @@ class TlsStream:
         self.peer_certificate_pem: bytes | None = None
         self._input = ssl.MemoryBIO()
         self._output = ssl.MemoryBIO()
+        self._sealed_records: list[bytes] = []
         is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
         self._session = context.wrap_bio(self._input, self._output, server_side=is_server)
 
     def decrypt(self, ciphertext: bytes) -> list[bytes]:
         """Advance the handshake, and return the plaintext of the records that are complete."""
-        self._input.write(ciphertext)
         records = []
-        try:
-            if self.peer_certificate_pem is None:
-                self._session.do_handshake()
-                certificate = self._session.getpeercert(binary_form=True) or b""
-                self.peer_certificate_pem = ssl.DER_cert_to_PEM_cert(certificate).encode()
-            while self._input.pending:
-                if not (record := self._session.read(_RECORD_BYTES)):
+        remaining, source = memoryview(ciphertext), self._input
+        while True:
+            if remaining and (size := _SEALED_RECORD_BYTES - source.pending) > 0:
+                source.write(remaining[:size])
+                remaining = remaining[size:]
+            try:
+                if self.peer_certificate_pem is None:
+                    self._complete_handshake()
+                elif record := self._session.read(_RECORD_BYTES):
+                    records.append(record)
+                else:
                     raise ssl.SSLZeroReturnError("The peer ended the TLS session.")
-                records.append(record)
-        except ssl.SSLWantReadError:
-            pass
-        return records
+            except ssl.SSLWantReadError:
+                pass
+            if not remaining and not source.pending:
+                return records
 
     def encrypt(self, plaintext: bytes | memoryview) -> None:
-        self._session.write(plaintext)
+        view = memoryview(plaintext)
+        for start in range(0, len(view), _RECORD_BYTES):
+            self._session.write(view[start : start + _RECORD_BYTES])
+            self._sealed_records.append(self._output.read())
 
     def read_output(self) -> bytes:
         """Return the ciphertext that is waiting to be sent."""
-        return self._output.read()
+        records, self._sealed_records = self._sealed_records, []
+        if self._output.pending:
+            records.append(self._output.read())
+        return b"".join(records)
+
+    def _complete_handshake(self) -> None:
+        self._session.do_handshake()
+        certificate = self._session.getpeercert(binary_form=True) or b""
+        self.peer_certificate_pem = ssl.DER_cert_to_PEM_cert(certificate).encode()
