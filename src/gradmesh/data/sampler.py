@@ -16,7 +16,7 @@ from concurrent.futures import CancelledError
 from functools import partial
 from pathlib import Path
 from shutil import rmtree
-from threading import Event
+from threading import Event, current_thread, main_thread
 from typing import NamedTuple
 
 import numpy as np
@@ -25,22 +25,24 @@ import xxhash
 from numpy.typing import NDArray
 
 from gradmesh.data.batch import Batch
+from gradmesh.data.children import run_in_children
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import translate_read_errors
 from gradmesh.data.prefetch import Prefetcher
 from gradmesh.data.reader import encode_file
 from gradmesh.data.row_cache import BLOCK_ROW_COUNT, CacheFile, Rows, pack_rows, unpack_rows
-from gradmesh.data.segments import StratifiedPartition, plan_segments
+from gradmesh.data.segments import RowGroup, StratifiedPartition, plan_segments
 from gradmesh.data.shards import list_files
 from gradmesh.errors import GradmeshError
 
 DEFAULT_MEMORY_BYTES = 64 << 20
 # A window from the cache is a fraction of the memory budget, which keeps its load time short.
 _WINDOWS_PER_BUDGET = 4
+_MAX_SMALL_SHARD_BYTES = 16 << 20
 _SEGMENT_STREAM, _WINDOW_STREAM, _ROW_STREAM = range(3)
 
 # Files with the row groups to read from each; None reads the whole file.
-_Sources = list[tuple[Path, list[int] | None]]
+_Sources = Sequence[tuple[Path, list[int] | None]]
 
 
 class _Segment(NamedTuple):
@@ -67,6 +69,8 @@ class ShardSampler:
         memory_bytes: The budget for encoded rows. The order of a larger shard depends on it.
         files: The files to read, instead of all that `path` has.
         cancellation: Once it is set, decoding raises `CancelledError`. `close` sets it.
+        may_fork: Decode a small shard in a child process, if this is the main thread. That saves
+            5 MiB for each process, and suits only a process without threads of a user's program.
     """
 
     def __init__(
@@ -80,6 +84,7 @@ class ShardSampler:
         memory_bytes: int = DEFAULT_MEMORY_BYTES,
         files: Sequence[Path] | None = None,
         cancellation: Event | None = None,
+        may_fork: bool = False,
     ) -> None:
         self._path = path
         self._encoding = encoding
@@ -90,13 +95,19 @@ class ShardSampler:
         self._cache_directory = cache_directory
         self._max_row_count = max(memory_bytes // (4 * self._width), batch_size)
         files = list_files(path) if files is None else files
-        self._row_groups, self._segment_count = plan_segments(
-            files, encoding.label, self._max_row_count
-        )
         self._cancellation = cancellation or Event()
         self._all_rows: Rows | CacheFile | None = None
+        self._row_groups: list[RowGroup] = []
+        self._segment_count = 1
+        if may_fork and current_thread() is main_thread():
+            self._all_rows = self._load_rows_in_child(files)
+        if self._all_rows is None:
+            self._row_groups, self._segment_count = plan_segments(
+                files, encoding.label, self._max_row_count
+            )
         if self._segment_count == 1:
-            self._all_rows = self._load_rows([(file, None) for file in files])
+            if self._all_rows is None:
+                self._all_rows = self._load_rows([(file, None) for file in files])
             self.row_count = len(self._all_rows)
         else:
             self.row_count = sum(group.row_count for group in self._row_groups)
@@ -125,6 +136,23 @@ class ShardSampler:
 
     def _create_generator(self, stream: int, position: int) -> np.random.Generator:
         return np.random.default_rng([stream, *divmod(position, 2**32), self._seed])
+
+    def _load_rows_in_child(self, files: Sequence[Path]) -> Rows | None:
+        """Return None unless the shard is small, so that little is decoded twice."""
+
+        def read_rows() -> bytes:
+            sizes = itertools.accumulate(file.stat().st_size for file in files)
+            if any(size > _MAX_SMALL_SHARD_BYTES for size in sizes):
+                return b""
+            content, sources = bytearray(), [(file, None) for file in files]
+            for chunk in _read_sources(sources, self._encoding, self._cancellation):
+                content += chunk.tobytes()
+                if len(content) > 4 * self._width * self._max_row_count:
+                    return b""
+            return bytes(content)
+
+        (result,) = run_in_children([read_rows])
+        return np.frombuffer(result, np.int32).reshape(-1, self._width) if result else None
 
     def _load_window(self, position: int) -> _Window:
         positions, rows = self._segments.get_part(position)

@@ -1,13 +1,16 @@
 """Statistics that each site computes on its shard, and their merge into one encoding."""
 
+import os
 import re
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from gradmesh.data import keys
+from gradmesh.data.children import run_in_children
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.distribution import (
@@ -76,6 +79,25 @@ def compute_statistics(path: Path, config: DataConfig) -> ShardStatistics:
     return ShardStatistics(
         path=str(path), row_count=row_count, positive_count=positive_count, columns=columns
     )
+
+
+def compute_statistics_in_children(
+    paths: Sequence[Path], config: DataConfig
+) -> list[ShardStatistics]:
+    """As `compute_statistics` for each of `paths`, with one forked process for each core."""
+    count = min(len(paths), len(os.sched_getaffinity(0)))
+    groups = [paths[offset::count] for offset in range(count)]
+
+    def encode_group(group: Sequence[Path]) -> bytes:
+        return msgspec.msgpack.encode([compute_statistics(path, config) for path in group])
+
+    results = run_in_children([partial(encode_group, group) for group in groups])
+    computed: dict[Path, ShardStatistics] = {}
+    for group, result in zip(groups, results, strict=True):
+        if result:
+            decoded = msgspec.msgpack.decode(result, type=list[ShardStatistics])
+            computed.update(zip(group, decoded, strict=True))
+    return [computed.get(path) or compute_statistics(path, config) for path in paths]
 
 
 def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) -> FeatureEncoding:

@@ -15,7 +15,12 @@ from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
-from gradmesh.data.statistics import ShardStatistics, compute_statistics, merge_statistics
+from gradmesh.data.statistics import (
+    ShardStatistics,
+    compute_statistics,
+    compute_statistics_in_children,
+    merge_statistics,
+)
 from gradmesh.errors import InputError
 from gradmesh.job import Job, load_job
 from gradmesh.protocol.membership import Member, Membership, Site
@@ -45,7 +50,11 @@ class JobPlan:
 
 
 def check_job(
-    job_path: Path, statistics_directory: Path | None = None, *, needs_addresses: bool = False
+    job_path: Path,
+    statistics_directory: Path | None = None,
+    *,
+    needs_addresses: bool = False,
+    may_fork: bool = False,
 ) -> JobPlan:
     """Validate the topology, the model and every row, or raise InputError.
 
@@ -53,6 +62,7 @@ def check_job(
         statistics_directory: Holds one file from `write_statistics` for each worker. With it, no
             shard and no holdout is read.
         needs_addresses: Whether the workers run on the machines that `sites.addresses` names.
+        may_fork: Read the shards in child processes, on all cores.
     """
     job = load_job(job_path)
     allow_factory_import(job.model.factory, job_path.parent)
@@ -64,10 +74,12 @@ def check_job(
         else:
             paths = find_statistics_files(statistics_directory)
         sites, members = _check_topology(job, len(paths), needs_addresses=needs_addresses)
-        if statistics_directory is None:
-            shards = [compute_statistics(path, job.data) for path in paths]
-        else:
+        if statistics_directory is not None:
             shards = [read_statistics(path, job.data) for path in paths]
+        elif may_fork:
+            shards = compute_statistics_in_children(paths, job.data)
+        else:
+            shards = [compute_statistics(path, job.data) for path in paths]
         encoding = merge_statistics(shards, job.data)
         layout = _create_tested_trainer(job.model, encoding).layout
     manifest = Manifest(

@@ -22,8 +22,11 @@ from gradmesh.runtime.stop import send_signal, stop_processes
 from gradmesh.runtime.worker import limit_threads, run_worker
 from gradmesh.runtime.worker_loop import DriverFactory, ObserverFactory
 from gradmesh.storage.lock import DirectoryLockedError
+from gradmesh.transport.certificates import check_credentials
 
 _KILL_POLL_SECONDS = 0.002
+# NumPy and uvloop import these at their first use, which would be in every worker.
+_LAZY_MODULES = ("numpy.ma", "encodings.idna")
 
 
 class WorkerProcesses:
@@ -67,10 +70,15 @@ class WorkerProcesses:
     def _preload_modules(self) -> None:
         # A worker that fails to import the factory reports the error itself.
         with suppress(Exception):
-            factory = load_kit(self.run.kits_directory).manifest.job.model.factory
+            kit = load_kit(self.run.kits_directory)
+            # OpenSSL builds its algorithm tables at their first use.
+            check_credentials(kit.credentials)
+            factory = kit.manifest.job.model.factory
             allow_factory_import(factory, Path(self.run.read_record().job_directory))
             if factory is not None:
                 importlib.import_module(factory.partition(":")[0])
+        for name in _LAZY_MODULES:
+            importlib.import_module(name)
         limit_threads(1)
 
     def _run_worker(self, index: int) -> int:
@@ -88,6 +96,7 @@ class WorkerProcesses:
                 self.run.find_shard(index),
                 self.run.get_state_directory(index),
                 host=LocalHost(table, index),
+                may_fork=True,
                 create_observer=self._create_observer,
                 create_driver=self._create_driver,
             )

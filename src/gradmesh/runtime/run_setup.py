@@ -35,7 +35,7 @@ def open_run(job_path: Path, run: RunDirectory) -> Iterator[Job]:
     """Set the run up if necessary, and hold the launcher's lock on it."""
     job = load_job(job_path)
     # Bad input must leave no directory behind, so the check comes before the lock.
-    plan = None if run.is_set_up else check_job(job_path)
+    plan = None if run.is_set_up else check_job(job_path, may_fork=True)
     create_directory(run.path)
     try:
         lock = DirectoryLock(run.path)

@@ -1,7 +1,7 @@
 """A worker with the job's own model and shard, for `gradmesh worker` and the launcher."""
 
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
@@ -46,6 +46,7 @@ def run_worker(
     *,
     host: WorkerHost | None = None,
     thread_count: int = 1,
+    may_fork: bool = False,
     create_observer: ObserverFactory = create_null_observer,
     create_driver: DriverFactory = WorkerDriver,
 ) -> Publication | None:
@@ -53,6 +54,7 @@ def run_worker(
 
     Args:
         thread_count: The size of the BLAS and OpenMP thread pools.
+        may_fork: As for `ShardSampler`.
         create_observer: Called once, with the worker's index. `observe_write` and `observe_sync`
             may be called on another thread than the other methods.
 
@@ -65,7 +67,8 @@ def run_worker(
 
     @contextmanager
     def open_solver(step_index: int, event_log: EventLog) -> Iterator[LocalSolver]:
-        with closing(_open_shard(manifest, index, data_path, state_directory, event_log)) as shard:
+        create = partial(create_sampler, manifest, index, data_path, may_fork=may_fork)
+        with closing(_open_shard(manifest, create, data_path, state_directory, event_log)) as shard:
             # A shard that does not fit the encoding must fail before the worker joins.
             shard.read_batch(step_index)
             if isinstance(shard, GrowingShard):
@@ -126,9 +129,12 @@ def limit_threads(thread_count: int) -> None:
 
 
 def _open_shard(
-    manifest: Manifest, index: int, path: Path, state_directory: Path, event_log: EventLog
+    manifest: Manifest,
+    create: Callable[..., ShardSampler],
+    path: Path,
+    state_directory: Path,
+    event_log: EventLog,
 ) -> ShardSampler | GrowingShard:
-    create = partial(create_sampler, manifest, index, path)
     cache_directory = state_directory / _CACHE_DIRECTORY_NAME
     if not path.is_dir():
         return create(cache_directory)
