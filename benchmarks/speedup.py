@@ -25,7 +25,7 @@ from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.routing import Router
-from gradmesh.protocol.settings import NetworkConfig, ProtocolSettings
+from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.testing.faults import FaultPlan, Slow
 from gradmesh.testing.quadratic import QuadraticSolver, create_topology
 from gradmesh.testing.scenario import Scenario
@@ -54,7 +54,7 @@ BATCH_SIZE = 8
 LEARNING_RATES = (0.1, 0.2, 0.3, 0.45, 0.7)
 HUB_COUNT = 6
 # 3% of a run of the default length, as in the standard fault mix.
-HUB_NETWORK = NetworkConfig(reroute_rounds=12)
+HUB_ROUNDS = 12
 
 
 def create_scenario(topology, worker_count, rounds, dimension, create_worker_solver):
@@ -155,8 +155,27 @@ class ParallelSolver:
         return dataclasses.replace(results[0], model=model, gradient=gradient)
 
 
+@dataclasses.dataclass
+class HubTimer:
+    """The network's timer, which replaces the hubs for all workers at the same instant.
+
+    By their own rounds, workers would switch about 12 rounds apart. A hub's push-sum weight then
+    grows, and shrinks its steps, before most workers pull from it, which hides most of the failure.
+    """
+
+    epoch: int = 0
+
+
 class HubRouter(Router):
-    """Sends every second slot to one of six hubs, which change with the slot's epoch."""
+    """Sends every second slot to one of the hubs of the timer's epoch."""
+
+    def __init__(self, timer, *arguments):
+        super().__init__(*arguments)
+        get_planned_epochs = self.get_epochs
+        self.get_epochs = lambda position: tuple(
+            timer.epoch if slot % 2 else epoch
+            for slot, epoch in enumerate(get_planned_epochs(position))
+        )
 
     def _iterate_candidates(self, slot, epoch):
         if slot % 2:
@@ -166,14 +185,30 @@ class HubRouter(Router):
         yield from super()._iterate_candidates(slot, epoch)
 
 
-class HubCore(WorkerCore):
-    def __init__(self, settings, membership, state, *arguments):
-        super().__init__(settings, membership, state, *arguments)
-        settings = ProtocolSettings(rounds=settings.rounds, network=HUB_NETWORK)
-        self._context.neighborhood.router = HubRouter(settings, membership, state.ledger.index)
+def run_planned_schedule(scenario):
+    simulator = Simulator(scenario)
+    simulator.run()
+    return simulator
 
 
-SCHEDULES = {"gradmesh routing": WorkerCore, "rotating hubs": HubCore}
+def run_hub_schedule(scenario):
+    timer = HubTimer()
+
+    class HubCore(WorkerCore):
+        def __init__(self, settings, membership, state, *arguments):
+            super().__init__(settings, membership, state, *arguments)
+            router = HubRouter(timer, settings, membership, state.ledger.index)
+            self._context.neighborhood.router = router
+
+    simulator = Simulator(dataclasses.replace(scenario, core_type=HubCore))
+    while simulator.progress < 1:
+        timer.epoch = max(0, int(simulator.progress * scenario.settings.rounds)) // HUB_ROUNDS
+        simulator.step()
+    simulator.run()
+    return simulator
+
+
+SCHEDULES = {"gradmesh routing": run_planned_schedule, "rotating hubs": run_hub_schedule}
 
 
 def measure_excess_losses(schedule, worker_count, rounds):
@@ -187,9 +222,7 @@ def measure_excess_losses(schedule, worker_count, rounds):
 
     dimension = len(LEARNING_RATES) * trainer.layout.parameter_count
     scenario = create_scenario("open", worker_count, rounds, dimension, create_worker_solver)
-    simulator = Simulator(dataclasses.replace(scenario, core_type=SCHEDULES[schedule]))
-    simulator.run()
-    models = simulator.get_final_models()[0].reshape(len(LEARNING_RATES), -1)
+    models = SCHEDULES[schedule](scenario).get_final_models()[0].reshape(len(LEARNING_RATES), -1)
     holdout = np.vstack([FreshRows(s, worker_count + s).sample_features(5000) for s in SITES])
     true_logits = holdout @ FreshRows.true_weights
 
