@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch
@@ -46,30 +47,30 @@ class MlpTrainer:
 
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
         embedding, layers = self._split_layers(parameters)
-        *inputs, logits = _compute_activations(embedding, layers, batch)
-        loss, residuals = compute_log_loss(logits[:, 0], batch.labels)
+        offsets = _compute_offsets(embedding, batch)
+        *inputs, logits = _compute_activations(embedding, layers, batch, offsets)
+        loss, residuals = compute_log_loss(logits[0], batch.labels)
         penalty, gradient = self._penalty.compute_gradient(parameters)
         embedding_gradient, layer_gradients = self._split_layers(gradient)
-        delta = residuals[:, None]
+        delta, ones = residuals[None], np.ones_like(residuals)
         for index in reversed(range(len(layers))):
             weight, _ = layers[index]
             weight_gradient, bias_gradient = layer_gradients[index]
-            weight_gradient += inputs[index].T @ delta
-            bias_gradient += delta.sum(axis=0)
+            weight_gradient += inputs[index] @ delta.T
+            bias_gradient += delta @ ones
             if index > 0:
-                delta = np.dot(delta, weight.T)
+                delta = np.dot(weight, delta)
                 delta *= inputs[index] > 0
             else:
-                delta = delta @ weight[batch.numeric.shape[1] :].T
+                delta = weight[batch.numeric.shape[1] :] @ delta
         # ufunc.at has a fast path only for one-dimensional operands.
-        width = embedding.shape[1]
-        offsets = batch.categorical.reshape(-1, 1) * np.intp(width) + np.arange(width)
         np.add.at(embedding_gradient.ravel(), offsets.ravel(), delta.ravel())
         return loss + penalty, gradient
 
     def predict(self, parameters: FloatVector, batch: Batch) -> FloatVector:
-        logits = _compute_activations(*self._split_layers(parameters), batch)[-1]
-        return compute_probabilities(logits[:, 0])
+        embedding, layers = self._split_layers(parameters)
+        offsets = _compute_offsets(embedding, batch)
+        return compute_probabilities(_compute_activations(embedding, layers, batch, offsets)[-1][0])
 
     def _split_layers(
         self, vector: FloatVector
@@ -79,18 +80,31 @@ class MlpTrainer:
         return embedding, list(zip(dense[::2], dense[1::2], strict=True))
 
 
+def _compute_offsets(embedding: FloatVector, batch: Batch) -> NDArray[np.intp]:
+    """Return the index into the flat table of each embedded input of each row."""
+    (row_count, column_count), width = batch.categorical.shape, embedding.shape[1]
+    starts = batch.categorical.T.astype(np.intp, order="C") * width
+    offsets: NDArray[np.intp] = starts[:, None] + np.arange(width)[:, None]
+    return offsets.reshape(column_count * width, row_count)
+
+
 def _compute_activations(
-    embedding: FloatVector, layers: list[tuple[FloatVector, FloatVector]], batch: Batch
+    embedding: FloatVector,
+    layers: list[tuple[FloatVector, FloatVector]],
+    batch: Batch,
+    offsets: NDArray[np.intp],
 ) -> list[FloatVector]:
-    """Return the input of each layer, followed by the logits."""
-    row_count, column_count = batch.categorical.shape
-    embedded = embedding.take(batch.categorical, axis=0)
-    embedded = embedded.reshape(row_count, column_count * embedding.shape[1])
-    activations: list[FloatVector] = [np.concatenate([batch.numeric, embedded], axis=1)]
+    """Return the input of each layer, followed by the logits.
+
+    The rows of the batch are the last axis, because NumPy is slow on a short last axis.
+    """
+    activations: list[FloatVector] = [np.concatenate([batch.numeric.T, embedding.take(offsets)])]
+    zeros = np.zeros(len(batch.numeric), embedding.dtype)
     for index, (weight, bias) in enumerate(layers):
-        output = activations[-1] @ weight
-        output += bias
+        output = weight.T @ activations[-1]
+        output += bias[:, None]
         if index < len(layers) - 1:
-            np.maximum(output, 0, out=output)
+            # A scalar operand would not be vectorized.
+            np.maximum(output, zeros, out=output)
         activations.append(output)
     return activations
