@@ -47,6 +47,8 @@ finishes between two reports.
 
 ## Keeping the round from falling
 
+Rules 2 and 3 were later replaced; see [Several disks at once](#several-disks-at-once).
+
 1. Every restart publishes at least the leading peer's position plus `lead_rounds`, which no earlier
    start can have exceeded. Applying this only to unconfirmed disks is not enough, because the
    confirming heartbeat may be as old as the backup. The cost: after a restart the published round
@@ -59,21 +61,7 @@ finishes between two reports.
 
 ## The remaining assumptions
 
-**Rounds.** Let the witnesses be the workers that, when the disk was damaged, were at most
-`lead_rounds` behind the damaged worker's published round. The round does not fall if the worker
-gets the heartbeat of one witness with an intact disk before it publishes. That can fail when:
-
-- the disk is old, nothing has contradicted it, and the worker sees only stale peers, which either
-  make a majority with it or are all that it sees until the start timeout. The 8 runs above are of
-  the first kind, with 3 or 4 workers. Excluding them would stall every restart in a cluster of 3
-  with one dead worker;
-- the disk is known to be lost, and only such a majority is reachable until the start timeout;
-- the witnesses lost their disks too, or the worker had run ahead on the minority side of a partition
-  and none of that side is heard;
-- the disk is empty, no peer remembers the worker, and the job is within its first `lead_rounds`.
-
-The fuzzer fails on a falling round unless the seed also has a second damaged disk, a membership
-change, or an outage that begins before the damaged worker is back.
+**Rounds.** Section 3 of docs/guarantees.md lists the cases, and the last section here argues them.
 
 **Mass.** A lost transfer is noticed if the other end keeps its disk and sees one heartbeat of the
 start that recovered the old copy, while both are running. If the worker commits past the stamp and
@@ -92,3 +80,94 @@ and a constant learning rate, the error is 2.2%, 10.9%, 12.9% and 0.0% for a dis
 
 My first tests of the rollbacks passed without the fix, because a pending push in the backup or any
 later push on the link reveals the loss. The tests now restrict which links carry pushes.
+
+## Several disks at once
+
+Of the first 10,000 fuzz seeds, 9 failed on a falling round and 1 on the final audit. I expected the
+9 to be groups of empty disks that confirm each other. In the three that I traced, the reported
+violation had another cause: a worker that learned of its loss withdrew its commit, but its heartbeat
+row kept the low round until the next commit. The row is now signed again at once, without a round.
+That hid the larger problem, because the fuzzer exempted every run with two damaged disks. A new
+generator (seeds from 3,000,000) damages a random subset of the disks at one instant, during outages.
+A round fell in 57 of its first 276 runs.
+
+In the audit failure (seed 7646), a worker's disk was rolled back and the worker never ran again. The
+verdict "failed" is right. But its peers had logged the stamp of a later commit, so the audit now names
+the worker instead of reporting a remainder with no known cause.
+
+### The changes
+
+Simulated, on the 56 of those 57 runs that have fewer than 20 workers. These are the runs that I
+developed on. Each row below the second removes one change from the final code.
+
+| Code | Runs with a fall | Falls |
+|---|---|---|
+| Before | 56 | 151 |
+| All changes | 25 | 56 |
+| A corrupt log counts as an empty disk | 47 | 129 |
+| A start ignores the peers' rounds, and reads only their positions | 41 | 84 |
+| Peers that have not joined count as witnesses | 31 | 65 |
+| Empty disks in a minority start after the start timeout | 28 | 63 |
+| Heartbeats from before the start count | 25 | 56 |
+| No wait for a minority with which the worker may have run ahead | 25 | 56 |
+
+The last two gain nothing on these seeds. Each has a scripted case in
+`tests/protocol/test_damaged_disks.py` that fails on the earlier code. On 276 unseen seeds, 30 runs
+have a fall, and none has a violation or a fall that the monitor below finds avoidable.
+
+Four smaller changes came from reading the code or from single seeds:
+
+- Two first incarnations are ordered at random, so half of the empty disks ignored a peer that
+  remembered the earlier one. Any other incarnation now counts until the worker has joined.
+- `recent_model_round` ignored the top 10% of the live workers, so ten empty disks outvoted the only
+  surviving model. Workers without a trained model no longer count toward that 10%.
+- A lost round near the end made a worker skip the remaining training, even with the initial model.
+  That now needs a model from the last rounds.
+- A peer that was never heard counted as usable, so nobody probed it. After a cold restart with dead
+  members, two groups stayed apart past the start timeout (seed 3000508).
+
+### The round of a corrupt log
+
+| Option | Why not, or why |
+|---|---|
+| The valid prefix | It is a floor, and promise 3 needs a ceiling. In simulated runs it was often 40 or more rounds behind |
+| Skip the damaged record and verify the later ones | Fails if a length is damaged, which is the rule for a whole sector of small records |
+| The round in both segment headers (chosen) | Damage to the records leaves a header, and damage to a header leaves the records. It uses padding, so the format version is unchanged |
+
+I built only the last. The header is written after each sync, so a power loss leaves it one commit
+behind. A commit that skips rounds writes it before the sync as well, which keeps the error at 1. If one
+fault destroys the live header and its first record, the other header gives the round at the last
+checkpoint. The valid prefix supplies the model and the position, and the ledger is dropped. Both are
+read from the `.corrupt` files whenever the log is empty, so a crash during recovery loses nothing.
+
+Peers take such a round without a margin, and only on an empty disk or a cold restart. A margin would
+add `lead_rounds` at every restart, and a routine restart would inherit the round of any minority that
+ran ahead.
+
+### What remains, and why
+
+In each case, two executions give the worker the same disk and the same messages. In one of them it
+must publish, and in the other that round is lower than a lost one.
+
+| The execution with the loss | The execution in which it must publish |
+|---|---|
+| Every worker that kept up has an empty or old disk, or was added after the membership that the others recover | A first start, or a restart of all workers at the time of the copies |
+| The workers that kept up are unreachable for the start timeout | They are gone for good, and the job must end |
+| They are unreachable, and a majority with a stale witness answers | A restart while some members are dead |
+| An empty disk that nobody remembers, in the first `lead_rounds` | A first start |
+
+The third is a choice. Waiting for the start timeout would shrink it to the second, at the cost of 20 s
+for every restart in a cluster with one dead member. A worker that knows of its loss does wait, unless
+half of the members are witnesses and the missing ones went silent before it did. I considered training
+without publishing a round until all members are heard, and rejected it: with one dead member,
+`status` would never show that worker's round again.
+
+### Judging a fall
+
+`testing/witnesses.py` reads the simulator's disks and links at the instant of each fall. The fall is a
+violation if the worker's log was only corrupt, if it had a working path to a witness for a liveness
+timeout, or if it published before the start timeout with no joined peer in a reachable half of the
+members. The earlier rule, based on the fault plan, still applies as well. My first version raised false
+alarms, because it counted as witnesses the empty disks of a job in its first rounds, and workers that had
+lost their own round and trained up to it again. It flags 24 and 8 of the 56 runs without the first two
+changes in the table. It accepts the falls that the next two prevent, so only scripted tests hold those.
