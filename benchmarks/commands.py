@@ -1,4 +1,4 @@
-"""Time each command on a small input, the usual one, and two of ten times its size.
+"""Time each command on a small input, the usual one, and ten times its rows, columns and workers.
 
     python benchmarks/commands.py [--sizes small usual] [--max-processes 80] [--repeats 3]
 
@@ -20,12 +20,14 @@ from pathlib import Path
 import pyarrow.csv
 import pyarrow.parquet
 
-# Workers, rows of all shards, rows of the holdout, and rounds.
+# Workers, rows of all shards, rows of the holdout, rounds, and copies of each feature column.
 SIZES = {
-    "small": (2, 2000, 1000, 100),
-    "usual": (8, 200_000, 1_000_000, 2000),
-    "10x-rows": (8, 2_000_000, 10_000_000, 2000),
-    "10x-workers": (80, 200_000, 1_000_000, 2000),
+    "small": (2, 2000, 1000, 100, 1),
+    "usual": (8, 200_000, 1_000_000, 2000, 1),
+    "10x-rows": (8, 2_000_000, 10_000_000, 2000, 1),
+    "10x-columns": (8, 200_000, 1_000_000, 2000, 10),
+    "30-workers": (30, 200_000, 1_000_000, 2000, 1),
+    "10x-workers": (80, 200_000, 1_000_000, 2000, 1),
 }
 SIMULATED_ROUNDS = 100
 MODEL = "data/run/model.safetensors"
@@ -81,6 +83,16 @@ def write_jobs(directory, worker_count, rounds):
     (directory / "deployed.toml").write_text(deployed)
 
 
+def add_columns(path, copy_count):
+    """Each copy of a column is rotated, so it has the same distribution but no signal."""
+    table = pyarrow.parquet.read_table(path)
+    columns = dict(zip(table.column_names, table.columns, strict=True))
+    for shift in range(1, copy_count):
+        rotated = pyarrow.concat_tables([table[shift:], table[:shift]]).drop_columns("label")
+        columns |= {f"{name}_{shift}": rotated[name] for name in rotated.column_names}
+    pyarrow.parquet.write_table(pyarrow.table(columns), path, row_group_size=100_000)
+
+
 def convert_to_csv(parquet_path, csv_path):
     file = pyarrow.parquet.ParquetFile(parquet_path)
     with pyarrow.csv.CSVWriter(csv_path, file.schema_arrow) as writer:
@@ -89,9 +101,12 @@ def convert_to_csv(parquet_path, csv_path):
 
 
 def measure_size(directory, size, max_process_count, repeat_count):
-    worker_count, row_count, holdout_row_count, rounds = size
+    worker_count, row_count, holdout_row_count, rounds, copy_count = size
     options = f"--workers {worker_count} --rows {row_count} --holdout-rows {holdout_row_count}"
     yield "generate", time_command(directory, f"generate data {options}")
+    if copy_count > 1:
+        for path in directory.glob("data/**/*.parquet"):
+            add_columns(path, copy_count)
     write_jobs(directory / "data", worker_count, rounds)
     for name, (command, output) in JOB_COMMANDS.items():
         yield name, time_command(directory, command, output, repeat_count)
@@ -110,7 +125,11 @@ def main():
     options = parser.parse_args()
     for size_name in options.sizes:
         size = SIZES[size_name]
-        print("{}: {} workers, {} rows, {} holdout rows, {} rounds".format(size_name, *size))
+        print(
+            "{}: {} workers, {} rows, {} holdout rows, {} rounds, {}x columns".format(
+                size_name, *size
+            )
+        )
         with tempfile.TemporaryDirectory() as directory:
             results = measure_size(Path(directory), size, options.max_processes, options.repeats)
             for name, (wall_seconds, cpu_seconds) in results:

@@ -1,20 +1,20 @@
-# One worker. KIT, SHARD and STATE are host paths, and OWNER is the UID:GID that owns the kit and
-# the state directory:
+# One worker. KIT, SHARD and STATE are host paths, of which SHARD must be absolute. OWNER is the
+# UID:GID that owns the kit and the state directory:
 #
 #   KIT=./worker-0 SHARD=/data/transactions STATE=./state OWNER=$(id -u):$(id -g) \
 #     docker compose up --detach
 services:
   worker:
     image: gradmesh
-    command: [worker, /kit, --data, /data, --state-directory, /state]
+    command: [worker, /kit, --data, "${SHARD:?}", --state-directory, /state]
     user: ${OWNER:?}
     # The port of this worker's address. Omit it for an outbound-only worker.
     ports: ["7400:7400"]
     volumes:
       # Mount the directory, not its files, so that the worker sees a renewed certificate.
       - ${KIT:?}:/kit:ro
-      # The name /data has no suffix, so a single compressed CSV file must be in a directory.
-      - ${SHARD:?}:/data:ro
+      # The path is the same inside, because its suffix selects the compression.
+      - ${SHARD:?}:${SHARD:?}:ro
       - ${STATE:?}:/state
     init: true
     restart: on-failure
