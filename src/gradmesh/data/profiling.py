@@ -38,6 +38,8 @@ _FORM_PATTERNS = (
     (values.NUMBER_PATTERN, "number", "string_number"),
     (values.BOOLEAN_PATTERN, "boolean", "boolean"),
     (values.TIMESTAMP_PATTERN, "timestamp", "timestamp"),
+    # The next two patterns cannot match these values, and are slow to compile for each chunk.
+    (r"^(\D*|[a-z][!-~]*)$", "text", "text"),
     (_FORMATTED_DATE_PATTERN, "formatted_date", "formatted_date"),
     (_FORMATTED_NUMBER_PATTERN, "formatted_number", "formatted_number"),
     ("", "text", "text"),
@@ -142,6 +144,8 @@ class ColumnProfiler:
         is_long_run = len(remaining) > _MAX_NUMERIC_KEY_COUNT
         forms = set()
         for pattern, untyped_form, typed_form in _FORM_PATTERNS:
+            if len(remaining) == 0:
+                break
             is_match = pc.match_substring_regex(remaining, pattern)
             if is_match.true_count == 0:
                 continue
