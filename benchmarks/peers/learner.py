@@ -40,6 +40,7 @@ class Learner:
             {"params": [p for p in dense if p.dim() == 1]},
         ]
         options = {"lr": settings.learning_rate, "eps": settings.epsilon}
+        options["betas"] = (settings.momentum, self._schedule.beta2)
         self.optimizers: list[Optimizer] = [torch.optim.Adam(groups, fused=True, **options)]
         if tables:
             self.optimizers.append(torch.optim.SparseAdam(tables, **options))
@@ -55,8 +56,12 @@ class Learner:
     def set_learning_rate(self, position: int) -> None:
         factor = compute_schedule_factor(self._schedule, position)
         for optimizer in self.optimizers:
+            is_table = isinstance(optimizer, torch.optim.SparseAdam)
+            rate = self.settings.learning_rate * (
+                self.settings.table_rate_factor if is_table else 1
+            )
             for group in optimizer.param_groups:
-                group["lr"] = self.settings.learning_rate * factor
+                group["lr"] = rate * factor
 
     def run_step(self, step_index: int, module: nn.Module | None = None) -> None:
         self.compute_gradients(step_index, module)

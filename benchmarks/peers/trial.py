@@ -24,6 +24,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         period: The steps between two exchanges. For hivemind, between two epochs.
         threads: PyTorch's thread count.
         mixing_weight, push_fraction, smoothing, neighbor_count: For gradmesh only.
+        table_rate_factor: Multiplies the learning rate of the large model's table.
     """
 
     learning_rate: float
@@ -36,6 +37,8 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     push_fraction: float = 0.5
     smoothing: float = 0.9
     neighbor_count: int = 4
+    momentum: float = 0.9
+    table_rate_factor: float = 1.0
 
     @property
     def round_count(self) -> int:

@@ -1,8 +1,9 @@
 """The two problems: their data, their model, and the target that central training sets."""
 
+import os
 import shutil
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 import msgspec
@@ -15,7 +16,7 @@ from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.pytorch import TorchTrainer
+from gradmesh.pytorch import TorchTrainer, create_job_optimizer
 from gradmesh.runtime.preflight import check_job
 from gradmesh.runtime.statistics_file import write_statistics
 from gradmesh.training.config import ModelConfig
@@ -24,6 +25,8 @@ from gradmesh.training.mlp import MlpTrainer
 from gradmesh.training.scoring import evaluate_parameters
 
 SITE_COUNT = 4
+# A job file has no key for `Settings.table_rate_factor`, which belongs to the model's code.
+TABLE_RATE_VARIABLE = "PEERS_TABLE_RATE_FACTOR"
 
 
 @dataclass(frozen=True)
@@ -82,7 +85,9 @@ def create_small_trainer(config: ModelConfig, encoding: FeatureEncoding) -> Torc
 
 
 def create_large_trainer(config: ModelConfig, encoding: FeatureEncoding) -> TorchTrainer:
-    return TorchTrainer(config, lambda: FraudModel(encoding))
+    factor = float(os.environ.get(TABLE_RATE_VARIABLE, 1))
+    create_optimizer = partial(create_job_optimizer, table_rate_factor=factor)
+    return TorchTrainer(config, lambda: FraudModel(encoding), create_optimizer)
 
 
 @dataclass(frozen=True)

@@ -1,3 +1,5 @@
+from functools import partial
+
 import numpy as np
 import pytest
 import torch
@@ -6,7 +8,7 @@ from torch.optim import lr_scheduler
 
 from gradmesh.errors import InputError
 from gradmesh.protocol.steps import StepTask
-from gradmesh.pytorch import TorchTrainer
+from gradmesh.pytorch import TorchTrainer, create_job_optimizer
 from gradmesh.pytorch.schedule import ClockSchedule
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.logistic import LogisticTrainer
@@ -68,8 +70,10 @@ def test_rounds_equal_those_of_the_numpy_solver(optimizer, is_sparse, local_step
     np.testing.assert_allclose(actual, expected, atol=1e-5)
 
 
-def test_sparse_table_takes_one_step_with_its_mean_gradient_and_the_correction(device):
-    trainer = TorchTrainer(ModelConfig(), lambda: Logistic(is_sparse=True).to(device))
+@pytest.mark.parametrize("factor", [1, 3])
+def test_sparse_table_takes_one_step_with_its_mean_gradient_and_the_correction(factor, device):
+    create_optimizer = partial(create_job_optimizer, table_rate_factor=factor)
+    trainer = TorchTrainer(ModelConfig(), lambda: Logistic(True).to(device), create_optimizer)
     config = TrainingConfig(local_steps=3, optimizer="sgd", learning_rate=0.5, schedule="constant")
     model, correction = trainer.create_parameters(1), trainer.create_parameters(2)
     source = FullBatchSource(create_batch(ENCODING, 1))
@@ -79,7 +83,7 @@ def test_sparse_table_takes_one_step_with_its_mean_gradient_and_the_correction(d
         for vector in (model, result.model, result.gradient, correction)
     )
     assert np.count_nonzero(gradient) == ENCODING.categorical_count
-    np.testing.assert_allclose(after, before - 0.5 * (gradient + shift), atol=1e-6)
+    np.testing.assert_allclose(after, before - 0.5 * factor * (gradient + shift), atol=1e-6)
 
 
 def test_parameter_without_gradient_counts_as_zero_and_follows_the_correction(device):

@@ -1,6 +1,7 @@
 """gradmesh's own worker process, with TLS and its durable log."""
 
 import dataclasses
+import os
 import time
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import msgspec
 import torch
 
 from benchmarks.peers.trial import Trial, Worker
-from benchmarks.peers.workloads import SITE_COUNT
+from benchmarks.peers.workloads import SITE_COUNT, TABLE_RATE_VARIABLE
 from gradmesh.audit.offline import audit_states
 from gradmesh.protocol.commits import Publication
 from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
@@ -75,6 +76,7 @@ def provision_trial(trial: Trial) -> None:
             "batch_size": settings.batch_size,
             "learning_rate": settings.learning_rate,
             "epsilon": settings.epsilon,
+            "momentum": settings.momentum,
         },
         "tracking": {
             "mixing_weight": settings.mixing_weight,
@@ -102,6 +104,7 @@ def run_worker(worker: Worker) -> None:
     trial = worker.trial
     kit = load_kit(get_worker_kit_directory(trial.directory / "kits", worker.index))
     torch.set_num_threads(trial.settings.threads)
+    os.environ[TABLE_RATE_VARIABLE] = str(trial.settings.table_rate_factor)
 
     def create_driver(components: WorkerComponents) -> WorkerDriver:
         components = dataclasses.replace(components, solver=_TimedSolver(components.solver, worker))

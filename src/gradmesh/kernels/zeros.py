@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.arrays import Buffer, FloatVector
-from gradmesh.buffers import allocate_bytes
+from gradmesh.buffers import allocate_array, allocate_bytes
 from gradmesh.kernels import _native
 
 WORD_BYTES = 8
@@ -38,3 +38,15 @@ def unpack_words(output: memoryview, bitmap: Buffer, words: Buffer) -> None:
 def mark_nonzero_rows(flags: NDArray[np.bool_], values: FloatVector) -> None:
     """Set the flag of each of the `len(flags)` rows of `values` that has a nonzero bit."""
     _native.mark_rows(flags, values)
+
+
+def gather_table_rows(table: FloatVector, indexes: NDArray[np.intp]) -> FloatVector:
+    """Return `table[indexes]`. Unlike NumPy and PyTorch, the kernel prefetches the rows."""
+    rows = allocate_array(len(indexes) * table[0].size, table.dtype)
+    _native.copy_rows(table, rows, indexes, False)
+    return rows.reshape(len(indexes), *table.shape[1:])
+
+
+def scatter_table_rows(table: FloatVector, indexes: NDArray[np.intp], rows: FloatVector) -> None:
+    """Assign `rows` to `table[indexes]`."""
+    _native.copy_rows(table, rows, indexes, True)

@@ -9,10 +9,11 @@ from contextlib import contextmanager
 
 import numpy as np
 import torch
-from torch import Tensor
+from numpy.typing import NDArray
+from torch import Tensor, nn
 from torch.optim import SGD, Adam, AdamW, Optimizer
 
-from gradmesh.kernels.zeros import mark_nonzero_rows
+from gradmesh.kernels.zeros import gather_table_rows, mark_nonzero_rows, scatter_table_rows
 from gradmesh.pytorch.flat_module import create_tensor
 
 # Above this fraction of the rows, gathering and scattering cost more than a dense step.
@@ -56,10 +57,10 @@ class ActiveRows:
                 # The optimizer creates its state in the first step.
                 if (tensor := tensors.get((id(state), key))) is None:
                     tensor = torch.from_numpy(np.zeros(values.shape, np.float32))
-                state[key] = tensor.index_copy_(0, indexes, state[key])
-            table.data = values.index_copy_(0, indexes, table.data)
+                state[key] = _scatter_rows(tensor, indexes, state[key])
+            table.data = _scatter_rows(values, indexes, table.data)
 
-    def _find_indexes(self, gradient: Tensor, correction: Tensor) -> Tensor | None:
+    def _find_indexes(self, gradient: Tensor, correction: Tensor) -> NDArray[np.intp] | None:
         """Return the active rows, or None if the step must be dense."""
         if not self._table.is_cpu or not self._is_step_elementwise():
             # A dense step may leave state in any row.
@@ -68,7 +69,7 @@ class ActiveRows:
         if np.count_nonzero(self._is_active) <= max_count:
             self._mark_rows(gradient, correction)
         is_sparse = 0 < np.count_nonzero(self._is_active) <= max_count
-        return torch.from_numpy(np.flatnonzero(self._is_active)) if is_sparse else None
+        return np.flatnonzero(self._is_active) if is_sparse else None
 
     def _is_step_elementwise(self) -> bool:
         return all(
@@ -93,6 +94,15 @@ class ActiveRows:
         ]
 
 
-def _gather_rows(tensor: Tensor, indexes: Tensor) -> Tensor:
-    rows = create_tensor((len(indexes), *tensor.shape[1:]), tensor.device)
-    return torch.index_select(tensor, 0, indexes, out=rows)
+def find_sparse_tables(module: nn.Module) -> set[Tensor]:
+    embeddings = (m for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))
+    return {embedding.weight for embedding in embeddings if embedding.sparse}
+
+
+def _gather_rows(tensor: Tensor, indexes: NDArray[np.intp]) -> Tensor:
+    return torch.from_numpy(gather_table_rows(tensor.numpy(), indexes))
+
+
+def _scatter_rows(tensor: Tensor, indexes: NDArray[np.intp], rows: Tensor) -> Tensor:
+    scatter_table_rows(tensor.numpy(), indexes, rows.numpy())
+    return tensor

@@ -11,15 +11,16 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 
+import numpy as np
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 from torch.optim import Optimizer, SparseAdam
 from torch.optim.lr_scheduler import LRScheduler
 
 from gradmesh.errors import InputError
 from gradmesh.protocol.steps import StepResult, StepTask
 from gradmesh.pytorch import optimizer_state
-from gradmesh.pytorch.active_rows import ActiveRows
+from gradmesh.pytorch.active_rows import ActiveRows, find_sparse_tables
 from gradmesh.pytorch.flat_module import FlatModule, create_tensor
 from gradmesh.pytorch.schedule import ClockSchedule
 
@@ -63,11 +64,7 @@ class LocalSteps:
         self._sparse_only = _collect_parameters(
             [optimizer for optimizer in optimizers if isinstance(optimizer, SparseAdam)]
         )
-        tables = self._sparse_only | {
-            module.weight
-            for module in flat_module.module.modules()
-            if isinstance(module, nn.Embedding | nn.EmbeddingBag) and module.sparse
-        }
+        tables = self._sparse_only | find_sparse_tables(flat_module.module)
         self._tables = {table: ActiveRows(table, optimizers) for table in tables}
         self._slots: list[_Slot] = []
         self._remaining_step_count = 0
@@ -83,7 +80,7 @@ class LocalSteps:
         flat_module.bind_vector(task.model)
         for schedule in self._schedules:
             schedule.set_round(task.schedule_round)
-        self._mean_gradient = create_tensor((len(task.model),), flat_module.device).zero_()
+        self._mean_gradient = _create_zeros(len(task.model), flat_module.device)
         self._slots = [
             _Slot(tensor, correction, mean_gradient, self._l2 * spec.is_penalized)
             for tensor, correction, mean_gradient, spec in zip(
@@ -191,3 +188,12 @@ def _add_to_second_moments(optimizer: Optimizer, changes: dict[Tensor, Tensor]) 
 def _collect_parameters(optimizers: Sequence[Optimizer]) -> set[Tensor]:
     groups = (group for optimizer in optimizers for group in optimizer.param_groups)
     return {parameter for group in groups for parameter in group["params"]}
+
+
+def _create_zeros(size: int, device: torch.device) -> Tensor:
+    tensor = create_tensor((size,), device)
+    if not tensor.is_cpu:
+        return tensor.zero_()
+    # This is one memset, which does not read the old values into the cache as `zero_` does.
+    tensor.numpy().view(np.uint8).fill(0)
+    return tensor

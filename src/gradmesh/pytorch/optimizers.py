@@ -5,23 +5,38 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LambdaLR, LRScheduler
 
+from gradmesh.pytorch.active_rows import find_sparse_tables
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.schedule import compute_schedule_factor, get_peak_learning_rate
 
 
-def create_job_optimizer(module: nn.Module, config: TrainingConfig) -> Optimizer:
-    """Return the fused optimizer that `config` names. "adamw" decays only matrices."""
-    parameters = [parameter for parameter in module.parameters() if parameter.requires_grad]
+def create_job_optimizer(
+    module: nn.Module, config: TrainingConfig, table_rate_factor: float = 1.0
+) -> Optimizer:
+    """Return the fused optimizer that `config` names. "adamw" decays only matrices.
+
+    Args:
+        table_rate_factor: Multiplies the learning rate of sparse tables, which take only one step a
+            round. A large factor shortens training (journal/sparse-tables.md), but a safe one
+            depends on the table's initial scale, so the default is 1.
+    """
+    tables = find_sparse_tables(module)
+    members: dict[tuple[float, float], list[nn.Parameter]] = {}
+    for parameter in module.parameters():
+        if parameter.requires_grad:
+            factor = table_rate_factor if parameter in tables else 1.0
+            is_decayed = config.optimizer == "adamw" and parameter.dim() > 1
+            members.setdefault((factor, config.weight_decay * is_decayed), []).append(parameter)
     learning_rate = get_peak_learning_rate(config)
+    groups = [
+        {"params": parameters, "lr": factor * learning_rate, "weight_decay": decay}
+        for (factor, decay), parameters in members.items()
+    ]
     if config.optimizer in ("sgd", "momentum"):
         momentum = config.momentum if config.optimizer == "momentum" else 0.0
-        return torch.optim.SGD(parameters, learning_rate, momentum=momentum, dampening=momentum)
-    groups: dict[float, list[nn.Parameter]] = {}
-    for parameter in parameters:
-        is_decayed = config.optimizer == "adamw" and parameter.dim() > 1
-        groups.setdefault(config.weight_decay * is_decayed, []).append(parameter)
+        return torch.optim.SGD(groups, learning_rate, momentum=momentum, dampening=momentum)
     return torch.optim.AdamW(
-        [{"params": members, "weight_decay": decay} for decay, members in groups.items()],
+        groups,
         learning_rate,
         betas=(config.momentum, config.beta2),
         eps=config.epsilon,

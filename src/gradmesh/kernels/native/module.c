@@ -219,6 +219,18 @@ BIND(mark_rows, "Bf") {
     Py_RETURN_NONE;
 }
 
+BIND(copy_rows, "FFin") {
+    Vector table = vectors[0], rows = vectors[1], indexes = vectors[2];
+    REQUIRE(indexes.size && rows.size && rows.size % indexes.size == 0);
+    REQUIRE(table.item_bytes == rows.item_bytes);
+    uint64_t row_count = table.size / (rows.size / indexes.size);
+    for (Py_ssize_t i = 0; i < indexes.size; i++) {
+        REQUIRE((uint64_t)((UnalignedInt64 *)indexes.data)[i] < row_count);
+    }
+    RUN(rows.size, copy_rows(table.data, rows, indexes, numbers[0]));
+    Py_RETURN_NONE;
+}
+
 BIND(gather_rows, "riin") {
     Table table = {vectors[0], (double *)vectors[1].data};
     Py_ssize_t count = vectors[2].size, rows_bytes = count * table.rows.item_bytes;
@@ -254,6 +266,7 @@ static PyMethodDef methods[] = {
     METHOD(add_share),
     METHOD(apply_delta),
     METHOD(convert_balance),
+    METHOD(copy_rows),
     METHOD(decode_residues),
     METHOD(encode_delta),
     METHOD(encode_residues),

@@ -5,6 +5,7 @@
 
 #define LINE_WORDS 8
 #define LINE_BYTES 64
+#define PREFETCH_ROWS 32
 
 /* Return the number of nonzero words. Stop early once it exceeds `max_count`. */
 KERNEL ptrdiff_t mark_words(Vector bitmap, const UnalignedInt64 *words, ptrdiff_t max_count) {
@@ -49,6 +50,23 @@ KERNEL void scatter_words(UnalignedInt64 *words, const UnalignedInt64 *packed, V
 KERNEL void mark_rows(Vector flags, Vector values) {
     ptrdiff_t row_bytes = values.size / flags.size * values.item_bytes;
     for (ptrdiff_t row = 0; row < flags.size; row++) {
-        flags.data[row] |= !is_zero(values.data + row * row_bytes, row_bytes);
+        const char *data = values.data + row * row_bytes;
+        /* A constant length unrolls the test for the usual widths. */
+        flags.data[row] |= !(row_bytes == 64    ? is_zero(data, 64)
+                             : row_bytes == 128 ? is_zero(data, 128)
+                             : row_bytes == 256 ? is_zero(data, 256)
+                                                : is_zero(data, row_bytes));
+    }
+}
+
+/* Copy between the rows `indexes` of `table` and consecutive `rows`. */
+KERNEL void copy_rows(char *table, Vector rows, Vector indexes, bool is_scatter) {
+    const UnalignedInt64 *index = (void *)indexes.data;
+    ptrdiff_t row_bytes = rows.size / indexes.size * rows.item_bytes;
+    for (ptrdiff_t i = 0; i < indexes.size; i++) {
+        char *selected = table + index[i] * row_bytes, *row = rows.data + i * row_bytes;
+        const char *later = table + index[MIN(i + PREFETCH_ROWS, indexes.size - 1)] * row_bytes;
+        for (int j = 0; j < MIN(row_bytes, 256); j += LINE_BYTES) __builtin_prefetch(later + j);
+        memmove(is_scatter ? selected : row, is_scatter ? row : selected, row_bytes);
     }
 }
