@@ -29,8 +29,10 @@ the function names.
 | A restart loses the data position | `data/test_sampler.py` | `batches_after_a_restart_equal_those_of_an_unbroken_run` |
 | | `data/test_growing_shard.py` | `batches_after_a_crash_equal_those_of_an_unbroken_run` |
 | All sites must upgrade at once | `runtime/test_operations.py` | `workers_restart_one_at_a_time_without_a_reset` |
+| | `compatibility/test_released_files.py` | `an_amended_run_resumes_without_a_reset`, `a_deployed_worker_resumes_from_its_kit` |
 | | `transport/test_handshake.py` | `hello_mismatch_is_explained_on_both_sides` |
 | A large model exceeds the message limit | `transport/test_endpoint.py` | `message_of_a_40_million_parameter_model_arrives_once_after_a_cut` |
+| | `runtime/test_large_model.py` | `a_push_of_40_million_parameters_is_applied_once_after_a_cut` |
 | Uneven shards hang the job | `runtime/test_real_input.py` | `uneven_shards_in_different_formats_give_the_stated_objective` |
 | A documented command is wrong | `docs/test_guides.py` | `commands_of_the_page_succeed` |
 | A node retries without saying why | `runtime/test_operations.py` | `check_names_the_cause_of_each_failed_connection`, `an_expired_certificate_is_explained_and_renewable` |
@@ -38,12 +40,8 @@ the function names.
 
 ## What the tests do not show
 
-- The upgrade test restarts the same release, because there is only one. By hand I upgraded six
-  one-worker sites on loopback, one of them outbound-only, between two commits with different protocol
-  code, and renewed their certificates halfway: no reset, a passing audit, and weights within 1e-6.
-- The large-message test moves 80 MB through the real transport, but not through two real cores. That
-  a retransmitted push is applied once is tested with small models. `benchmarks/large_model.py`
-  runs the real 40M state and measures memory.
+- No test runs two releases at the same time. real-machines.md records such a run.
+- The large-model test does not assert on memory. `benchmarks/large_model.py` measures it.
 - The memory test counts references in one simulated core. `benchmarks/soak.py` measures processes.
 - A blocked port and an unresolvable name are injected at the socket call, since tests use loopback.
 
