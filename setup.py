@@ -7,7 +7,7 @@ kernels = Extension(
     sources=["src/gradmesh/kernels/native/module.c"],
     depends=[
         f"src/gradmesh/kernels/native/{name}.h"
-        for name in ("blocks", "deltas", "residues", "rows", "shares", "vectors", "zeros")
+        for name in ("blocks", "deltas", "residues", "rows", "scores", "shares", "vectors", "zeros")
     ],
     # Without contraction into fused multiply-adds, every processor computes the same bits.
     extra_compile_args=["-O3", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math"],

@@ -15,6 +15,15 @@ def add_difference(
 ) -> None: ...
 def add_share(balance: FixedVector, share: Buffer, whole: int, fraction: int, /) -> int: ...
 def apply_delta(values: FloatVector, delta: Buffer, /) -> None: ...
+def compute_score(
+    references: NDArray[np.float64] | None,
+    norm: float,
+    min_component: float,
+    ratio: float,
+    ignored_column: int,
+    vector: FloatVector,
+    /,
+) -> float: ...
 def convert_balance(
     output: FloatVector, balance: FixedVector, gradient: FloatVector, shrinkage: float, /
 ) -> None: ...
@@ -36,6 +45,17 @@ def encode_share(
     mantissa_bits: int,
     /,
 ) -> None: ...
+def fit_change(
+    references: NDArray[np.float64] | None,
+    norm: float,
+    min_component: float,
+    ratio: float,
+    ignored_column: int,
+    total: FloatVector,
+    change: FloatVector,
+    limit: float,
+    /,
+) -> float: ...
 def gather_rows(
     rows: NDArray[Any], updated_at: NDArray[np.float64], indexes: NDArray[np.intp], now: float, /
 ) -> tuple[bytes, bytes, bytes]: ...
@@ -56,6 +76,7 @@ def merge_routine_rows(
     max_age: float,
     /,
 ) -> int: ...
+def project_share(share: Buffer, size: int, seed: int, /) -> bytes: ...
 def sketch_share(
     share: Buffer, size: int, whole: int, fraction: int, projection_size: int, /
 ) -> tuple[int, bytes]: ...

@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 from gradmesh.arrays import Buffer
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import WHOLE_FRACTION
-from gradmesh.kernels.sketches import Sketch
 from gradmesh.kernels.vectors import summarize_vector
 from gradmesh.protocol.accounts import (
     Declaration,
@@ -125,7 +124,7 @@ class Delivery:
         self,
         peer: int,
         push: Push,
-        select_fraction: Callable[[int, Sketch], int] = lambda *_: WHOLE_FRACTION,
+        select_fraction: Callable[[int, Buffer], int] = lambda *_: WHOLE_FRACTION,
     ) -> None:
         """Apply `push` if it is the next on its link. A push without a share is refused.
 
@@ -154,7 +153,7 @@ class Delivery:
         if sketch is None or self._ledger.balance_bits > _MAX_BALANCE_BITS:
             fraction = 0
         elif push.generation.number == self._ledger.generation.number:
-            fraction = select_fraction(peer, sketch)
+            fraction = select_fraction(peer, push.share)
         else:
             fraction = WHOLE_FRACTION
         tag = self._create_tag(TagKind.RECEIPT, peer, push.sequence)

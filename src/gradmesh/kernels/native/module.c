@@ -5,6 +5,7 @@
 #include "deltas.h"
 #include "residues.h"
 #include "rows.h"
+#include "scores.h"
 #include "shares.h"
 #include "vectors.h"
 #include "zeros.h"
@@ -259,24 +260,61 @@ BIND(merge_routine_rows, "RIBbbbnnn") {
     return PyLong_FromLong(is_valid ? merge_rows(table, update, numbers[1], numbers[2]) : -1);
 }
 
+/* `numbers` has the norm, the smallest component, the ratio and the owner's column. */
+static bool parse_scale(Scale *scale, Vector references, const double *numbers) {
+    *scale = (Scale){(UnalignedDouble *)references.data, references.size / BLOCK_SIZE, numbers[3],
+                     numbers[0], numbers[1], numbers[2]};
+    return references.size % BLOCK_SIZE == 0 && scale->count <= MAX_REFERENCE_COUNT;
+}
+
+BIND(compute_score, "innnnf") {
+    Scale scale;
+    double values[BLOCK_SIZE];
+    REQUIRE(parse_scale(&scale, vectors[0], numbers) && vectors[1].size == BLOCK_SIZE);
+    load_block(values, vectors[1], 0);
+    return PyFloat_FromDouble(compute_score(scale, values));
+}
+
+BIND(fit_change, "innnnffn") {
+    Scale scale;
+    double total[BLOCK_SIZE], change[BLOCK_SIZE];
+    REQUIRE(parse_scale(&scale, vectors[0], numbers));
+    REQUIRE(vectors[1].size == BLOCK_SIZE && vectors[2].size == BLOCK_SIZE);
+    load_block(total, vectors[1], 0);
+    load_block(change, vectors[2], 0);
+    return PyFloat_FromDouble(fit_change(scale, total, change, numbers[4]));
+}
+
+BIND(project_share, "bnn") {
+    Share share;
+    double projection[BLOCK_SIZE];
+    REQUIRE(numbers[1] >= 0 && numbers[1] < 0x1p53);
+    if (!parse_share(&share, vectors[0], numbers[0], (double[]){1, 0})) return NULL;
+    RUN(share.block_count * BLOCK_SIZE, project_share(projection, share, numbers[1]));
+    return PyBytes_FromStringAndSize((char *)projection, sizeof projection);
+}
+
 #define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}
 
 static PyMethodDef methods[] = {
     METHOD(add_difference),
     METHOD(add_share),
     METHOD(apply_delta),
+    METHOD(compute_score),
     METHOD(convert_balance),
     METHOD(copy_rows),
     METHOD(decode_residues),
     METHOD(encode_delta),
     METHOD(encode_residues),
     METHOD(encode_share),
+    METHOD(fit_change),
     METHOD(gather_rows),
     METHOD(gather_words),
     METHOD(mark_rows),
     METHOD(mark_words),
     METHOD(measure_magnitude),
     METHOD(merge_routine_rows),
+    METHOD(project_share),
     METHOD(scatter_words),
     METHOD(sketch_share),
     METHOD(sketch_vector),

@@ -34,6 +34,7 @@ class DeclarationMonitor:
     """Derives the scale from the audit table, and checks each new term against it.
 
     Attributes:
+        overdue_workers: Those without a term for the latest snapshot that is a period old.
         excessive_outflows: The latest declared net outflow of each worker that is over the limit.
         accused_generations: The generation in which this worker accused each of an excess.
     """
@@ -57,6 +58,7 @@ class DeclarationMonitor:
         self._admitted_norms: dict[int, tuple[int, float]] = {}
         self.accused_generations: dict[int, int] = {}
         self._overdue_since: dict[tuple[int, int], tuple[int, float]] = {}
+        self.overdue_workers: set[int] = set()
         self.excessive_outflows: dict[int, Projection] = {}
 
     @property
@@ -71,17 +73,16 @@ class DeclarationMonitor:
         """The largest net outflow that an honest worker can have, or infinity if it is unknown."""
         return max(self._outflow_limits, default=math.inf)
 
-    def has_declared(self, worker: int) -> bool:
-        """Return whether `worker` has published a term for every snapshot that is a period old."""
-        due = self._find_due_snapshot()
-        if due is None:
-            return True
-        rows = self._context.audit_table.rows
-        index = rows["snapshot_index"][worker]
-        return bool(
-            index == due.index
-            or (index > due.index and rows["generation"][worker] >= due.generation)
-        )
+    def find_overdue_workers(self) -> None:
+        if due := self._find_due_snapshot():
+            rows = self._context.audit_table.rows
+            indexes = rows["snapshot_index"]
+            is_overdue = (indexes < due.index) | (
+                (indexes > due.index) & (rows["generation"] < due.generation)
+            )
+            self.overdue_workers = set(np.flatnonzero(is_overdue).tolist())
+        else:
+            self.overdue_workers = set()
 
     def join_missed_snapshot(self, now: float) -> None:
         """Join the latest snapshot that an honest worker has taken.

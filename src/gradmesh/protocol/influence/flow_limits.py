@@ -7,10 +7,15 @@ the limit on the gradient changes the objective, and the worker reports it when 
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
-from gradmesh.kernels.vectors import PROJECTION_SIZE
+from gradmesh.kernels.scores import Metric, fit_change
 from gradmesh.protocol.influence.allowances import AllowanceTable
 from gradmesh.protocol.influence.scale import InfluenceScale, Projection
+
+# Two rows: the public projection of a share, and one whose signs only its receiver knows. A sender
+# can hide any amount of mass from the first.
+ShareViews = NDArray[np.float64]
 
 # Each limit is a multiple of `influence.limit`, the score to which a worker limits its gradient.
 _LINK_LIMIT = 0.25
@@ -27,6 +32,9 @@ MIN_WEIGHT = -0.25
 _LINK_MEMORY_ROUNDS = 40
 # Until there is a scale, a link may carry this multiple of the receiver's largest gradient.
 _INITIAL_LINK_LIMIT = 3.0
+# Two projections of one vector differ in norm by about an eighth.
+_PRIVATE_MARGIN = 1.25
+_EUCLIDEAN = Metric(None, 1.0)
 
 
 class FlowLimiter:
@@ -39,60 +47,57 @@ class FlowLimiter:
     def __init__(self, index: int, allowances: AllowanceTable) -> None:
         self._index = index
         self._allowances = allowances
-        self._recent_flows: dict[int, tuple[Projection, int]] = {}
+        self._recent_flows: dict[int, tuple[ShareViews, int]] = {}
         self._largest_gradient_norm = 0.0
         self._link_norm = math.inf
         self._scale_position = 0
         self.scale: InfluenceScale | None = None
 
     def set_scale(self, scale: InfluenceScale, position: int, *, is_generation_new: bool) -> None:
-        growth = _MAX_LINK_SCALE_GROWTH ** min(
-            abs(position - self._scale_position) / _LINK_MEMORY_ROUNDS, 100
-        )
-        limit = math.inf if is_generation_new else growth * self._link_norm
-        self.scale, self._link_norm, self._scale_position = scale, min(scale.norm, limit), position
+        period_count = min(abs(position - self._scale_position) / _LINK_MEMORY_ROUNDS, 100)
+        limit = _MAX_LINK_SCALE_GROWTH**period_count * self._link_norm
+        self._link_norm = scale.norm if is_generation_new else min(scale.norm, limit)
+        self.scale, self._scale_position = scale, position
 
     def limit_link(
-        self, peer: int, share: Projection, position: int, load: float, max_fraction: float
+        self, peer: int, share: ShareViews, position: int, load: float, max_fraction: float
     ) -> float:
         """Return the fraction of `share` to accept from `peer`, and count that as accepted.
 
         `load` is the number of workers whose mass the link is expected to carry.
         """
-        flow, updated_at = self._recent_flows.get(peer, (np.zeros(PROJECTION_SIZE), position))
-        flow = flow * np.exp(-abs(position - updated_at) / _LINK_MEMORY_ROUNDS)
+        flow, updated_at = self._recent_flows.get(peer) or (np.zeros_like(share), position)
+        flow *= math.exp(-abs(position - updated_at) / _LINK_MEMORY_ROUNDS)
         if self.scale:
             limit = _LINK_LIMIT * self._allowances.get_limit(peer, self.scale)
-            limit *= min(load, MAX_LINK_LOAD) * self._link_norm / self.scale.norm
-            fraction = self.scale.compute_fraction(flow, share, limit, peer)
+            norm_limit = limit * min(load, MAX_LINK_LOAD) * self._link_norm
+            fraction = self.scale.compute_fraction(
+                flow[0], share[0], norm_limit / self.scale.norm, peer
+            )
         else:
-            room = _INITIAL_LINK_LIMIT * self._largest_gradient_norm - float(np.linalg.norm(flow))
-            fraction = max(0.0, room) / max(float(np.linalg.norm(share)), 1e-30)
-        fraction = min(fraction, max_fraction)
-        self._recent_flows[peer] = (flow + fraction * share, position)
+            norm_limit = _INITIAL_LINK_LIMIT * self._largest_gradient_norm
+            fraction = fit_change(_EUCLIDEAN, flow[0], share[0], norm_limit)
+        private_fraction = fit_change(_EUCLIDEAN, flow[1], share[1], _PRIVATE_MARGIN * norm_limit)
+        fraction = min(fraction, private_fraction, max_fraction)
+        flow += share if fraction == 1 else fraction * share
+        self._recent_flows[peer] = (flow, position)
         return fraction
 
     def limit_outflow(self, outflow: Projection, change: Projection) -> float:
         """Return the fraction of `change` that keeps this worker's net outflow within its limit."""
         if self.scale is None:
             return 1.0
-        limit = _OUTFLOW_LIMIT * self._allowances.get_limit(
-            self._index, self.scale, outflow + change
-        )
+        limit = _OUTFLOW_LIMIT * self._allowances.get_limit(self._index, self.scale, outflow)
         return self.scale.compute_fraction(outflow, change, limit, self._index)
 
-    def limit_gradient(self, smoothed_gradient: Projection) -> float:
+    def limit_gradient(self, gradient: Projection) -> float:
         """Return the factor that brings this worker's smoothed gradient within its limit."""
-        norm = float(np.linalg.norm(smoothed_gradient))
-        self._largest_gradient_norm = max(self._largest_gradient_norm, norm)
         if self.scale is None:
+            norm = math.sqrt(gradient @ gradient)
+            self._largest_gradient_norm = max(self._largest_gradient_norm, norm)
             return 1.0
-        score = self.scale.compute_score(smoothed_gradient, self._index)
-        return min(
-            1.0,
-            self._allowances.get_limit(self._index, self.scale, smoothed_gradient)
-            / max(score, 1e-30),
-        )
+        limit = self._allowances.get_limit(self._index, self.scale, gradient)
+        return limit / max(self.scale.compute_score(gradient, self._index), limit)
 
     def forget_links(self, position: int) -> None:
         self._recent_flows = {

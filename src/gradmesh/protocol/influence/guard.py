@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.kernels.scores import project_share
 from gradmesh.kernels.shares import WHOLE_FRACTION
-from gradmesh.kernels.sketches import Sketch
 from gradmesh.kernels.vectors import summarize_vector
 from gradmesh.protocol.accounts import Incident, IncidentRecorded
 from gradmesh.protocol.context import WorkerContext
@@ -20,8 +20,10 @@ from gradmesh.protocol.influence.throttle import OutflowThrottle
 from gradmesh.protocol.messages import BulletinKind, Header
 from gradmesh.protocol.online_audit import Expectation, FailedSnapshot
 from gradmesh.protocol.status import LIMITED_WEIGHT, THROTTLE_REASON, AccusationReason
+from gradmesh.protocol.tags import TagKind
 
 _UPDATE_INTERVAL_ROUNDS = 8
+_ACCUSATION_DELAY_ROUNDS = 24
 _SUSTAINED_LIMIT_ROUNDS = 150
 
 
@@ -43,6 +45,7 @@ class InfluenceGuard:
             context, self._board, self._quarantine, self._declarations.measure_excess
         )
         self._updated_at_position = -_UPDATE_INTERVAL_ROUNDS
+        self._projection_seed = context.tagger.create_tag(TagKind.PROJECTION, context.nonce) >> 11
         self._limited_round_count = 0
         self._audit_revision = 0
 
@@ -71,6 +74,7 @@ class InfluenceGuard:
             return failure is not None
         if failure:
             self._statements.demand_statements(failure, now)
+        self._declarations.find_overdue_workers()
         if has_new_terms:
             self._declarations.check_declarations(now)
         if has_new_terms or is_forced:
@@ -117,36 +121,32 @@ class InfluenceGuard:
             self._is_accountable(peer) and peer not in self._declarations.excessive_outflows
         )
 
-    def select_accepted_fraction(self, peer: int, sketch: Sketch) -> int:
+    def select_accepted_fraction(self, peer: int, share: Buffer) -> int:
         """Return how much of a share to accept, out of `WHOLE_FRACTION`."""
         if not self.is_enabled:
             return WHOLE_FRACTION
-        values, own = sketch.convert_values(), self._context.state.ledger.balance_sketch
-        share, weight, own_values = values[:-1], float(values[-1]), own.convert_values()
-        excess = self._declarations.excessive_outflows.get(peer)
-        is_throttled = peer in self._quarantine.throttled_workers
-        is_throttled &= not self._statements.is_refused(peer)
-        is_excessive = excess is not None and excess @ share > 0
-        if not is_throttled and (is_excessive or not self._is_accountable(peer)):
-            return 0
+        context, ledger = self._context, self._context.state.ledger
+        values = ledger.sketch_share(share).convert_values()
+        own_values, projection = ledger.balance_sketch.convert_values(), values[:-1]
+        own_weight = 1 + float(own_values[-1])
         # True weights are positive, and sum to the number of members.
-        total_weight = 1 + own_values[-1] + weight
-        if total_weight < MIN_WEIGHT or total_weight > len(self._context.membership.members) + 1:
+        if not MIN_WEIGHT <= own_weight + values[-1] <= len(context.membership.members) + 1:
             return 0
-        fraction = self._flows.limit_outflow(-own_values[:-1], -share)
-        if pending := self._context.state.ledger.pending_sketches:
-            # The limit must still hold if the pending pushes are refunded.
-            refunded = sum(pending.values(), own).convert_values()
-            fraction = min(fraction, self._flows.limit_outflow(-refunded[:-1], -share))
-        if is_throttled:
+        fraction = self._limit_inflow(own_values[:-1], projection)
+        if peer in self._quarantine.throttled_workers and not self._statements.is_refused(peer):
             scale = self._flows.scale
-            fraction = self._throttle.limit_share(peer, share, scale, fraction) if scale else 0.0
-            return int(WHOLE_FRACTION * fraction)
-        position = self._context.state.progress.position
-        load = max(1.0, 1 + own_values[-1], self._context.neighborhood.router.relayed_count)
-        if self._declarations.is_generation_new:
+            fraction = self._throttle.limit_share(peer, projection, scale, fraction) if scale else 0
+        else:
+            excess = self._declarations.excessive_outflows.get(peer)
+            if not self._is_accountable(peer) or (excess is not None and excess @ projection > 0):
+                return 0
+        load = max(1.0, own_weight, context.neighborhood.router.relayed_count)
+        # After a failed audit, the forger may not have been identified yet.
+        if self._declarations.is_generation_new and ledger.generation.cause != "audit":
             load = MAX_LINK_LOAD
-        return int(WHOLE_FRACTION * self._flows.limit_link(peer, share, position, load, fraction))
+        size, position = len(context.state.smoothed_gradient), context.state.progress.position
+        views = np.array((projection, project_share(share, size, self._projection_seed)))
+        return int(WHOLE_FRACTION * self._flows.limit_link(peer, views, position, load, fraction))
 
     def limit_own_gradient(self) -> float:
         """Clip the smoothed gradient in place. Return the factor for this round's push fraction."""
@@ -176,6 +176,16 @@ class InfluenceGuard:
             return 1.0
         return 0.0 if self._context.is_excluded(peer) else self.pulls.limit_pull(peer, model)
 
+    def _limit_inflow(self, balance: Projection, share: Projection) -> float:
+        """Keep the net outflow within its limit, also if the pending pushes are refunded."""
+        outflow, change = -balance, -share
+        fraction = self._flows.limit_outflow(outflow, change)
+        if pending := self._context.state.ledger.pending_sketches:
+            for sketch in pending.values():
+                outflow -= sketch.convert_values()[:-1]
+            fraction = min(fraction, self._flows.limit_outflow(outflow, change))
+        return fraction
+
     def _update_effective_weight(self, gradient: Projection, factor: float) -> None:
         """Compare the smoothed `gradient`, clipped by `factor`, with its unclipped average."""
         state, smoothing = self._context.state, self._context.settings.tracking.smoothing
@@ -203,9 +213,16 @@ class InfluenceGuard:
         return failure
 
     def _is_accountable(self, peer: int) -> bool:
-        if self._statements.is_refused(peer):
+        context = self._context
+        generation, start_position = context.state.ledger.accounts.history[-1]
+        if generation.worker == peer and generation.cause == "quarantine":
+            # A reset spreads faster than the accusations that caused it.
+            age_rounds = abs(context.state.progress.position - start_position)
+            if age_rounds < _ACCUSATION_DELAY_ROUNDS:
+                return False
+        if peer in self._declarations.overdue_workers or self._statements.is_refused(peer):
             return False
-        return self._declarations.has_declared(peer) and not self._context.is_excluded(peer)
+        return not context.is_excluded(peer)
 
     def _record_quarantine(self, worker: int) -> None:
         context, ledger = self._context, self._context.state.ledger

@@ -11,12 +11,13 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from gradmesh.kernels import scores
+from gradmesh.kernels.scores import MAX_REFERENCE_COUNT, NO_COLUMN, Metric
 from gradmesh.protocol.gossip import Indexes
 
-Projection = NDArray[np.float64]
+Projection = scores.Projection
 
 _QUANTILE = 0.9
-_MAX_REFERENCE_COUNT = 128
 # No direction has a smaller scale than this part of the median gradient norm.
 _MIN_DIRECTIONAL_SCALE = 0.05
 _MIN_NORM = 1e-7
@@ -26,43 +27,27 @@ class InfluenceScale:
     """`gradients` has the projected gradient of each worker in `indexes`."""
 
     def __init__(self, indexes: Indexes, gradients: NDArray[np.float64]) -> None:
-        stride = -(-len(indexes) // _MAX_REFERENCE_COUNT)
-        self._gradients = np.ascontiguousarray(gradients[::stride])
-        self._rows = {worker: row for row, worker in enumerate(indexes[::stride].tolist())}
-        norms = np.linalg.norm(gradients, axis=1)
+        stride = -(-len(indexes) // MAX_REFERENCE_COUNT)
+        sample = np.ascontiguousarray(gradients[::stride])
+        self._columns = {worker: i for i, worker in enumerate(indexes[::stride].tolist())}
+        norms = np.sort(np.linalg.norm(gradients, axis=1))
         self.norm = max(float(select_quantile(norms)), _MIN_NORM)
-        self._min_component = max(_MIN_DIRECTIONAL_SCALE * float(np.median(norms)), _MIN_NORM)
-        ratios = [
-            self._compute_ratio(self._gradients[row], norms[row * stride], worker)
-            for worker, row in self._rows.items()
-        ]
-        self._ratio = max(float(select_quantile(np.array(ratios))), 1.0)
+        min_component = max(_MIN_DIRECTIONAL_SCALE * float(norms[len(norms) // 2]), _MIN_NORM)
+        directional = Metric(np.ascontiguousarray(sample.T), math.inf, min_component)
+        ratios = [scores.compute_score(directional, row, i) for i, row in enumerate(sample)]
+        ratio = max(float(select_quantile(np.array(ratios))), 1.0)
+        self._metric = directional._replace(norm=self.norm, ratio=ratio)
 
     def compute_score(self, vector: Projection, owner: int) -> float:
         """Score `vector` against the gradients of all workers but its owner."""
-        norm = math.sqrt(vector.dot(vector))
-        return max(norm / self.norm, self._compute_ratio(vector, norm, owner) / self._ratio)
+        return scores.compute_score(self._metric, vector, self._columns.get(owner, NO_COLUMN))
 
     def compute_fraction(
         self, total: Projection, change: Projection, limit: float, owner: int
     ) -> float:
         """Return the fraction of `change` that keeps the score of `total` within `limit`."""
-        proposed = total + change
-        after = self.compute_score(proposed, owner)
-        if after <= limit:
-            return 1.0
-        before = self.compute_score(total, owner)
-        if after <= before and proposed @ proposed <= total @ total:
-            return 1.0
-        # The score is close to convex, so the chord does not underestimate it.
-        return max(0.0, limit - before) / max(after - before, 1e-30) if before < limit else 0.0
-
-    def _compute_ratio(self, vector: Projection, norm: float, owner: int) -> float:
-        products = np.abs(self._gradients.dot(vector))
-        if owner in self._rows:
-            products[self._rows[owner]] = 0
-        component = float(select_quantile(products)) / max(norm, _MIN_NORM)
-        return norm / max(component, self._min_component)
+        column = self._columns.get(owner, NO_COLUMN)
+        return scores.fit_change(self._metric, total, change, limit, column)
 
 
 def select_quantile(values: NDArray[np.float64]) -> np.float64:

@@ -4,10 +4,12 @@ Its data then still counts. Nobody pushes to it, so its net outflow is its lates
 what its receivers have accepted since. Each of them accepts as if all the others took the same.
 """
 
+import math
 from dataclasses import dataclass, field
 
 import numpy as np
 
+from gradmesh.kernels.shares import WHOLE_FRACTION
 from gradmesh.kernels.vectors import PROJECTION_SIZE
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.influence.allowances import AllowanceTable
@@ -17,7 +19,8 @@ from gradmesh.protocol.influence.scale import InfluenceScale, Projection
 # number however long the audit period is.
 _WINDOW_EPOCHS = 2 / 3
 # An outflow at its limit cannot turn, so it is built from many shares to average out their noise.
-_FILL_RATE = 0.25
+_FILL_RATE = 0.1
+_MAX_FILL_RATE = 0.3
 
 
 @dataclass(slots=True)
@@ -65,10 +68,11 @@ class OutflowThrottle:
         outflow = budget.declared_outflow + receiver_count * sum(budget.accepted.values())
         limit = self._allowances.get_expected_score(peer, scale, share)
         fraction = scale.compute_fraction(outflow, receiver_count * share, limit, peer)
-        fraction, index = (
-            min(_FILL_RATE * fraction, max_fraction),
-            context.state.ledger.snapshot_index,
-        )
+        # A longer audit period has fewer windows in which to reach the limit.
+        rate = _FILL_RATE * context.limits.audit_rounds / context.settings.generations.audit_rounds
+        part_count = math.ceil(min(rate, _MAX_FILL_RATE) * int(WHOLE_FRACTION * fraction))
+        fraction = min(part_count / WHOLE_FRACTION, max_fraction)
+        index = context.state.ledger.snapshot_index
         budget.accepted[index] = budget.accepted.get(index, 0.0) + fraction * share
         return fraction
 
