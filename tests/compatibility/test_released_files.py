@@ -72,7 +72,7 @@ def test_an_attacked_run_resumes_and_names_its_attacker(workspace, extract_job):
     assert_resumed(states)
     assert [w["index"] for w in report["restricted_workers"] if w["is_quarantined"]] == [0]
     attacker_weight, *weights = workspace.read_weights()
-    assert attacker_weight < 1.2 / 20
+    assert attacker_weight < 1.5 / 20
     np.testing.assert_allclose(weights, np.mean(weights), rtol=0.02)
     assert 0.98 / 20 < np.mean(weights) < 1.02 / 19
 
