@@ -10,6 +10,8 @@ from tests.protocol.cluster import Cluster, IndexedCore, create_scenario
 
 # In seed 160, a dead worker's disk is the only record of a loss. Seed 552 mixes slowly.
 SEEDS = [*range(12), 160, 369, 552, 1672, 2709]
+# The clock runs on without the only root, and seed 4609 loses every disk with the defence on.
+SEEDS += [1501, 2740, 5527, 4609]
 # Several disks are damaged at once.
 SEEDS += [2564, 3615, 7646, 8436, 3_000_152, 3_000_248, 3_000_508]
 
