@@ -8,10 +8,12 @@ from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
 
 from benchmarks.peers.learner import ShardLearner
-from benchmarks.peers.trial import Worker
+from benchmarks.peers.trial import Trial, Worker
 
 RESTARTS_ALL_WORKERS = True
 _MAX_GATHERED_VALUES = 50_000
+# Over slow links the hops of a ring cost more than the root's bandwidth, up to this size.
+_MAX_GATHERED_WAN_VALUES = 500_000
 _CHECKPOINT_COUNT = {"small": 20, "large": 5}
 
 
@@ -27,7 +29,7 @@ def run_worker(worker: Worker) -> None:
         module = DistributedDataParallel(
             learner.module, gradient_as_bucket_view=True, init_sync=False
         )
-        module.register_comm_hook(trial.system == "ddp-fp16", _average_bucket)
+        module.register_comm_hook(trial, _average_bucket)
     worker.wait_for_start()
     checkpoint_rounds = max(
         1, settings.round_count // _CHECKPOINT_COUNT[trial.dataset.workload_name]
@@ -37,7 +39,7 @@ def run_worker(worker: Worker) -> None:
             learner.run_step(round_index * settings.period + offset, module)
         if module is None:
             # Averaging in place saves the two copies that PeriodicModelAverager makes.
-            _average_tensor(torch.from_numpy(learner.get_vector())).wait()
+            _average_tensor(torch.from_numpy(learner.get_vector()), trial).wait()
         is_final = round_index + 1 == settings.round_count
         learner.record_model(is_final=is_final)
         if trial.has_faults and worker.index == 0 and (round_index + 1) % checkpoint_rounds == 0:
@@ -45,26 +47,51 @@ def run_worker(worker: Worker) -> None:
     dist.barrier()
 
 
-def _average_tensor(tensor: torch.Tensor) -> Future[torch.Tensor]:
+def _average_tensor(tensor: torch.Tensor, trial: Trial) -> Future[torch.Tensor]:
     """Average in place. gloo's ring takes 2 * (workers - 1) hops, so a small tensor takes two."""
     count, is_root = dist.get_world_size(), dist.get_rank() == 0
-    if tensor.numel() > _MAX_GATHERED_VALUES:
+    is_wan = trial.scenario == "wan"
+    if tensor.is_sparse and is_wan:
+        return _create_future(_sum_rows(tensor.div_(count)))
+    if tensor.numel() > (_MAX_GATHERED_WAN_VALUES if is_wan else _MAX_GATHERED_VALUES):
         work = dist.all_reduce(tensor.div_(count), async_op=True)
         return work.get_future().then(lambda future: future.value()[0])
     parts = [torch.empty_like(tensor) for _ in range(count)] if is_root else None
     dist.gather(tensor, parts, dst=0)
     dist.scatter(tensor, [torch.stack(parts).mean(dim=0)] * count if is_root else None, src=0)
+    return _create_future(tensor)
+
+
+def _sum_rows(gradient: torch.Tensor) -> torch.Tensor:
+    """Sum a sparse gradient in one hop. gloo takes three passes around its ring."""
+    rows, rank = gradient.coalesce(), dist.get_rank()
+    # A row is its index plus 1, which float32 holds exactly, and its values.
+    own = torch.cat([rows.indices().T + 1.0, rows.values()], dim=1)
+    # A receive buffer may be longer than its message.
+    parts = [
+        own if peer == rank else torch.zeros(gradient._nnz(), own.shape[1])
+        for peer in range(dist.get_world_size())
+    ]
+    peers = [peer for peer in range(len(parts)) if peer != rank]
+    for work in [dist.irecv(parts[p], p) for p in peers] + [dist.isend(own, p) for p in peers]:
+        work.wait()
+    merged = torch.cat([part[: int(part[:, 0].count_nonzero())] for part in parts])
+    indexes = merged[None, :, 0].long() - 1
+    return torch.sparse_coo_tensor(indexes, merged[:, 1:], gradient.shape, check_invariants=False)
+
+
+def _create_future(tensor: torch.Tensor) -> Future[torch.Tensor]:
     future = Future()
     future.set_result(tensor)
     return future
 
 
-def _average_bucket(is_compressed: bool, bucket: dist.GradBucket) -> Future[torch.Tensor]:
+def _average_bucket(trial: Trial, bucket: dist.GradBucket) -> Future[torch.Tensor]:
     """PyTorch's own fp16 hook fails on a sparse gradient, which is sent uncompressed here."""
     buffer = bucket.buffer()
-    if buffer.is_sparse or not is_compressed:
-        return _average_tensor(buffer)
-    return _average_tensor(buffer.half()).then(lambda future: buffer.copy_(future.value()))
+    if buffer.is_sparse or trial.system != "ddp-fp16":
+        return _average_tensor(buffer, trial)
+    return _average_tensor(buffer.half(), trial).then(lambda future: buffer.copy_(future.value()))
 
 
 def _save_checkpoint(learner: ShardLearner, round_count: int) -> None:
