@@ -12,6 +12,8 @@ from tests.protocol.cluster import Cluster, IndexedCore, create_scenario
 SEEDS = [*range(12), 160, 369, 552, 1672, 2709]
 # The clock runs on without the only root, and seed 4609 loses every disk with the defence on.
 SEEDS += [1501, 2740, 5527, 4609]
+# Positions fall below that of a snapshot whose terms are incomplete.
+SEEDS += [10269]
 # Several disks are damaged at once.
 SEEDS += [2564, 3615, 7646, 8436, 3_000_152, 3_000_248, 3_000_508]
 

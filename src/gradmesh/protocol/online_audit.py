@@ -102,7 +102,8 @@ def create_report(
         return None
     is_complete = not snapshot.awaited_peers
     version = 2 * snapshot.index + is_complete
-    is_early = not is_complete and position < snapshot.position + _INCOMPLETE_TERM_DELAY_ROUNDS
+    # The position can have fallen since the snapshot.
+    is_early = not is_complete and abs(position - snapshot.position) < _INCOMPLETE_TERM_DELAY_ROUNDS
     if is_early or (previous and previous.version == version):
         return previous
     has_incident = any(
