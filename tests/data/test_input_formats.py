@@ -158,3 +158,15 @@ def test_row_identifier_is_a_feature_only_if_declared(write_file, fit_encoding):
     assert fit_encoding(*paths).get_column_names() == ["customer", "merchant"]
     declared = fit_encoding(*paths, categorical=("id", "customer", "merchant"))
     assert declared.get_column_names() == ["customer", "id", "merchant"]
+
+
+def test_wide_csv_keeps_its_rows_and_row_numbers_across_chunks(write_file, fit_encoding):
+    values = np.random.default_rng(0).normal(size=(9000, 20))
+    columns = {f"x{index:02}": column for index, column in enumerate(values.T)}
+    path = write_file("wide.csv", columns | {"label": np.arange(9000) % 2})
+    encoding = fit_encoding(path, standardize=False)
+    assert len(list(iterate_batches(path, encoding))) > 1
+    np.testing.assert_array_equal(read_all(path, encoding).numeric, values.astype(np.float32))
+    path.write_text(path.read_text() + "1," * 20 + "7\n")
+    with pytest.raises(InputError, match="data row 9001: the label"):
+        read_all(path, encoding)

@@ -23,6 +23,9 @@ from gradmesh.errors import InputError
 _DELIMITERS = ",;\t|"
 _HEADER_SEARCH_LINE_COUNT = 50
 _BLOCK_BYTES = 1 << 20
+# Each column of a chunk has a fixed cost, so a chunk of a wide file joins several blocks.
+_COLUMNS_PER_BLOCK = 16
+_MAX_CHUNK_BLOCK_COUNT = 16
 
 
 class _Header(NamedTuple):
@@ -32,15 +35,23 @@ class _Header(NamedTuple):
 
 
 def read_csv(file: Path, selection: ColumnSelection) -> Iterator[dict[str, pa.Array]]:
-    """Yield the selected columns of `file` in blocks, without its blank rows."""
+    """Yield the selected columns of `file` in chunks, without its blank rows."""
     header = _find_header(file, selection.required)
     if header is None:
         return
     indices = selection.match_header(file, header.names)
-    for block in _read_blocks(file, header):
-        _check_quotes_closed(file, block, header.delimiter)
-        block = _drop_blank_rows(block)
-        yield {name: block.column(index) for name, index in indices.items()}
+    blocks = (_clean_block(file, block, header.delimiter) for block in _read_blocks(file, header))
+    block_count = min(1 + len(indices) // _COLUMNS_PER_BLOCK, _MAX_CHUNK_BLOCK_COUNT)
+    while group := list(itertools.islice(blocks, block_count)):
+        yield {
+            name: pa.concat_arrays([block.column(index) for block in group])
+            for name, index in indices.items()
+        }
+
+
+def _clean_block(file: Path, block: pa.RecordBatch, delimiter: str) -> pa.RecordBatch:
+    _check_quotes_closed(file, block, delimiter)
+    return _drop_blank_rows(block)
 
 
 def _find_header(file: Path, required: Collection[str]) -> _Header | None:
