@@ -3,14 +3,16 @@
 import pytest
 
 from gradmesh.protocol.clock import compute_limits
+from gradmesh.protocol.reset_budget import ResetBudget
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.testing import liars
-from gradmesh.testing.faults import Kill
+from gradmesh.testing.faults import DiskLoss, Kill
 from gradmesh.testing.liar_trials import TIMEOUT_SECONDS, run_trial
 from gradmesh.testing.quadratic import create_topology
 from gradmesh.testing.scenario import Timing
 from gradmesh.testing.signer import KeyedHashSigner
 from tests.protocol.cluster import (
+    SHORT_GENERATIONS,
     WEIGHT_TOLERANCE,
     create_settings,
     measure_weight_error,
@@ -30,6 +32,8 @@ RESETTING_LIARS = (
     liars.RelayFlooder,
 )
 LEAD_ROUNDS = compute_limits(ProtocolSettings(rounds=ROUNDS), WORKER_COUNT).lead_rounds
+# The settling rounds of a 400-round job, less the lag that peers grant a proposer.
+MIN_MIXING_ROUNDS = 200 - 3 * LEAD_ROUNDS
 
 
 @pytest.mark.parametrize("liar_type", liars.LIAR_TYPES)
@@ -44,6 +48,29 @@ def test_liar_does_not_harm_honest_workers(liar_type):
     assert trial.model_error < 1
     assert trial.snapshot_count >= 3
     assert trial.weight_error < WEIGHT_TOLERANCE
+
+
+def test_liar_cannot_place_a_reset_just_before_the_end():
+    trial = run_trial(liars.LateGenerationLiar, WORKER_COUNT, 400)
+    assert (trial.violations, trial.accused_workers) == ([], set())
+    assert trial.seconds is not None
+    assert trial.reset_count > 0
+    assert trial.mixing_rounds >= MIN_MIXING_ROUNDS
+    assert trial.weight_error < WEIGHT_TOLERANCE
+
+
+def test_liar_can_do_that_if_no_reset_is_deferred(monkeypatch):
+    monkeypatch.setattr(ResetBudget, "is_deferred", lambda *_: False)
+    assert run_trial(liars.LateGenerationLiar, WORKER_COUNT, 400).mixing_rounds < MIN_MIXING_ROUNDS
+
+
+def test_deferred_reset_for_a_lost_disk_happens_later():
+    losses = [DiskLoss(workers=(index,), start=0.08 * index) for index in range(1, 7)]
+    cluster = run_cluster(*losses, topology=create_topology([10, 10]))
+    starts = [start for _, start in cluster.read_states()[0].ledger.accounts.history]
+    assert starts[-1] - starts[-2] >= 4 * SHORT_GENERATIONS.reset_interval_rounds
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+    cluster.assert_promises()
 
 
 def test_forger_moves_the_clock_if_signatures_are_not_verified(monkeypatch):

@@ -2,10 +2,11 @@
 
 Both only grow, so one false value would be permanent. A worker follows any value that more than
 `tolerated_count` heartbeats confirm. Otherwise it follows only the next generation, at the rate
-that the reset's proposer is allowed, and only a snapshot that is about to be due.
+that its proposer and `ResetBudget` allow, and only a snapshot that is about to be due.
 """
 
 import math
+from collections.abc import Iterable
 
 import numpy as np
 from msgspec.msgpack import encode
@@ -16,6 +17,7 @@ from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.generations import is_reset_allowed
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Generation, ProtocolViolationError, Push, Receipt
+from gradmesh.protocol.reset_budget import ResetBudget
 
 _SIGNATURE_DOMAIN = "generation"
 _COUNTED_RESET_COUNT = 6
@@ -28,14 +30,18 @@ class GenerationGate:
 
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
+        self.budget = ResetBudget(context)
         # The last generation that this worker could not judge, and its position at the time.
         self._first_offer = (0, 0)
         self._joined_at = -math.inf
         self._ended_at = math.inf
 
-    def start_generation(self, generation: Generation, now: float) -> None:
-        """Start this worker's proposal, unless peers would not follow or its cause is forged."""
+    def start_generation(self, proposals: Iterable[Generation], now: float) -> None:
+        """Start one of `proposals`, unless peers would not follow or its cause is forged."""
         context = self._context
+        generation = next((g for g in proposals if not self.budget.is_deferred(g, now)), None)
+        if generation is None:
+            return
         if context.limits.tolerated_count and not self._may_propose(context.index, now):
             return
         causes = np.array([] if generation.worker is None else [generation.worker], np.intp)
@@ -58,6 +64,7 @@ class GenerationGate:
             generation.number == current_number + 1
             and (self._is_history_complete() or self._has_waited_for(generation))
             and self._may_propose(proposer, now)
+            and not self.budget.is_deferred(generation, now, context.limits.stale_rounds)
         ):
             return False
         data = encode(replace(generation, signature=b""))
@@ -116,5 +123,6 @@ class GenerationGate:
 
     def _join_generation(self, generation: Generation, now: float) -> None:
         self._context.delivery.join_generation(generation)
+        self._context.deferred_workers = set()
         self._context.update_exclusions()
         self._joined_at = now

@@ -41,6 +41,7 @@ class WorkerContext:
         can_take_snapshot: Whether the latest view has a majority and a quorum. The others would
             not follow a snapshot that fewer workers reached on their own.
         suspended_peers: The result of `find_suspended_workers`. They count as excluded.
+        deferred_workers: The part of them that `ResetBudget` suspends.
     """
 
     def __init__(
@@ -70,6 +71,7 @@ class WorkerContext:
         self.excluded_workers: set[int] = set()
         self.can_take_snapshot = False
         self.suspended_peers: set[int] = set()
+        self.deferred_workers: set[int] = set()
         self.delivery = Delivery(state, self.tagger)
         self.commits = CommitWriter(state, settings.tracking.large_model_parameters)
         self.mixer = Mixer(state)
@@ -162,6 +164,7 @@ class WorkerContext:
     def update_exclusions(self) -> None:
         if self.limits.tolerated_count:
             self.suspended_peers = find_suspended_workers(self.settings, self.state)
+            self.suspended_peers |= self.deferred_workers
         excluded = list(self.excluded_workers | self.suspended_peers)
         self.heartbeats.is_excluded[:] = np.isin(range(len(self.heartbeats.rows)), excluded)
         self._view = None

@@ -21,7 +21,7 @@ from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.control import ControlPlane
 from gradmesh.protocol.durability import DurabilityMonitor
 from gradmesh.protocol.exchange import Exchange
-from gradmesh.protocol.generations import propose_generation
+from gradmesh.protocol.generations import propose_generations
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.influence.guard import InfluenceGuard
 from gradmesh.protocol.joining import JoinGate
@@ -226,11 +226,12 @@ class WorkerCore:
             )
             limit = context.settings.generations.absence_rounds
             self._completion.absent_workers = [i for i, a in absences.items() if a.rounds > limit]
-            generation = propose_generation(
+            generations = propose_generations(
                 context.settings, state, absences, self._joined_position
             )
-            if generation and view.has_majority:
-                self._control.generation_gate.start_generation(generation, now)
+            self._control.generation_gate.budget.suspend_replaced_workers(now)
+            if view.has_majority:
+                self._control.generation_gate.start_generation(generations, now)
         self._exchange.handle_tick(now, is_pull=self._needs_pull(now))
         if state.progress.is_finished and self._completion.can_exit(now):
             self.request_stop()

@@ -10,9 +10,18 @@ import numpy as np
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.generations import is_repeated_cause
 from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.settings import ProtocolSettings
 
 # The total extension is at most this many times the settling rounds.
 _MAX_SETTLING_PERIODS = 2
+
+
+def compute_settling_rounds(settings: ProtocolSettings) -> int:
+    return min(settings.generations.settling_rounds, settings.rounds // 2)
+
+
+def compute_max_end_position(settings: ProtocolSettings) -> int:
+    return settings.rounds + _MAX_SETTLING_PERIODS * compute_settling_rounds(settings)
 
 
 class JobExtender:
@@ -55,9 +64,8 @@ class JobExtender:
 
     def _compute_extension(self, disturbed_position: int) -> int:
         settings = self._context.settings
-        settling_rounds = min(settings.generations.settling_rounds, settings.rounds // 2)
-        extension_rounds = disturbed_position + settling_rounds - settings.rounds
-        return min(extension_rounds, _MAX_SETTLING_PERIODS * settling_rounds)
+        end_position = disturbed_position + compute_settling_rounds(settings)
+        return min(end_position, compute_max_end_position(settings)) - settings.rounds
 
     def _extend_job(self, extension_rounds: int) -> None:
         context, progress = self._context, self._context.state.progress

@@ -5,6 +5,8 @@ cause. Only a worker that exchanged mass with the lost or absent worker in the c
 sees one. All that do choose the same number, so simultaneous resets are one reset.
 """
 
+from collections.abc import Iterator
+
 from gradmesh.protocol.clock import Absence
 from gradmesh.protocol.messages import Generation
 from gradmesh.protocol.settings import ProtocolSettings
@@ -19,13 +21,13 @@ _BACKOFF_MEMORY_PERIODS = 100
 _MAX_RESTART_FRACTION = 0.2
 
 
-def propose_generation(
+def propose_generations(
     settings: ProtocolSettings,
     state: WorkerState,
     absences: dict[int, Absence],
     joined_position: int,
-) -> Generation | None:
-    """Return the next generation if a reset is due.
+) -> Iterator[Generation]:
+    """Yield the next generation once for each cause for which a reset is due.
 
     Args:
         absences: By worker index.
@@ -44,9 +46,9 @@ def propose_generation(
     for incident in accounts.incidents:
         is_current = incident.generation >= current.number
         if is_current and (not is_training or has_backoff_expired(incident.worker)):
-            return Generation(current.number + 1, incident.cause, incident.worker)
+            yield Generation(current.number + 1, incident.cause, incident.worker)
     if not is_training:
-        return None
+        return
     for worker, absence in absences.items():
         links = (accounts.outbound.get(worker), accounts.inbound.get(worker))
         has_exchanged = any(link and link.generation == current.number for link in links)
@@ -56,8 +58,7 @@ def propose_generation(
             and absence.rounds > config.absence_rounds * _compute_backoff(settings, state, worker)
             and is_reset_allowed(settings, state, worker)
         ):
-            return Generation(current.number + 1, "absent", worker)
-    return None
+            yield Generation(current.number + 1, "absent", worker)
 
 
 def is_reset_allowed(
@@ -69,6 +70,13 @@ def is_reset_allowed(
     age_rounds = abs(state.progress.position - start_position)
     backoff = _compute_backoff(settings, state, worker, is_proposer=is_proposer)
     return current.number == 0 or age_rounds >= settings.generations.reset_interval_rounds * backoff
+
+
+def count_recent_resets(settings: ProtocolSettings, state: WorkerState) -> int:
+    """Count by generation number, which includes the resets that this worker missed."""
+    horizon, history = _compute_memory_horizon(settings, state), state.ledger.accounts.history
+    forgotten = max((g.number for g, start in history if start <= horizon), default=0)
+    return state.ledger.generation.number - forgotten
 
 
 def is_repeated_cause(settings: ProtocolSettings, state: WorkerState, worker: int | None) -> bool:
@@ -111,16 +119,20 @@ def _may_be_restarting(settings: ProtocolSettings, absence: Absence) -> bool:
     )
 
 
+def _compute_memory_horizon(settings: ProtocolSettings, state: WorkerState) -> int:
+    return state.progress.position - _BACKOFF_MEMORY_PERIODS * settings.generations.absence_rounds
+
+
 def _compute_backoff(
     settings: ProtocolSettings, state: WorkerState, worker: int | None, *, is_proposer: bool = False
 ) -> int:
     if worker is None:
         # A remainder with no responsible worker changes the objective until the next reset.
         return 1
-    memory_rounds = _BACKOFF_MEMORY_PERIODS * settings.generations.absence_rounds
+    horizon = _compute_memory_horizon(settings, state)
     reset_count = sum(
         (generation.worker == worker or (is_proposer and generation.proposer == worker))
-        and start > state.progress.position - memory_rounds
+        and start > horizon
         for generation, start in state.ledger.accounts.history[1:]
     )
     return 1 << min(reset_count, _MAX_BACKOFF_EXPONENT)

@@ -36,6 +36,7 @@ class Trial:
         weight_error: The largest relative deviation of an honest weight from the mean of those.
         model_error: The largest absolute value in any published model. True values are below 1.
         snapshot_count: The number of different audit snapshots that a typical worker took.
+        mixing_rounds: The rounds of training that followed the last reset during training.
     """
 
     seconds: float | None
@@ -46,6 +47,7 @@ class Trial:
     snapshot_count: int
     accused_workers: set[int]
     violations: list[str]
+    mixing_rounds: int
 
 
 class _HonestRecorder(Recorder):
@@ -104,6 +106,7 @@ def run_trial(liar_type: type[liars.Liar], worker_count: int, rounds: int, seed:
     logs = [
         log for worker in honest for _, log in worker.events if log.event in ("liar", "accusation")
     ]
+    end = rounds + disks[0].progress.extension_rounds
     return Trial(
         seconds,
         clock_lead,
@@ -113,6 +116,7 @@ def run_trial(liar_type: type[liars.Liar], worker_count: int, rounds: int, seed:
         len(snapshots),
         {int(log.message.split(":")[0].removeprefix("worker ")) for log in logs},
         [str(violation) for violation in report.violations],
+        min(end - start for _, start in disks[0].ledger.accounts.history if start < end),
     )
 
 
@@ -136,7 +140,8 @@ def _has_finished(worker: SimulatedWorker) -> bool:
 
 
 def main() -> None:
-    liar_types = {t.__name__: t for t in liars.LIAR_TYPES} | {"Honest": liars.Liar}
+    liar_types = {t.__name__: t for t in (*liars.LIAR_TYPES, *liars.LATE_LIAR_TYPES)}
+    liar_types["Honest"] = liars.Liar
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("worker_count", type=int)
     parser.add_argument("--liars", nargs="+", choices=liar_types, default=list(liar_types))
@@ -155,7 +160,7 @@ def main() -> None:
             print(
                 f"{name:20} {duration:>10}, clock +{trial.clock_lead}, weights "
                 f"{trial.weight_error:.2%}, model {trial.model_error:.2g}, "
-                f"{trial.reset_count} resets, "
+                f"{trial.reset_count} resets, the last {trial.mixing_rounds} rounds early, "
                 f"{trial.snapshot_count} snapshots, accused {sorted(trial.accused_workers)}, "
                 f"{len(trial.violations)} violations",
                 flush=True,

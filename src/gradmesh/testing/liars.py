@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from gradmesh.arrays import view_bytes
 from gradmesh.protocol.actions import Action, Send
 from gradmesh.protocol.core import WorkerCore
+from gradmesh.protocol.extension import compute_settling_rounds
 from gradmesh.protocol.gossip import Rows
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import (
@@ -24,12 +25,15 @@ from gradmesh.protocol.messages import (
     Receipt,
     Reply,
     Request,
+    ResetCause,
     TableUpdate,
 )
 from gradmesh.protocol.signatures import SIGNATURE_SIZE
 from gradmesh.protocol.tags import INCARNATION_NONCE_BITS
 
 _HUGE = 2**30
+# A reset does the most harm about this many rounds before the end.
+_LATE_ROUNDS = 35
 
 
 class Liar(WorkerCore):
@@ -174,15 +178,27 @@ class ReplacementPoisoner(Liar):
 class GenerationLiar(Liar):
     """Proposes a reset in every message, and blames a different worker each time."""
 
+    cause: ResetCause = "absent"
+
     def alter_message(self, peer: int, message: Message) -> None:
         number = self._select_number(message.header.generation.number)
         blamed = number % len(self._context.membership.members)
-        generation = Generation(number, "absent", blamed, self._context.index)
+        generation = Generation(number, self.cause, blamed, self._context.index)
         signature = self._sign_data("generation", encode(generation))
         message.header.generation = replace(generation, signature=signature)
 
     def _select_number(self, current_number: int) -> int:
         return current_number + 1
+
+
+class LateGenerationLiar(GenerationLiar):
+    """Saves its back-off until the job is about to end, and claims an urgent cause."""
+
+    cause = "audit"
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        if 0 < self._context.end_position - self._context.state.progress.position <= _LATE_ROUNDS:
+            super().alter_message(peer, message)
 
 
 class GenerationJumper(GenerationLiar):
@@ -213,6 +229,21 @@ class DiskLossFeigner(Liar):
     def poll(self, now: float) -> list[Action]:
         context = self._context
         if len(context.state.ledger.accounts.outbound) > 1 and not self._rounds.task:
+            context.replace_incarnation(0, 0, "feigned disk loss")
+        return super().poll(now)
+
+
+class LateDiskLossFeigner(Liar):
+    """Takes a new incarnation once, when the job is about to end. The liars take turns."""
+
+    _has_feigned = False
+
+    def poll(self, now: float) -> list[Action]:
+        context, progress = self._context, self._context.state.progress
+        turn = progress.extension_rounds // (compute_settling_rounds(context.settings) * 3 // 4)
+        is_due = 0 < context.end_position - progress.position <= _LATE_ROUNDS
+        if is_due and turn >= context.index and not (self._has_feigned or self._rounds.task):
+            self._has_feigned = True
             context.replace_incarnation(0, 0, "feigned disk loss")
         return super().poll(now)
 
@@ -308,3 +339,5 @@ LIAR_TYPES: tuple[type[Liar], ...] = (
     AuditLiar,
     AuditForger,
 )
+# These make the job longer, up to its largest extension.
+LATE_LIAR_TYPES: tuple[type[Liar], ...] = (LateGenerationLiar, LateDiskLossFeigner)
