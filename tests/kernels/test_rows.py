@@ -1,11 +1,14 @@
-"""The native heartbeat merge against `GossipTable.merge`."""
+"""The native gossip-table operations against NumPy."""
 
 import copy
+import statistics
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol.heartbeats import HeartbeatTable
+from gradmesh.kernels.rows import find_missing_rows, summarize_live_rows
+from gradmesh.protocol.heartbeats import HeartbeatTable, Phase
 from gradmesh.protocol.verification import RowVerifier
 from gradmesh.testing.signer import KeyedHashSigner
 
@@ -37,7 +40,7 @@ def test_a_routine_merge_matches_and_any_other_changes_nothing():
         decoded = table.decode(1, update, 10.0)
         assert decoded.rows.tobytes() == source.rows[indexes].tobytes()
         np.testing.assert_array_equal(decoded.ages, 10 - source.updated_at[indexes])
-        if table.merge_if_routine(update, 10.0):
+        if table.merge_if_routine(1, update, 10.0):
             routine_count += 1
             assert (decoded.rows["start_nonce"] == expected.rows["start_nonce"][indexes]).all()
             expected.merge(decoded, 10.0)
@@ -51,6 +54,37 @@ def test_a_routine_merge_matches_and_any_other_changes_nothing():
 def test_a_malformed_update_is_not_routine():
     table = create_table(np.random.default_rng(0))
     update = table.encode(np.array([1]), 10.0)
-    assert table.merge_if_routine(update, 10.0)
+    assert table.merge_if_routine(1, update, 10.0)
     for change in ({"indexes": b"\xff\xff"}, {"indexes": b""}, {"rows": b"\0"}, {"ages": b""}):
-        assert not table.merge_if_routine(replace(update, **change), 10.0)
+        assert not table.merge_if_routine(1, replace(update, **change), 10.0)
+
+
+def test_live_rows_are_summarized_as_by_sorting():
+    rng = np.random.default_rng(1)
+    for _ in range(300):
+        row_count, liar_count = int(rng.integers(1, 60)), int(rng.integers(4))
+        rows = np.zeros(row_count, create_table(rng).rows.dtype)
+        limit = rng.choice([2, 50, 2**31])
+        rows["position"], rows["model_round"] = rng.integers(-limit, limit, (2, row_count))
+        rows["phase"] = rng.integers(len(Phase), size=row_count)
+        updated_at = rng.choice([-np.inf, np.nan, 5, 6, 7], row_count)
+        is_excluded = rng.random(row_count) < 0.1
+        indexes = np.flatnonzero(rng.random(row_count) < 0.9)
+        live = indexes[((updated_at > 5) & ~is_excluded)[indexes] | (indexes == 0)]
+        positions = sorted(rows["position"][live][rows["phase"][live] >= Phase.TRAINING])
+        model_rounds = sorted(rows["model_round"][live], reverse=True)
+        rank = max(liar_count, np.count_nonzero(model_rounds) // 10)
+        assert summarize_live_rows(rows, updated_at, is_excluded, indexes, 0, 5, liar_count) == (
+            live.tobytes(),
+            len(positions),
+            statistics.median_low(positions or [0]),
+            positions[-1 - liar_count] if liar_count < len(positions) else 0,
+            model_rounds[rank] if rank < len(model_rounds) else 0,
+        )
+    with pytest.raises(IndexError):
+        summarize_live_rows(rows, updated_at, is_excluded, np.array([row_count]), 0, 5, 0)
+
+
+def test_missing_rows_are_empty_or_behind_modulo_256():
+    own, theirs = bytes([0, 5, 5, 5, 5, 5, 2, 250]), bytes([0, 0, 4, 5, 21, 22, 250, 2])
+    assert np.frombuffer(find_missing_rows(own, theirs, 16), np.intp).tolist() == [1, 2, 5, 6]

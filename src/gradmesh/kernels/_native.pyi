@@ -56,6 +56,7 @@ def fit_change(
     limit: float,
     /,
 ) -> float: ...
+def find_missing_rows(own: bytes, theirs: bytes, max_lead: int, /) -> bytes: ...
 def gather_rows(
     rows: NDArray[Any], updated_at: NDArray[np.float64], indexes: NDArray[np.intp], now: float, /
 ) -> tuple[bytes, bytes, bytes]: ...
@@ -74,6 +75,7 @@ def merge_routine_rows(
     own_index: int,
     now: float,
     max_age: float,
+    has_start_nonce: bool,
     /,
 ) -> int: ...
 def project_share(share: Buffer, size: int, seed: int, /) -> bytes: ...
@@ -81,6 +83,16 @@ def sketch_share(
     share: Buffer, size: int, whole: int, fraction: int, projection_size: int, /
 ) -> tuple[int, bytes]: ...
 def sketch_vector(values: FixedVector, projection_size: int, /) -> tuple[int, bytes]: ...
+def summarize_live_rows(
+    rows: NDArray[Any],
+    updated_at: NDArray[np.float64],
+    is_excluded: NDArray[np.bool_],
+    indexes: NDArray[np.intp],
+    own_index: int,
+    min_time: float,
+    liar_count: int,
+    /,
+) -> tuple[bytes, int, int, int, int]: ...
 def summarize_vector(
     values: FloatVector, reference: FloatVector | None, projection_size: int, /
 ) -> tuple[float, float, bytes]: ...

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from gradmesh.kernels.rows import summarize_live_rows
 from gradmesh.protocol.gossip import Indexes
 from gradmesh.protocol.heartbeats import WINDOW_SIZE, HeartbeatTable, Phase
 from gradmesh.protocol.settings import ProtocolSettings
@@ -64,8 +65,7 @@ def compute_limits(settings: ProtocolSettings, member_count: int) -> Limits:
     )
 
 
-@dataclass(frozen=True, slots=True)
-class ClusterView:
+class ClusterView(NamedTuple):
     """What one worker knows about the cluster at one time.
 
     Attributes:
@@ -86,27 +86,25 @@ class ClusterView:
 
 
 def compute_view(table: HeartbeatTable, index: int, limits: Limits, now: float) -> ClusterView:
-    is_live: NDArray[np.bool_] = table.updated_at > now - limits.liveness_seconds
-    is_live &= ~table.is_excluded
-    is_live[index] = True
-    members, rows, liar_count = table.member_indexes, table.rows, limits.tolerated_count
-    live_indexes = members[is_live[members]]
-    is_active = is_live & (rows["phase"] >= Phase.TRAINING.value)
-    active_indexes = members[is_active[members]]
-    positions = np.sort(rows["position"][active_indexes])
-    clock = int(positions[(len(positions) - 1) // 2]) if len(positions) else 0
-    has_quorum = len(positions) > 2 * liar_count
+    members, liar_count = table.member_indexes, limits.tolerated_count
+    columns = table.rows, table.updated_at, table.is_excluded
+    min_time = now - limits.liveness_seconds
+    live_bytes, active_count, clock, leading_position, recent_model_round = summarize_live_rows(
+        *columns, members, index, min_time, liar_count
+    )
+    live_indexes = np.frombuffer(live_bytes, np.intp)
+    has_quorum = active_count > 2 * liar_count
     if not has_quorum:
-        clock = min(clock, int(rows["position"][index]))
+        clock = min(clock, int(table.rows["position"][index]))
     elif len(table.clock_sample) < len(members):
-        sample = np.sort(rows["position"][table.clock_sample[is_active[table.clock_sample]]])
-        if len(sample) >= _MIN_CLOCK_SAMPLE_SIZE:
+        _, sample_size, sample_clock, *_ = summarize_live_rows(
+            *columns, table.clock_sample, index, min_time, liar_count
+        )
+        if sample_size >= _MIN_CLOCK_SAMPLE_SIZE:
             # The sample is more recent than the other rows, but liars may be most of it.
-            clock = max(clock, int(min(sample[(len(sample) - 1) // 2], positions[-1 - liar_count])))
-    model_rounds = np.sort(rows["model_round"][live_indexes])
-    rank = max(liar_count, int(np.count_nonzero(model_rounds)) // 10)
-    recent_model_round = int(model_rounds[-1 - rank]) if rank < len(model_rounds) else 0
-    has_majority = 2 * len(live_indexes) + bool(is_live[members[0]]) > len(members)
+            clock = max(clock, min(sample_clock, leading_position))
+    surplus = 2 * len(live_indexes) - len(members)
+    has_majority = surplus > 0 or (surplus == 0 and bool(live_indexes[0] == members[0]))
     if has_majority and clock > recent_model_round + limits.stale_rounds:
         # No majority has trained in these rounds, so they are repeated.
         clock = recent_model_round
@@ -115,7 +113,7 @@ def compute_view(table: HeartbeatTable, index: int, limits: Limits, now: float) 
         max(0, clock, recent_model_round - limits.lead_rounds),
         recent_model_round,
         has_majority,
-        len(positions) > liar_count,
+        active_count > liar_count,
         has_quorum,
         live_indexes,
     )
@@ -166,22 +164,23 @@ class AbsenceDetector:
     """Measures how many rounds each member has missed while its position stood still."""
 
     def __init__(self) -> None:
-        self._positions: dict[int, tuple[int, float]] = {}
+        self._positions: NDArray[np.int64] = np.zeros(0, np.int64)
+        self._changed_at: NDArray[np.float64] = np.zeros(0)
 
     def measure_absences(
         self, table: HeartbeatTable, clock: int, limits: Limits, now: float
     ) -> dict[int, Absence]:
         """Return the absences of the members that have not advanced for a liveness timeout."""
-        absences = {}
-        rows = table.take(table.member_indexes)
-        columns = (table.member_indexes, rows["position"], rows["phase"])
-        for index, position, phase in zip(*(column.tolist() for column in columns), strict=True):
-            previous = self._positions.get(index)
-            if phase < Phase.TRAINING:
-                # The row has no position on the clock, so count from the first observation.
-                position = previous[0] if previous else clock
-            if previous is None or previous[0] != position:
-                self._positions[index] = (position, now)
-            elif now - previous[1] > limits.liveness_seconds and clock > position:
-                absences[index] = Absence(clock - position, now - previous[1])
-        return absences
+        rows, members = table.rows, table.member_indexes
+        if added_count := len(rows) - len(self._positions):
+            # A row without a position on the clock counts from its first observation.
+            self._positions = np.append(self._positions, np.full(added_count, clock))
+            self._changed_at = np.append(self._changed_at, np.full(added_count, now))
+        has_moved = (rows["phase"] >= Phase.TRAINING.value) & (rows["position"] != self._positions)
+        np.copyto(self._positions, rows["position"], where=has_moved)
+        self._changed_at[has_moved] = now
+        is_absent = (now - self._changed_at > limits.liveness_seconds) & (self._positions < clock)
+        return {
+            index: Absence(clock - self._positions.item(index), now - self._changed_at.item(index))
+            for index in members[is_absent[members]].tolist()
+        }

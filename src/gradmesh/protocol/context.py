@@ -165,8 +165,9 @@ class WorkerContext:
         if self.limits.tolerated_count:
             self.suspended_peers = find_suspended_workers(self.settings, self.state)
             self.suspended_peers |= self.deferred_workers
-        excluded = list(self.excluded_workers | self.suspended_peers)
-        self.heartbeats.is_excluded[:] = np.isin(range(len(self.heartbeats.rows)), excluded)
+        is_excluded, workers = self.heartbeats.is_excluded, self.excluded_workers
+        is_excluded.fill(False)
+        is_excluded[[i for i in workers | self.suspended_peers if i < len(is_excluded)]] = True
         self._view = None
 
     def publish_heartbeat(self, now: float) -> None:

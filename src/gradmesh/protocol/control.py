@@ -91,8 +91,9 @@ class ControlPlane:
         if is_gossip_used:
             self.extender.receive_extension(header.extension_rounds, now)
         table = context.audit_table
-        if is_gossip_used and header.audit_reports:
-            table.merge(table.decode(peer, header.audit_reports, now), now)
+        terms = header.audit_reports
+        if is_gossip_used and terms and not table.merge_if_routine(peer, terms, now):
+            table.merge(table.decode(peer, terms, now), now)
         if header.audit_summary:
             table.receive_summary(peer, header.audit_summary)
         for notice in self.resolver.receive_notices(header.notices, now):
@@ -110,8 +111,7 @@ class ControlPlane:
     ) -> None:
         context, table = self._context, self._context.heartbeats
         is_quiet = not header.contradictions and context.phase != Phase.RECOVERING
-        is_trusted = not context.verifier.is_distrusted(peer, now)
-        if is_quiet and is_trusted and table.merge_if_routine(update, now):
+        if is_quiet and table.merge_if_routine(peer, update, now):
             return
         decoded = table.decode(peer, update, now)
         offset = table.find_earlier_own_row(decoded)

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.kernels.rows import gather_rows
+from gradmesh.kernels.rows import gather_rows, merge_routine_rows
 from gradmesh.protocol.messages import TableUpdate
 from gradmesh.protocol.signatures import SIGNATURE_SIZE
 from gradmesh.protocol.verification import RowVerifier
@@ -50,6 +50,7 @@ class GossipTable:
     ) -> None:
         self._own_index, self._verifier, self._domain = own_index, verifier, domain
         self._body_type = row_type
+        self._has_start_nonce = "start_nonce" in (row_type.names or ())
         self.rows: Rows = np.zeros(0, [*row_type.descr, ("signature", f"V{SIGNATURE_SIZE}")])
         # NumPy copies opaque rows several times faster than structured rows.
         self._opaque_type = np.dtype((np.void, self.rows.itemsize))
@@ -105,6 +106,26 @@ class GossipTable:
     def take(self, indexes: Indexes) -> Rows:
         return self.rows.view(self._opaque_type)[indexes].view(self.rows.dtype)
 
+    def merge_if_routine(self, peer: int, update: TableUpdate, now: float) -> bool:
+        """Do what `merge` would, if nothing in `update` needs a check. Return whether it did."""
+        verifier = self._verifier
+        if update.strict_seconds > 0 or verifier.is_suspicious(peer, now):
+            return False
+        changed_count = merge_routine_rows(
+            self.rows,
+            self.updated_at,
+            self._is_unverified,
+            update.indexes,
+            update.rows,
+            update.ages,
+            self._own_index,
+            now,
+            verifier.timeout_seconds / 2,
+            self._has_start_nonce,
+        )
+        self.revision += changed_count > 0
+        return changed_count >= 0
+
     def merge(self, update: DecodedUpdate, now: float) -> bool:
         """Keep the newer of each pair of rows, and return whether any row changed."""
         indexes, rows = update.indexes, update.rows
@@ -149,7 +170,7 @@ class GossipTable:
         return True
 
     def check_random_row(self, now: float) -> None:
-        self.verify_rows(np.flatnonzero(self._is_unverified), now, max_count=1)
+        self.verify_rows(self._is_unverified.nonzero()[0], now, max_count=1)
 
     def check_received_row(self, update: DecodedUpdate, offset: int, now: float) -> bool:
         """Return whether one row of `update` is authentic, and reject the sender if it is not."""

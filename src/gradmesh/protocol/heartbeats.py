@@ -9,11 +9,10 @@ from enum import IntEnum
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.kernels.rows import merge_routine_rows
 from gradmesh.protocol.delivery import StaleStateError
 from gradmesh.protocol.gossip import DecodedUpdate, GossipTable, Indexes
 from gradmesh.protocol.membership import Membership
-from gradmesh.protocol.messages import CommitStamp, TableUpdate
+from gradmesh.protocol.messages import CommitStamp
 from gradmesh.protocol.state import Progress
 from gradmesh.protocol.verification import RowVerifier
 
@@ -25,7 +24,7 @@ _BEAT_BITS = 24
 _SIGNING_INTERVAL_SECONDS = 0.004
 _SIGNING_INTERVAL_ROUNDS = 4
 
-# kernels/native/rows.h reads the first four fields.
+# kernels/native/rows.h has the same layout up to `phase`.
 _ROW_TYPE = np.dtype(
     [
         ("incarnation", "<u8"),
@@ -59,6 +58,7 @@ class HeartbeatTable(GossipTable):
 
     Attributes:
         is_excluded: Whether each worker is excluded or suspended.
+        own_round: The round in this worker's row, or None if the row's phase shows no round.
         known_round: The highest round in any authentic row of this worker that peers have shown it.
     """
 
@@ -72,15 +72,18 @@ class HeartbeatTable(GossipTable):
         self._signed_state: tuple[int, ...] = ()
         self._signed_position = 0
         self.member_indexes: Indexes = np.zeros(0, np.intp)
-        self.clock_sample = self.member_indexes
+        self.clock_sample = self._repeated_indexes = self.member_indexes
         self.is_excluded: NDArray[np.bool_] = np.zeros(0, np.bool_)
+        self.own_round: int | None = None
         self.known_round = 0
+        self._own_version = 0
 
     def set_membership(self, membership: Membership) -> None:
         self.grow(max(membership.index_count, self._own_index + 1))
         self.is_excluded = np.pad(self.is_excluded, (0, len(self.rows) - len(self.is_excluded)))
         self.member_indexes = self.clock_sample = np.array(sorted(membership.members), np.intp)
         if len(self.member_indexes) > WINDOW_SIZE:
+            self._repeated_indexes = np.tile(self.member_indexes, 2)
             by_site = sorted(membership.members, key=lambda i: (membership.members[i].site, i))
             ranks = np.linspace(0, len(by_site) - 1, _CLOCK_SAMPLE_SIZE).astype(np.intp)
             self.clock_sample = np.array(by_site, np.intp)[ranks]
@@ -108,13 +111,15 @@ class HeartbeatTable(GossipTable):
         ):
             return
         self._signed_state, self._signed_position = state, progress.position
+        self._own_version = max(progress.commit_index << _BEAT_BITS, self._own_version + 1)
+        round_number = max(progress.round, self.known_round)
         row = (
             incarnation,
-            max(progress.commit_index << _BEAT_BITS, int(self.rows["version"][index]) + 1),
+            self._own_version,
             self._start_version,
             self._start_nonce,
             progress.position,
-            max(progress.round, self.known_round),
+            round_number,
             progress.model_round,
             generation,
             max(-6e4, min(progress.loss, 6e4)),
@@ -123,13 +128,15 @@ class HeartbeatTable(GossipTable):
         )
         self.write_own_row(row)
         self.updated_at[index] = now
+        self.own_round = round_number if phase >= Phase.TRAINING else None
 
     def withdraw_round(self) -> None:
         """Show no round until the next `publish`, which may have to wait for a commit."""
-        row = self.rows[self._own_index].copy()
-        if row["phase"] >= Phase.TRAINING.value:
-            row["version"] += 1
-            row["phase"], self._signed_state = Phase.JOINING, ()
+        if self.own_round is not None:
+            self._own_version += 1
+            self.own_round, self._signed_state = None, ()
+            row = self.rows[self._own_index].copy()
+            row["version"], row["phase"] = self._own_version, Phase.JOINING
             self.write_own_row(row.item()[:-1])
 
     def get_commit_indexes(self) -> list[int]:
@@ -140,23 +147,9 @@ class HeartbeatTable(GossipTable):
         if len(self.member_indexes) <= WINDOW_SIZE:
             return self.member_indexes
         row_count = WINDOW_SIZE - _CLOCK_SAMPLE_SIZE - 2
-        self._window_cursor = (self._window_cursor + row_count) % len(self.member_indexes)
-        ranks = np.arange(self._window_cursor, self._window_cursor + row_count)
-        rotating = self.member_indexes.take(ranks, mode="wrap")
+        start = self._window_cursor = (self._window_cursor + row_count) % len(self.member_indexes)
+        rotating = self._repeated_indexes[start : start + row_count]
         return np.concatenate((self.clock_sample, (self._own_index, peer), rotating))
-
-    def merge_if_routine(self, update: TableUpdate, now: float) -> bool:
-        """Do what `merge` would, if nothing in `update` needs a check. Return whether it did."""
-        verifier = self._verifier
-        if update.strict_seconds > 0 or verifier.get_strict_seconds(now):
-            return False
-        changed_count = merge_routine_rows(
-            *(self.rows, self.updated_at, self._is_unverified),
-            *(update.indexes, update.rows, update.ages),
-            *(self._own_index, now, verifier.timeout_seconds / 2),
-        )
-        self.revision += changed_count > 0
-        return changed_count >= 0
 
     def find_earlier_own_row(self, update: DecodedUpdate) -> int | None:
         """Return the offset of this worker's row in `update`, if it claims an earlier start."""

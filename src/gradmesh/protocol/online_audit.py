@@ -15,6 +15,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from gradmesh.kernels.rows import find_missing_rows
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.kernels.sketches import SKETCH_SIZE
 from gradmesh.kernels.vectors import PROJECTION_SIZE
@@ -42,6 +43,8 @@ _ROW_TYPE = np.dtype(
     ]
 )
 _MAX_ROWS_PER_MESSAGE = 128
+# Summaries wrap around, so a peer that seems further ahead than this is behind.
+_MAX_VERSION_LEAD = 16
 _INCOMPLETE_TERM_DELAY_ROUNDS = 16
 # Projections travel as float32, so their sum is zero only to this part of their magnitudes.
 _ROUNDING_TOLERANCE = 1e-6
@@ -142,13 +145,16 @@ class AuditTable(GossipTable):
         super().__init__(_ROW_TYPE, index, verifier, "audit term")
         self._verdict = AuditVerdict()
         self._failed_generation = -1
+        self._published_report: Report | None = None
         self._summary, self._summary_revision = b"", -1
         self._peer_summaries: dict[int, bytes] = {}
         self.settled_index = self.passed_index = 0
         self.is_stalled = False
 
     def publish(self, report: Report) -> None:
-        row = self.rows[self._own_index]
+        if report is self._published_report:
+            return
+        self._published_report, row = report, self.rows[self._own_index]
         if (report.incarnation, report.version) > (row["incarnation"], row["version"]):
             self.write_own_row((report.incarnation, report.version, *report.values))
 
@@ -168,10 +174,8 @@ class AuditTable(GossipTable):
         own, theirs = self.get_summary(), self._peer_summaries.pop(peer, b"")
         if own == theirs or len(own) != len(theirs):
             return None
-        own_versions, peer_versions = np.frombuffer(own, np.uint8), np.frombuffer(theirs, np.uint8)
-        is_behind = (peer_versions - own_versions > 16) | (peer_versions == 0)
-        indexes = np.flatnonzero(is_behind & (own_versions > 0))[:_MAX_ROWS_PER_MESSAGE]
-        return indexes if len(indexes) else None
+        indexes = find_missing_rows(own, theirs, _MAX_VERSION_LEAD)
+        return np.frombuffer(indexes, np.intp)[:_MAX_ROWS_PER_MESSAGE] if indexes else None
 
     def get_verdict(self, member_indexes: Indexes, live_indexes: Indexes) -> AuditVerdict:
         """Return the latest verdict, which is incomplete while members are unreachable."""

@@ -46,11 +46,8 @@ def create_status(
 
 
 def get_reported_round(context: WorkerContext) -> int | None:
-    row = context.heartbeats.rows[context.index]
-    if context.commits.published is None or row["phase"] < Phase.TRAINING.value:
-        return None
     # The heartbeat may be a few rounds behind the log, and no later message may show less.
-    return int(row["round"])
+    return context.heartbeats.own_round if context.commits.published else None
 
 
 def _is_verdict_stale(context: WorkerContext, verdict: AuditVerdict) -> bool:

@@ -43,6 +43,10 @@ class RowVerifier:
         """Return whether `peer` sent a forged row so recently that only its own rows count."""
         return now < self._distrusted_until.get(peer, -math.inf)
 
+    def is_suspicious(self, peer: int, now: float) -> bool:
+        """Return whether strict mode is on or `peer` is distrusted."""
+        return now < self._strict_until or self.is_distrusted(peer, now)
+
     def follow_strict_mode(self, peer_seconds: float, now: float) -> None:
         seconds = min(_STRICT_TIMEOUTS * self.timeout_seconds, peer_seconds)
         self._extend_strict_mode(seconds - _HOP_TIMEOUTS * self.timeout_seconds, now)

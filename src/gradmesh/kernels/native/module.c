@@ -249,14 +249,15 @@ BIND(gather_rows, "riin") {
     return result;
 }
 
-BIND(merge_routine_rows, "RIBbbbnnn") {
+BIND(merge_routine_rows, "RIBbbbnnnn") {
     Table table = {vectors[0], (double *)vectors[1].data, (uint8_t *)vectors[2].data};
     Update update = {vectors[3].size / 2, vectors[3].data, vectors[4].data, vectors[5].data};
     REQUIRE(table.rows.item_bytes >= (Py_ssize_t)sizeof(RowPrefix));
     REQUIRE(vectors[1].size == table.rows.size && vectors[2].size == table.rows.size);
     bool is_valid = update.count && vectors[3].size == 2 * update.count &&
                     vectors[4].size == table.rows.item_bytes * update.count &&
-                    vectors[5].size == 4 * update.count && is_routine(table, update, numbers[0]);
+                    vectors[5].size == 4 * update.count &&
+                    is_routine(table, update, numbers[0], numbers[3]);
     return PyLong_FromLong(is_valid ? merge_rows(table, update, numbers[1], numbers[2]) : -1);
 }
 
@@ -294,6 +295,47 @@ BIND(project_share, "bnn") {
     return PyBytes_FromStringAndSize((char *)projection, sizeof projection);
 }
 
+BIND(find_missing_rows, "bbn") {
+    Vector own = vectors[0], theirs = vectors[1];
+    REQUIRE(own.size == theirs.size);
+    int64_t *indexes = PyMem_Malloc(own.size * sizeof *indexes);
+    if (!indexes) return PyErr_NoMemory();
+    Py_ssize_t count = find_missing_rows(
+        indexes, (uint8_t *)own.data, (uint8_t *)theirs.data, own.size, numbers[0]
+    );
+    PyObject *result = PyBytes_FromStringAndSize((char *)indexes, count * sizeof *indexes);
+    PyMem_Free(indexes);
+    return result;
+}
+
+BIND(summarize_live_rows, "ribinnn") {
+    Table table = {vectors[0], (double *)vectors[1].data};
+    Py_ssize_t size = vectors[3].size, liar_count = numbers[2];
+    REQUIRE(table.rows.item_bytes >= (Py_ssize_t)sizeof(RowPrefix));
+    REQUIRE(vectors[1].size == table.rows.size && vectors[2].size == table.rows.size);
+    int64_t *data = PyMem_Malloc(2 * size * sizeof *data);
+    if (!data) return PyErr_NoMemory();
+    LiveRows live = {data, (int32_t *)(data + size), (int32_t *)(data + size) + size};
+    PyObject *result;
+    if (collect_live_rows(&live, table, vectors[2].data, vectors[3], numbers[0], numbers[1])) {
+        Py_ssize_t active_count = live.active_count, live_count = live.live_count;
+        Py_ssize_t recent_rank = live_count - 1 - MAX(liar_count, live.trained_count / 10);
+        result = Py_BuildValue(
+            "y#niii",
+            (char *)live.indexes,
+            live_count * (Py_ssize_t)sizeof *data,
+            active_count,
+            select_rank(live.positions, active_count, (active_count - 1) / 2),
+            select_rank(live.positions, active_count, active_count - 1 - liar_count),
+            select_rank(live.model_rounds, live_count, recent_rank)
+        );
+    } else {
+        result = PyErr_Format(PyExc_IndexError, "expected indexes below %zd", table.rows.size);
+    }
+    PyMem_Free(data);
+    return result;
+}
+
 #define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}
 
 static PyMethodDef methods[] = {
@@ -308,6 +350,7 @@ static PyMethodDef methods[] = {
     METHOD(encode_residues),
     METHOD(encode_share),
     METHOD(fit_change),
+    METHOD(find_missing_rows),
     METHOD(gather_rows),
     METHOD(gather_words),
     METHOD(mark_rows),
@@ -318,6 +361,7 @@ static PyMethodDef methods[] = {
     METHOD(scatter_words),
     METHOD(sketch_share),
     METHOD(sketch_vector),
+    METHOD(summarize_live_rows),
     METHOD(summarize_vector),
     {NULL},
 };
