@@ -13,6 +13,7 @@ from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.influence.guard import InfluenceGuard
 from gradmesh.protocol.messages import Message, ProtocolViolationError, Reply, Request
 from gradmesh.protocol.pulls import PullCodec
+from gradmesh.protocol.slot_cycle import SlotCycle
 from gradmesh.protocol.traffic import CrossSiteBudget
 
 
@@ -28,7 +29,7 @@ class Exchange:
         self._request_count = 0
         self._pulls = PullCodec(context)
         self._push_budget, self._pull_budget = CrossSiteBudget(context), CrossSiteBudget(context)
-        self._slot_cursor = context.index
+        self._slots = SlotCycle(context.index)
 
     def handle_message(self, peer: int, message: Message, now: float) -> None:
         try:
@@ -51,7 +52,7 @@ class Exchange:
     def select_push_target(self, now: float) -> int | None:
         """Return this round's neighbor, or the next one whose link is free."""
         context, neighborhood = self._context, self._context.neighborhood
-        for peer in self._rotate_neighbors():
+        for peer in self._slots.order_neighbors(neighborhood.neighbors):
             if (
                 neighborhood.links[peer].peer_generation == context.state.ledger.generation.number
                 and neighborhood.is_established(peer, now)
@@ -82,14 +83,13 @@ class Exchange:
         context, links = self._context, self._context.neighborhood.links
         push_peers = push_peers or set()
         context.neighborhood.update_neighbors(context.state.progress.position, now)
-        neighbors = self._rotate_neighbors()
-        self._slot_cursor += 1
+        neighbors = self._slots.visit_slot(context.neighborhood.neighbors, push_peers)
         available = [peer for peer in neighbors if not links[peer].is_congested]
         is_averaging = context.phase in (Phase.AVERAGING, Phase.CONVERGED)
         sources = [p for p in available if not (is_averaging and p in context.swept_peers)]
         pull_peer = next((p for p in sources if is_pull and self._can_pull(p, now)), None)
         peers = push_peers | set(available[:1]) | ({pull_peer} if pull_peer is not None else set())
-        if self._slot_cursor % context.settings.network.neighbor_count == 0:
+        if self._slots.is_complete:
             peers |= {
                 peer
                 for peer in context.delivery.durable.pushes
@@ -229,11 +229,6 @@ class Exchange:
             return False
         is_outstanding = context.neighborhood.links[peer].pull_request_id
         return not is_outstanding and self._pull_budget.is_available(peer, now)
-
-    def _rotate_neighbors(self) -> list[int]:
-        neighbors = self._context.neighborhood.neighbors
-        start = self._slot_cursor % len(neighbors) if neighbors else 0
-        return neighbors[start:] + neighbors[:start]
 
     def _send_message(self, peer: int, message: Message) -> None:
         self._context.actions.append(Send(peer, message))
