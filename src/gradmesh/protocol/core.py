@@ -133,7 +133,8 @@ class WorkerCore:
 
     def handle_message(self, peer: int, message: Message, now: float) -> None:
         if not self._is_stopping:
-            self._exchange.handle_message(peer, message, now)
+            is_commit_due = self._has_uncommitted_round or self._rounds.task is not None
+            self._exchange.handle_message(peer, message, now, is_commit_due=is_commit_due)
 
     def handle_link_failure(self, peer: int, now: float) -> None:
         """Route around `peer` without waiting for a timeout, because a dial failed."""

@@ -76,6 +76,10 @@ class Delivery:
         link = self._accounts.inbound.get(peer)
         return link.receipt if link else Receipt()
 
+    def is_receipt_durable(self, peer: int) -> bool:
+        link = self._accounts.inbound.get(peer)
+        return link is None or link.receipt == self.durable.receipts.get(peer)
+
     def has_pending_push(self, peer: int) -> bool:
         link = self._accounts.outbound.get(peer)
         return link is not None and link.pending is not None

@@ -2,7 +2,12 @@
 
 There is no retransmission timer for large payloads. A small request asks first, and the reply shows
 whether an earlier push or pull on the same link was lost.
+
+A push is acknowledged after the receiver's next commit. If that is imminent, the reply waits for
+it, which saves a message and returns a newer model.
 """
+
+import math
 
 from gradmesh.arrays import view_bytes
 from gradmesh.protocol.actions import Send
@@ -15,6 +20,9 @@ from gradmesh.protocol.messages import Message, ProtocolViolationError, Reply, R
 from gradmesh.protocol.pulls import PullCodec
 from gradmesh.protocol.slot_cycle import SlotCycle
 from gradmesh.protocol.traffic import CrossSiteBudget
+
+# A reply waits for a commit only while rounds take less than this part of a tick.
+_MAX_HOLD_TICKS = 0.5
 
 
 class Exchange:
@@ -30,8 +38,17 @@ class Exchange:
         self._pulls = PullCodec(context)
         self._push_budget, self._pull_budget = CrossSiteBudget(context), CrossSiteBudget(context)
         self._slots = SlotCycle(context.index)
+        self._held_requests: dict[int, Request] = {}
+        self._round_committed_at = self._hold_until = -math.inf
+        self._request_count_at_tick = 0
 
-    def handle_message(self, peer: int, message: Message, now: float) -> None:
+    def handle_message(
+        self, peer: int, message: Message, now: float, *, is_commit_due: bool
+    ) -> None:
+        """`is_commit_due` says that a round is in progress or waits for its commit."""
+        if peer in self._held_requests and isinstance(message, Request):
+            # The dialer infers a loss from replies that are out of order.
+            self._answer_held_request(peer, now)
         try:
             if not self._control.receive_membership(peer, message.header):
                 if isinstance(message, Request):
@@ -39,7 +56,7 @@ class Exchange:
                         peer, Reply(self._control.create_header(peer), message.request_id)
                     )
             elif isinstance(message, Request):
-                self._handle_request(peer, message, now)
+                self._handle_request(peer, message, now, is_commit_due=is_commit_due)
             elif peer in self._context.neighborhood.links:
                 self._handle_reply(peer, message, now)
         except StaleStateError as error:
@@ -68,9 +85,17 @@ class Exchange:
     def send_committed(self, released: Outbox, now: float, *, is_pull_due: bool) -> None:
         """Acknowledge and push what a commit made durable, and start the next round's pull."""
         for peer, receipt in released.receipts.items():
-            self._send_message(peer, Reply(self._control.create_header(peer), 0, receipt=receipt))
+            if peer in self._held_requests:
+                self._answer_held_request(peer, now)
+            else:
+                header = self._control.create_header(peer)
+                self._send_message(peer, Reply(header, 0, receipt=receipt))
         self._control.resolver.send_answers(now)
         if is_pull_due:
+            max_seconds = _MAX_HOLD_TICKS * self._context.limits.tick_seconds
+            has_short_rounds = now - self._round_committed_at < max_seconds
+            self._hold_until = now + max_seconds if has_short_rounds else -math.inf
+            self._round_committed_at = now
             self.send_next_requests(now, is_pull=True, push_peers=set(released.pushes))
         else:
             for peer in released.pushes:
@@ -105,32 +130,57 @@ class Exchange:
     def handle_tick(self, now: float, *, is_pull: bool) -> None:
         """Detect broken links, and keep idle ones and their gossip alive."""
         context, neighborhood = self._context, self._context.neighborhood
+        for peer in list(self._held_requests):
+            self._answer_held_request(peer, now)
         pending_peers = set(context.delivery.durable.pushes)
         neighborhood.expire_links(pending_peers.union(neighborhood.neighbors), now)
         neighborhood.update_neighbors(context.state.progress.position, now, is_forced=True)
         self._control.resolver.send_queries(now)
         probe = neighborhood.select_probe(now)
         peers = pending_peers.union(neighborhood.neighbors, () if probe is None else (probe,))
+        # Gossip needs a request for each slot in each tick. Rounds may have sent that many.
+        is_busy = self._request_count - self._request_count_at_tick >= len(neighborhood.neighbors)
         for peer in sorted(peers):
             link = neighborhood.links[peer]
-            if now - link.requested_at >= context.limits.tick_seconds / 2:
+            idle_ticks = 1.5 if is_busy and not (is_pull or link.unanswered_count) else 0.5
+            if now - link.requested_at >= idle_ticks * context.limits.tick_seconds:
                 self._send_request(peer, now, is_pull=is_pull and self._can_pull(peer, now))
         self._pull_replacements(now)
+        self._request_count_at_tick = self._request_count
 
-    def _handle_request(self, peer: int, request: Request, now: float) -> None:
+    def _handle_request(
+        self, peer: int, request: Request, now: float, *, is_commit_due: bool
+    ) -> None:
         context, header = self._context, request.header
         is_valid = self._control.receive_header(
             peer, header, now, is_two_way=request.is_established
         )
         replacements, gate = self._control.replacements, self._control.generation_gate
-        deferred_sequence = 0
+        deferred_sequence, is_receipt_due = 0, False
         if request.push and is_valid and gate.admit_transfer(peer, request.push, now):
             context.delivery.receive_push(peer, request.push, self._guard.select_accepted_fraction)
+            is_receipt_due = not context.delivery.is_receipt_durable(peer)
         elif request.push and is_valid:
             # The sender repeats the push after its next request, instead of at once.
             deferred_sequence = request.push.sequence
         if request.model and replacements.is_model_requested(peer, header):
             context.mixer.add_model(peer, header, request.model)
+        # A large model's pull is slow, and its `exponents` may be malformed.
+        is_short = now < self._hold_until and request.exponents is None
+        if is_receipt_due and is_commit_due and is_short and not context.commits.is_compressed:
+            self._held_requests[peer] = request
+        else:
+            self._send_reply(peer, request, now, deferred_sequence)
+
+    def _answer_held_request(self, peer: int, now: float) -> None:
+        request = self._held_requests.pop(peer)
+        if self._context.is_member and peer in self._context.membership.members:
+            self._send_reply(peer, request, now)
+
+    def _send_reply(
+        self, peer: int, request: Request, now: float, deferred_sequence: int = 0
+    ) -> None:
+        context, header = self._context, request.header
         reply = Reply(self._control.create_header(peer), request.request_id)
         self._control.add_tables(
             reply.header,
@@ -143,7 +193,7 @@ class Exchange:
                 deferred_sequence or context.delivery.get_receipt(peer).sequence
             )
             reply.receipt = context.delivery.durable.receipts.get(peer)
-            reply.needs_model = replacements.request_model(peer, header, now)
+            reply.needs_model = self._control.replacements.request_model(peer, header, now)
             if request.is_pull:
                 self._pulls.encode_model(request, reply, published)
         self._send_message(peer, reply)

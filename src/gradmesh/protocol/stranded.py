@@ -100,10 +100,9 @@ class StrandedPushResolver:
         """Answer the queries whose receipts have become durable."""
         delivery = self._context.delivery
         for peer in sorted(self._unanswered_peers):
-            receipt = delivery.get_receipt(peer)
-            if receipt == delivery.durable.receipts.get(peer, Receipt()):
+            if delivery.is_receipt_durable(peer):
                 self._unanswered_peers.remove(peer)
-                self._send_evidence(peer, receipt, now)
+                self._send_evidence(peer, delivery.get_receipt(peer), now)
 
     def _verify_notice(self, notice: Notice) -> None:
         if isinstance(notice.body, Push) and not _is_query(notice.body):
