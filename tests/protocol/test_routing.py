@@ -149,3 +149,15 @@ def test_unusable_peers_are_replaced_by_the_next_candidate():
     _, routers = create_routers([4, 4])
     assert set(routers[0].select_neighbors(0, lambda peer: peer == 6)) == {6}
     assert routers[0].select_neighbors(0, lambda _: False) == []
+
+
+@pytest.mark.parametrize(
+    "topology", [([8],), ([30],), ([2] * 10,), *[([6] * 6, dials) for dials in (None, RING, CHAIN)]]
+)
+def test_a_router_remembers_only_targets_that_repeat(topology):
+    membership, routers = create_routers(*topology)
+    plan = RoutePlan(SETTINGS, membership)
+    for position in POSITIONS:
+        targets = [plan.compute_targets(*pair) for pair in enumerate(plan.get_epochs(position))]
+        selected = [router.select_neighbors(position, lambda _: True) for router in routers]
+        assert selected == np.transpose(targets).tolist()

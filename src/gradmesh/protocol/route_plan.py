@@ -62,6 +62,9 @@ class RoutePlan:
         self._seed = settings.seed
         self._slot_count = settings.network.neighbor_count
         self._reroute_rounds = settings.network.reroute_rounds
+        self._slot_offsets = [
+            slot * self._reroute_rounds // self._slot_count for slot in range(self._slot_count)
+        ]
         self._index_count = membership.index_count
         self._is_periodic = len(membership.members) > _MAX_APERIODIC_MEMBER_COUNT
         self.graph = graph = SiteGraph(membership)
@@ -70,6 +73,10 @@ class RoutePlan:
         has_local_peers = all(len(graph.groups[site]) >= self._slot_count for site in graph.core)
         is_dense = graph.is_complete and graph.cycle_widths and has_local_peers
         self._crossing_interval = 4 if is_dense else 2
+        # `_route_core` otherwise rotates through the other sites with every epoch.
+        has_cycles = all(graph.can_dial(s, s) and len(graph.groups[s]) > 1 for s in graph.core)
+        has_fixed_crossings = bool(graph.cycle_widths) or len(graph.core) == 1
+        self._has_period = self._is_periodic and has_cycles and has_fixed_crossings
         self._tiers: list[_Tier] = []
         self._assigned_counts: Counter[tuple[int, ...]] = Counter()
         self._add_dialable_tiers()
@@ -89,10 +96,11 @@ class RoutePlan:
 
         Slots change epoch at different rounds, so a worker never replaces all its links at once.
         """
-        return tuple(
-            (position + slot * self._reroute_rounds // self._slot_count) // self._reroute_rounds
-            for slot in range(self._slot_count)
-        )
+        return tuple([(position + offset) // self._reroute_rounds for offset in self._slot_offsets])
+
+    def reduce_epoch(self, epoch: int) -> int | None:
+        """Return the first epoch with the same targets, or None if they may not repeat."""
+        return epoch % _PERIOD_EPOCHS if self._has_period else None
 
     def compute_targets(self, slot: int, epoch: int) -> Indexes:
         """Return the peer of each worker index, or `NO_TARGET`."""

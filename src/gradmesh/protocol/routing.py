@@ -1,8 +1,8 @@
 """One worker's neighbors: the peers of the route plan, and their replacements."""
 
 from collections.abc import Callable, Iterator
+from itertools import takewhile
 
-from gradmesh.protocol.gossip import Indexes
 from gradmesh.protocol.membership import Membership
 from gradmesh.protocol.route_plan import NO_TARGET, RoutePlan
 from gradmesh.protocol.settings import ProtocolSettings
@@ -17,7 +17,7 @@ class Router:
         self._plan = RoutePlan(settings, membership)
         self._membership = membership
         self._index = index
-        self._targets: dict[int, tuple[int, Indexes]] = {}
+        self._planned_peers: dict[tuple[int, int | None], tuple[int, list[int]]] = {}
         self.get_epochs = self._plan.get_epochs
         # A worker that an amendment is yet to add has no row in the plan, and runs no round.
         self.mixing_weight = float(self._plan.mixing_weights.take(index, mode="clip"))
@@ -37,21 +37,26 @@ class Router:
         return [peer for peer in selected if peer is not None]
 
     def _iterate_candidates(self, slot: int, epoch: int) -> Iterator[int]:
-        if slot not in self._targets or self._targets[slot][0] != epoch:
-            self._targets[slot] = (epoch, self._plan.compute_targets(slot, epoch))
-        targets = self._targets[slot][1]
+        peers = self._get_planned_peers(slot, epoch)
         # Taking over the link of an unusable peer keeps a permutation of the remaining workers.
-        peer = planned_peer = int(targets[self._index])
-        for _ in range(_MAX_SKIPPED_PEERS):
-            if not self._membership.can_dial(self._index, peer):
-                break
-            yield peer
-            peer = int(targets[peer])
+        yield from takewhile(lambda peer: self._membership.can_dial(self._index, peer), peers)
         rotation = self._index + slot + epoch
-        for site in self._list_fallback_sites(planned_peer, rotation):
+        for site in self._list_fallback_sites(peers[0], rotation):
             workers = self._plan.graph.groups[site]
             start = rotation % len(workers)
             yield from (peer for peer in workers[start:] + workers[:start] if peer != self._index)
+
+    def _get_planned_peers(self, slot: int, epoch: int) -> list[int]:
+        """Return the slot's peer, that peer's peer, and so on."""
+        reduced_epoch = self._plan.reduce_epoch(epoch)
+        key, epoch = (slot, reduced_epoch), epoch if reduced_epoch is None else reduced_epoch
+        if key not in self._planned_peers or self._planned_peers[key][0] != epoch:
+            targets = self._plan.compute_targets(slot, epoch)
+            peers = [int(targets[self._index])]
+            while len(peers) < _MAX_SKIPPED_PEERS:
+                peers.append(int(targets[peers[-1]]))
+            self._planned_peers[key] = epoch, peers
+        return self._planned_peers[key][1]
 
     def _list_fallback_sites(self, planned_peer: int, rotation: int) -> list[str]:
         """Return the planned peer's site, then the remote sites, then the own site."""
