@@ -7,7 +7,7 @@ from hypothesis.extra.numpy import arrays
 
 from gradmesh.kernels.hashing import generate_integers
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
-from gradmesh.kernels.sketches import Sketch, compute_checksum, compute_sketch
+from gradmesh.kernels.sketches import SKETCH_SIZE, Sketch, compute_checksum, compute_sketch
 from tests.hypothesis_settings import seeded
 
 SIZE = 192
@@ -47,3 +47,10 @@ def test_projection_estimates_the_squared_norm_without_bias():
     estimates = [np.square(sketch.convert_values()[:-1]).sum() for sketch in sketches]
     # The last block has the push-sum weight, which is not projected.
     assert abs(np.mean(estimates) / (SIZE - 64) - 1) < 0.1
+
+
+def test_sketch_arithmetic_wraps_like_numpy():
+    left, right = np.random.default_rng(0).integers(2**64, size=(2, SKETCH_SIZE), dtype=np.uint64)
+    first, second = Sketch(1, left.tobytes()), Sketch(2, right.tobytes())
+    assert first + -second == Sketch(2**64 - 1, (left - right).tobytes())
+    assert first.fold_values() == int((generate_integers(5, SKETCH_SIZE) | np.uint64(1)) @ left)

@@ -13,13 +13,13 @@ from numpy.typing import NDArray
 
 from gradmesh.arrays import Buffer, FixedVector
 from gradmesh.kernels import _native
-from gradmesh.kernels.hashing import MASK_64, generate_integers
+from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import FIXED_POINT_SCALE, WHOLE_SHARE, Part
 from gradmesh.kernels.vectors import PROJECTION_SIZE
 
 # The projection of a ledger vector, followed by its push-sum weight.
 SKETCH_SIZE = PROJECTION_SIZE + 1
-_FOLD_MULTIPLIERS = generate_integers(5, SKETCH_SIZE) | np.uint64(1)
+_ZERO_DATA = bytes(8 * SKETCH_SIZE)
 
 
 class Sketch(msgspec.Struct, frozen=True, array_like=True):
@@ -27,7 +27,7 @@ class Sketch(msgspec.Struct, frozen=True, array_like=True):
 
     checksum: int = 0
     data: Annotated[bytes, msgspec.Meta(min_length=8 * SKETCH_SIZE, max_length=8 * SKETCH_SIZE)] = (
-        bytes(8 * SKETCH_SIZE)
+        _ZERO_DATA
     )
 
     @property
@@ -36,10 +36,10 @@ class Sketch(msgspec.Struct, frozen=True, array_like=True):
 
     def __add__(self, other: Self) -> "Sketch":
         checksum = (self.checksum + other.checksum) & MASK_64
-        return Sketch(checksum, (self.values + other.values).tobytes())
+        return Sketch(checksum, _native.add_sketches(self.data, other.data, 1))
 
     def __neg__(self) -> "Sketch":
-        return Sketch(-self.checksum & MASK_64, (-self.values).tobytes())
+        return Sketch(-self.checksum & MASK_64, _native.add_sketches(_ZERO_DATA, self.data, -1))
 
     def convert_values(self) -> NDArray[np.float64]:
         """Return the values in gradient units. The projection's norm estimates the vector's."""
@@ -47,7 +47,7 @@ class Sketch(msgspec.Struct, frozen=True, array_like=True):
 
     def fold_values(self) -> int:
         """Return a linear checksum of the values."""
-        return int(_FOLD_MULTIPLIERS @ np.frombuffer(self.data, np.uint64))
+        return _native.fold_sketch(self.data)
 
 
 def compute_checksum(values: FixedVector) -> int:

@@ -1,21 +1,19 @@
 """What the core asks its driver to do."""
 
-from dataclasses import dataclass
+from msgspec import Struct
 
 from gradmesh.chunks import Chunks
 from gradmesh.protocol.messages import Message
 
 
-@dataclass(frozen=True, slots=True)
-class Send:
+class Send(Struct, frozen=True):
     """Send a message, best effort. A `Request` may dial `peer`; a `Reply` must never dial."""
 
     peer: int
     message: Message
 
 
-@dataclass(frozen=True, slots=True)
-class Persist:
+class Persist(Struct, frozen=True):
     """Make `record` durable, then call `WorkerCore.handle_commit`. At most one is outstanding.
 
     A checkpoint replaces all earlier records. If the write or the sync fails, the driver must
@@ -29,8 +27,7 @@ class Persist:
     round: int
 
 
-@dataclass(frozen=True, slots=True)
-class Log:
+class Log(Struct, frozen=True):
     """Report an event to the operator. `message` never contains training data."""
 
     event: str

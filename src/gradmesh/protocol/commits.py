@@ -4,7 +4,8 @@ Messages and status reports are built from `CommitWriter.published`, never from 
 """
 
 import copy
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from gradmesh.arrays import Buffer, FloatVector, view_bytes
 from gradmesh.buffers import release_free_blocks
@@ -22,8 +23,7 @@ _COMPACTION_RATIO = 8
 _COMPRESSED_COMPACTION_RATIO = 2
 
 
-@dataclass(frozen=True, slots=True)
-class Publication:
+class Publication(Struct, frozen=True):
     """The part of one commit that others may see. `has_round` says whether it ended a round."""
 
     incarnation: int

@@ -1,9 +1,7 @@
 """Training rounds, and their pacing by the cluster clock."""
 
 import math
-from dataclasses import replace
-
-import numpy as np
+from typing import NamedTuple
 
 from gradmesh.errors import GradmeshError
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
@@ -19,7 +17,6 @@ from gradmesh.protocol.trace import Operation
 _MAX_ISOLATED_ROUNDS = 4
 _MAX_CONSECUTIVE_DISCARDS = 50
 _LOSS_SMOOTHING = 0.95
-_EMPTY_VECTOR = np.zeros(0)
 _SNAPSHOT_TIMEOUT_PERIODS = 5
 
 
@@ -27,11 +24,18 @@ class DivergenceError(GradmeshError):
     """Local steps keep giving values that cannot be logged. A restart would not help."""
 
 
+class RunningTask(NamedTuple):
+    """The scalars of a `StepTask`. Its vectors' memory is free as soon as the solver returns."""
+
+    schedule_round: int
+    direction_scale: float
+
+
 class RoundRunner:
     """Starts and finishes rounds in the training phase.
 
     Attributes:
-        task: The local steps in progress, without their correction.
+        task: The local steps in progress.
     """
 
     def __init__(self, context: WorkerContext, exchange: Exchange, guard: InfluenceGuard) -> None:
@@ -43,7 +47,7 @@ class RoundRunner:
         self._stale_since = math.inf
         self._discard_count = 0
         self._task_position = 0
-        self.task: StepTask | None = None
+        self.task: RunningTask | None = None
 
     def start(self, now: float) -> StepTask | None:
         """Mix the pulled models and return the local steps, or return None to wait."""
@@ -82,12 +86,11 @@ class RoundRunner:
         )
         if self._guard.is_enabled:
             self._guard.pulls.start_steps(task.model)
-        # The correction's memory is free as soon as the solver returns.
-        self.task = replace(task, correction=_EMPTY_VECTOR)
+        self.task = RunningTask(task.schedule_round, task.direction_scale)
         state.trace.add_event(Operation.STEP, 0, task.schedule_round, task.direction_scale)
         return task
 
-    def finish(self, task: StepTask, result: StepResult, now: float) -> None:
+    def finish(self, task: RunningTask, result: StepResult, now: float) -> None:
         """Advance the clock, take the new model and gradient, and log this round's push."""
         context, state, progress = self._context, self._context.state, self._context.state.progress
         view = context.get_view(now)
@@ -115,7 +118,7 @@ class RoundRunner:
             share = tracking.compute_share(state, context.settings.tracking, push_factor)
             context.delivery.log_push(peer, share, push_factor)
 
-    def _discard_result(self, task: StepTask) -> None:
+    def _discard_result(self, task: RunningTask) -> None:
         self._discard_count += 1
         problem = f"a non-finite value or a gradient above {MAX_SHARE_VALUE:.0f}"
         if self._discard_count >= _MAX_CONSECUTIVE_DISCARDS:

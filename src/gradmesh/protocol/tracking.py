@@ -44,8 +44,9 @@ class DirectionScaler:
     def update_scale(self, weight: _Values, relayed_count: _Values) -> _Values:
         """Return the next round's `direction_scale`, for one worker or for an array of them."""
         average = _WEIGHT_SMOOTHING * self._average_weight + (1 - _WEIGHT_SMOOTHING) * weight
-        self._average_weight = np.maximum(average, np.maximum(weight / _MAX_WEIGHT_EXCESS, 1))
-        scale: _Values = 1 / np.maximum(self._average_weight, relayed_count)
+        maximum: Any = np.maximum if isinstance(weight, np.ndarray) else max
+        self._average_weight = maximum(average, maximum(weight / _MAX_WEIGHT_EXCESS, 1))
+        scale: _Values = 1 / maximum(self._average_weight, relayed_count)
         return scale
 
 

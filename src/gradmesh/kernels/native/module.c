@@ -100,6 +100,25 @@ BIND(sketch_vector, "in") {
     return create_sketch((Share){NULL, fixed.size / BLOCK_SIZE}, fixed, numbers[0]);
 }
 
+BIND(add_sketches, "bbn") {
+    uint64_t sums[BLOCK_SIZE + 1], sign = (int64_t)numbers[0];
+    Py_ssize_t byte_count = vectors[0].size;
+    REQUIRE(vectors[1].size == byte_count && byte_count % 8 == 0);
+    REQUIRE(byte_count <= (Py_ssize_t)sizeof sums);
+    UnalignedInt64 *left = (void *)vectors[0].data, *right = (void *)vectors[1].data;
+    for (int i = 0; i < byte_count / 8; i++) sums[i] = left[i] + sign * right[i];
+    return PyBytes_FromStringAndSize((char *)sums, byte_count);
+}
+
+BIND(fold_sketch, "b") {
+    uint64_t sum = 0;
+    UnalignedInt64 *values = (void *)vectors[0].data;
+    for (Py_ssize_t i = 0; i < vectors[0].size / 8; i++) {
+        sum += (generate_integer(5, i) | 1) * values[i];
+    }
+    return PyLong_FromUnsignedLongLong(sum);
+}
+
 BIND(sketch_share, "bnnnn") {
     Share share;
     if (!parse_share(&share, vectors[0], numbers[0], numbers + 1)) return NULL;
@@ -341,6 +360,7 @@ BIND(summarize_live_rows, "ribinnn") {
 static PyMethodDef methods[] = {
     METHOD(add_difference),
     METHOD(add_share),
+    METHOD(add_sketches),
     METHOD(apply_delta),
     METHOD(compute_score),
     METHOD(convert_balance),
@@ -351,6 +371,7 @@ static PyMethodDef methods[] = {
     METHOD(encode_share),
     METHOD(fit_change),
     METHOD(find_missing_rows),
+    METHOD(fold_sketch),
     METHOD(gather_rows),
     METHOD(gather_words),
     METHOD(mark_rows),
