@@ -44,11 +44,12 @@ def write_job(directory, worker_count):
 
 
 def read_counters(rows, pids):
-    """Return the time, worker-rounds, CPU seconds, bytes sent and bytes written so far."""
+    """Return the time, worker-rounds, CPU seconds, bytes sent and written, and wake-ups so far."""
     sent_bytes = int(Path("/proc/net/dev").read_text().partition("lo:")[2].split()[0])
     round_count = rows["step_index"].sum() / LOCAL_STEPS
     counters = [time.monotonic(), round_count, sum_cpu_seconds(pids), sent_bytes]
-    return np.array([*counters, sum_field(pids, "io", "write_bytes")])
+    switch_count = sum_field(pids, "status", "voluntary_ctxt_switches")
+    return np.array([*counters, sum_field(pids, "io", "write_bytes"), switch_count])
 
 
 def time_status(run):
@@ -79,7 +80,8 @@ def measure_cluster(worker_count, seconds):
             pids = find_pids(run, worker_count)
             before = read_counters(rows, pids)
             time.sleep(seconds)
-            elapsed, round_count, cpu_seconds, sent, written = read_counters(rows, pids) - before
+            increases = read_counters(rows, pids) - before
+            elapsed, round_count, cpu_seconds, sent, written, wake_count = increases
             status_seconds = statistics.median(time_status(run) for _ in range(3))
             memory_mib = sum_field(pids, "smaps_rollup", "Pss") / 1024
             costs = np.array([1000 * cpu_seconds, 0, sent / 1000, written / 1000]) / round_count
@@ -89,6 +91,7 @@ def measure_cluster(worker_count, seconds):
                 "GiB": memory_mib / 1024,
                 "worker-rounds a second": round_count / elapsed,
                 "busy cores": cpu_seconds / elapsed,
+                "wake-ups a worker-round": wake_count / round_count,
                 "status s": status_seconds,
                 "restarts": rows["start_count"].sum() - worker_count,
             }
