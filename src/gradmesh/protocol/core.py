@@ -133,7 +133,7 @@ class WorkerCore:
 
     def handle_message(self, peer: int, message: Message, now: float) -> None:
         if not self._is_stopping:
-            is_commit_due = self._has_uncommitted_round or self._rounds.task is not None
+            is_commit_due = not self._is_idle or self._context.commits.is_in_flight
             self._exchange.handle_message(peer, message, now, is_commit_due=is_commit_due)
 
     def handle_link_failure(self, peer: int, now: float) -> None:
@@ -326,6 +326,7 @@ class WorkerCore:
         """While the worker waits, ask for news with a back-off, until ticks are as frequent."""
         context, tick_seconds = self._context, self._context.limits.tick_seconds
         if now >= self._poll_deadline and not self._is_stopping:
+            self._exchange.answer_held_requests(now)
             self._exchange.send_next_requests(now, is_pull=self._needs_pull(now))
             self._poll_deadline, self._poll_delay = math.inf, 2 * self._poll_delay
         self._poll_delay = max(self._poll_delay, _MIN_POLL_TICKS * tick_seconds)

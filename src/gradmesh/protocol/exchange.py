@@ -45,7 +45,7 @@ class Exchange:
     def handle_message(
         self, peer: int, message: Message, now: float, *, is_commit_due: bool
     ) -> None:
-        """`is_commit_due` says that a round is in progress or waits for its commit."""
+        """`is_commit_due` says that local steps or a commit are in progress."""
         if peer in self._held_requests and isinstance(message, Request):
             # The dialer infers a loss from replies that are out of order.
             self._answer_held_request(peer, now)
@@ -127,11 +127,15 @@ class Exchange:
         for peer in sorted(peers):
             self._send_request(peer, now, is_pull=peer == pull_peer, has_push=peer in push_peers)
 
+    def answer_held_requests(self, now: float) -> None:
+        """Send the replies that wait for a commit. Their acknowledgements follow separately."""
+        for peer in list(self._held_requests):
+            self._answer_held_request(peer, now)
+
     def handle_tick(self, now: float, *, is_pull: bool) -> None:
         """Detect broken links, and keep idle ones and their gossip alive."""
         context, neighborhood = self._context, self._context.neighborhood
-        for peer in list(self._held_requests):
-            self._answer_held_request(peer, now)
+        self.answer_held_requests(now)
         pending_peers = set(context.delivery.durable.pushes)
         neighborhood.expire_links(pending_peers.union(neighborhood.neighbors), now)
         neighborhood.update_neighbors(context.state.progress.position, now, is_forced=True)

@@ -87,7 +87,7 @@ class WorkerDriver:
         self._timer_deadline = math.inf
         self._membership_version = components.membership.version
         self._durable_membership_version = 0
-        self._is_result_saved = False
+        self._is_committing = self._is_result_saved = False
         self._accepts_packing: dict[int, bool] = {}
 
     def create_endpoint(self, create: Callable[..., Endpoint] = Endpoint) -> Endpoint:
@@ -205,6 +205,7 @@ class WorkerDriver:
             if isinstance(action, Send):
                 self._send_message(action)
             elif isinstance(action, Persist):
+                self._is_committing = True
                 finish_commit = partial(self._finish_commit, self.components.membership.version)
                 self._commits.submit(partial(self._write_record, action), finish_commit)
             else:
@@ -218,7 +219,9 @@ class WorkerDriver:
             self.components.history_recorder.write_history()
             self._outcome.set_result(None)
             return
-        if task := core.start_round(now):
+        # Nothing overlaps a commit on the loop, so the round waits for it and mixes newer models.
+        is_blocked = self._is_committing and self._commits.is_inline
+        if not is_blocked and (task := core.start_round(now)):
             self._start_round(task, now)
         if core.deadline < self._timer_deadline:
             self._set_timer(core.deadline, now)
@@ -265,6 +268,7 @@ class WorkerDriver:
         self._core.durability_monitor.note_sync(action)
 
     def _finish_commit(self, membership_version: int, _: None) -> None:
+        self._is_committing = False
         self._core.handle_commit(time.monotonic())
         self._durable_membership_version = membership_version
         published = self._core.published

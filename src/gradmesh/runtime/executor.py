@@ -45,6 +45,9 @@ class AdaptiveExecutor:
     A handover to a thread costs more than a short call, and a long call on the loop would leave
     pulls and heartbeats unanswered. The first call, whose duration is unknown, uses the thread.
     The limit grows on an overloaded machine, where a second thread would wait for a processor too.
+
+    Attributes:
+        is_inline: Whether the latest call was given to the loop's thread.
     """
 
     def __init__(self, name: str, max_inline_seconds: float) -> None:
@@ -54,6 +57,7 @@ class AdaptiveExecutor:
         self._thread = ThreadPoolExecutor(1, name)
         self._slowdown_meter = SlowdownMeter()
         self._is_closed = False
+        self.is_inline = False
 
     def submit(
         self, function: Callable[[], ResultType], handle_result: Callable[[ResultType], None]
@@ -62,7 +66,9 @@ class AdaptiveExecutor:
 
         Each runs in an iteration of its own, so sockets are written before and read in between.
         """
-        if self._mean_seconds > self._max_inline_seconds * self._slowdown_meter.measure_slowdown():
+        slowdown = self._slowdown_meter.measure_slowdown()
+        self.is_inline = self._mean_seconds <= slowdown * self._max_inline_seconds
+        if not self.is_inline:
             future = self._thread.submit(self._time_call, function)
             # A callback that named `future` would form a cycle, and keep the result in memory.
             future.add_done_callback(
