@@ -20,7 +20,7 @@ def run_ddp_worker(index, arguments, directory):
     import torch.distributed as dist
 
     sys.path.append(str(Path(__file__).parents[1]))
-    from benchmarks.peers.systems.distributed import average_tensor
+    from benchmarks.peers.systems.distributed import gather_mean
 
     torch.set_num_threads(1)
     address = f"file://{directory}/store"
@@ -30,7 +30,7 @@ def run_ddp_worker(index, arguments, directory):
         layer = torch.nn.Linear(arguments.parameters, 1, bias=False)
         module = torch.nn.parallel.DistributedDataParallel(layer, gradient_as_bucket_view=True)
         if has_hook:
-            module.register_comm_hook(None, lambda _, bucket: average_tensor(bucket.buffer()))
+            module.register_comm_hook(None, lambda _, bucket: gather_mean(bucket.buffer()))
         inputs, times = torch.ones(arguments.parameters), []
         for _ in range(DDP_ROUNDS):
             module(inputs).backward()

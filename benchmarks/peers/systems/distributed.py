@@ -39,7 +39,7 @@ def run_worker(worker: Worker) -> None:
             learner.run_step(round_index * settings.period + offset, module)
         if module is None:
             # Averaging in place saves the two copies that PeriodicModelAverager makes.
-            average_tensor(torch.from_numpy(learner.get_vector()), trial).wait()
+            _average_tensor(torch.from_numpy(learner.get_vector()), trial).wait()
         is_final = round_index + 1 == settings.round_count
         learner.record_model(is_final=is_final)
         if trial.has_faults and worker.index == 0 and (round_index + 1) % checkpoint_rounds == 0:
@@ -47,15 +47,20 @@ def run_worker(worker: Worker) -> None:
     dist.barrier()
 
 
-def average_tensor(tensor: torch.Tensor, trial: Trial) -> Future[torch.Tensor]:
+def _average_tensor(tensor: torch.Tensor, trial: Trial) -> Future[torch.Tensor]:
     """Average in place. gloo's ring takes 2 * (workers - 1) hops, so a small tensor takes two."""
-    count, is_root = dist.get_world_size(), dist.get_rank() == 0
+    count = dist.get_world_size()
     is_wan = trial.scenario == "wan"
     if tensor.is_sparse and is_wan:
         return _create_future(_sum_rows(tensor.div_(count)))
     if tensor.numel() > (_MAX_GATHERED_WAN_VALUES if is_wan else _MAX_GATHERED_VALUES):
         work = dist.all_reduce(tensor.div_(count), async_op=True)
         return work.get_future().then(lambda future: future.value()[0])
+    return gather_mean(tensor)
+
+
+def gather_mean(tensor: torch.Tensor) -> Future[torch.Tensor]:
+    count, is_root = dist.get_world_size(), dist.get_rank() == 0
     parts = [torch.empty_like(tensor) for _ in range(count)] if is_root else None
     dist.gather(tensor, parts, dst=0)
     dist.scatter(tensor, [torch.stack(parts).mean(dim=0)] * count if is_root else None, src=0)
@@ -90,8 +95,8 @@ def _average_bucket(trial: Trial, bucket: dist.GradBucket) -> Future[torch.Tenso
     """PyTorch's own fp16 hook fails on a sparse gradient, which is sent uncompressed here."""
     buffer = bucket.buffer()
     if buffer.is_sparse or trial.system != "ddp-fp16":
-        return average_tensor(buffer, trial)
-    return average_tensor(buffer.half(), trial).then(lambda future: buffer.copy_(future.value()))
+        return _average_tensor(buffer, trial)
+    return _average_tensor(buffer.half(), trial).then(lambda future: buffer.copy_(future.value()))
 
 
 def _save_checkpoint(learner: ShardLearner, round_count: int) -> None:
