@@ -40,6 +40,9 @@ from gradmesh.protocol.steps import StepResult, StepTask
 _IDLE_COMMIT_TICKS = 0.1
 # A waiting worker polls after one round time, but no sooner than this part of a tick.
 _MIN_POLL_TICKS = 0.005
+_ROUND_TIME_SMOOTHING = 0.9
+# A reply may wait for the next commit while rounds take less than this part of a tick.
+_MAX_HELD_ROUND_TICKS = 0.75
 
 
 class WorkerCore:
@@ -77,7 +80,8 @@ class WorkerCore:
         self._commit_deadline = math.inf
         self._poll_deadline = math.inf
         self._poll_delay = 0.0
-        self._round_started_at = now
+        self._round_started_at = self._round_finished_at = now
+        self._mean_round_seconds = self._context.limits.tick_seconds
 
     @property
     def deadline(self) -> float:
@@ -133,8 +137,7 @@ class WorkerCore:
 
     def handle_message(self, peer: int, message: Message, now: float) -> None:
         if not self._is_stopping:
-            is_commit_due = not self._is_idle or self._context.commits.is_in_flight
-            self._exchange.handle_message(peer, message, now, is_commit_due=is_commit_due)
+            self._exchange.handle_message(peer, message, now, may_hold=self._is_commit_imminent)
 
     def handle_link_failure(self, peer: int, now: float) -> None:
         """Route around `peer` without waiting for a timeout, because a dial failed."""
@@ -178,7 +181,7 @@ class WorkerCore:
         """Take the result of the task from `start_round`. May raise `DivergenceError`."""
         task, self._rounds.task = self._rounds.task, None
         assert task is not None
-        self._poll_delay = now - self._round_started_at
+        self._reset_poll_delay(now)
         # The worker is no longer training if it found its disk stale during the round.
         if self._context.phase == Phase.TRAINING:
             self._rounds.finish(task, result, now)
@@ -208,6 +211,12 @@ class WorkerCore:
     @property
     def _is_idle(self) -> bool:
         return not (self._rounds.task or self._has_uncommitted_round or self._is_stopping)
+
+    @property
+    def _is_commit_imminent(self) -> bool:
+        context = self._context
+        is_short = self._mean_round_seconds < _MAX_HELD_ROUND_TICKS * context.limits.tick_seconds
+        return is_short and (not self._is_idle or context.commits.is_in_flight)
 
     @property
     def _is_averaging(self) -> bool:
@@ -321,6 +330,14 @@ class WorkerCore:
             context.delivery.begin_commit()
             context.actions.append(persist)
             self._has_uncommitted_round, self._commit_deadline = False, math.inf
+
+    def _reset_poll_delay(self, now: float) -> None:
+        """The mean round time includes waits, so polls do not multiply under overload."""
+        seconds = min(now - self._round_finished_at, self._context.limits.tick_seconds)
+        weight = 1 - _ROUND_TIME_SMOOTHING
+        self._mean_round_seconds += weight * (seconds - self._mean_round_seconds)
+        self._poll_delay = max(now - self._round_started_at, self._mean_round_seconds)
+        self._round_finished_at = now
 
     def _poll_neighbors_if_due(self, now: float) -> None:
         """While the worker waits, ask for news with a back-off, until ticks are as frequent."""

@@ -7,8 +7,6 @@ A push is acknowledged after the receiver's next commit. If that is imminent, th
 it, which saves a message and returns a newer model.
 """
 
-import math
-
 from gradmesh.arrays import view_bytes
 from gradmesh.protocol.actions import Send
 from gradmesh.protocol.context import WorkerContext
@@ -21,8 +19,9 @@ from gradmesh.protocol.pulls import PullCodec
 from gradmesh.protocol.slot_cycle import SlotCycle
 from gradmesh.protocol.traffic import CrossSiteBudget
 
-# A reply waits for a commit only while rounds take less than this part of a tick.
-_MAX_HOLD_TICKS = 0.5
+# A tick sends a request over a link that has been idle for the first number of ticks if there is a
+# reason, and otherwise for the second.
+_MIN_IDLE_TICKS, _MAX_IDLE_TICKS = 0.5, 1.5
 
 
 class Exchange:
@@ -38,14 +37,11 @@ class Exchange:
         self._pulls = PullCodec(context)
         self._push_budget, self._pull_budget = CrossSiteBudget(context), CrossSiteBudget(context)
         self._slots = SlotCycle(context.index)
-        self._held_requests: dict[int, Request] = {}
-        self._round_committed_at = self._hold_until = -math.inf
+        self._held_requests: dict[int, tuple[Request, float]] = {}
         self._request_count_at_tick = 0
 
-    def handle_message(
-        self, peer: int, message: Message, now: float, *, is_commit_due: bool
-    ) -> None:
-        """`is_commit_due` says that local steps or a commit are in progress."""
+    def handle_message(self, peer: int, message: Message, now: float, *, may_hold: bool) -> None:
+        """With `may_hold`, the reply to a new push waits for the next commit."""
         if peer in self._held_requests and isinstance(message, Request):
             # The dialer infers a loss from replies that are out of order.
             self._answer_held_request(peer, now)
@@ -56,7 +52,7 @@ class Exchange:
                         peer, Reply(self._control.create_header(peer), message.request_id)
                     )
             elif isinstance(message, Request):
-                self._handle_request(peer, message, now, is_commit_due=is_commit_due)
+                self._handle_request(peer, message, now, may_hold=may_hold)
             elif peer in self._context.neighborhood.links:
                 self._handle_reply(peer, message, now)
         except StaleStateError as error:
@@ -92,10 +88,6 @@ class Exchange:
                 self._send_message(peer, Reply(header, 0, receipt=receipt))
         self._control.resolver.send_answers(now)
         if is_pull_due:
-            max_seconds = _MAX_HOLD_TICKS * self._context.limits.tick_seconds
-            has_short_rounds = now - self._round_committed_at < max_seconds
-            self._hold_until = now + max_seconds if has_short_rounds else -math.inf
-            self._round_committed_at = now
             self.send_next_requests(now, is_pull=True, push_peers=set(released.pushes))
         else:
             for peer in released.pushes:
@@ -127,34 +119,34 @@ class Exchange:
         for peer in sorted(peers):
             self._send_request(peer, now, is_pull=peer == pull_peer, has_push=peer in push_peers)
 
-    def answer_held_requests(self, now: float) -> None:
-        """Send the replies that wait for a commit. Their acknowledgements follow separately."""
-        for peer in list(self._held_requests):
-            self._answer_held_request(peer, now)
+    def answer_held_requests(self, now: float, min_seconds: float = 0.0) -> None:
+        """Send the replies that have waited for `min_seconds`. Acknowledgements follow later."""
+        for peer, (_, received_at) in list(self._held_requests.items()):
+            if now - received_at >= min_seconds:
+                self._answer_held_request(peer, now)
 
     def handle_tick(self, now: float, *, is_pull: bool) -> None:
         """Detect broken links, and keep idle ones and their gossip alive."""
         context, neighborhood = self._context, self._context.neighborhood
-        self.answer_held_requests(now)
+        self.answer_held_requests(now, context.limits.tick_seconds)
         pending_peers = set(context.delivery.durable.pushes)
         neighborhood.expire_links(pending_peers.union(neighborhood.neighbors), now)
         neighborhood.update_neighbors(context.state.progress.position, now, is_forced=True)
         self._control.resolver.send_queries(now)
         probe = neighborhood.select_probe(now)
         peers = pending_peers.union(neighborhood.neighbors, () if probe is None else (probe,))
-        # Gossip needs a request for each slot in each tick. Rounds may have sent that many.
-        is_busy = self._request_count - self._request_count_at_tick >= len(neighborhood.neighbors)
-        for peer in sorted(peers):
-            link = neighborhood.links[peer]
-            idle_ticks = 1.5 if is_busy and not (is_pull or link.unanswered_count) else 0.5
-            if now - link.requested_at >= idle_ticks * context.limits.tick_seconds:
+        links, tick_seconds = neighborhood.links, context.limits.tick_seconds
+        # Gossip needs a request for each slot in each tick, and rounds may have sent that many.
+        expected_count = self._request_count_at_tick + len(neighborhood.neighbors)
+        for peer in sorted(peers, key=lambda peer: (links[peer].requested_at, peer)):
+            has_reason = is_pull or links[peer].is_congested or self._request_count < expected_count
+            idle_ticks = _MIN_IDLE_TICKS if has_reason else _MAX_IDLE_TICKS
+            if now - links[peer].requested_at >= idle_ticks * tick_seconds:
                 self._send_request(peer, now, is_pull=is_pull and self._can_pull(peer, now))
         self._pull_replacements(now)
         self._request_count_at_tick = self._request_count
 
-    def _handle_request(
-        self, peer: int, request: Request, now: float, *, is_commit_due: bool
-    ) -> None:
+    def _handle_request(self, peer: int, request: Request, now: float, *, may_hold: bool) -> None:
         context, header = self._context, request.header
         is_valid = self._control.receive_header(
             peer, header, now, is_two_way=request.is_established
@@ -170,14 +162,14 @@ class Exchange:
         if request.model and replacements.is_model_requested(peer, header):
             context.mixer.add_model(peer, header, request.model)
         # A large model's pull is slow, and its `exponents` may be malformed.
-        is_short = now < self._hold_until and request.exponents is None
-        if is_receipt_due and is_commit_due and is_short and not context.commits.is_compressed:
-            self._held_requests[peer] = request
+        is_small = request.exponents is None and not context.commits.is_compressed
+        if is_receipt_due and may_hold and is_small:
+            self._held_requests[peer] = request, now
         else:
             self._send_reply(peer, request, now, deferred_sequence)
 
     def _answer_held_request(self, peer: int, now: float) -> None:
-        request = self._held_requests.pop(peer)
+        request, _ = self._held_requests.pop(peer)
         if self._context.is_member and peer in self._context.membership.members:
             self._send_reply(peer, request, now)
 
