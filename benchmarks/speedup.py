@@ -17,6 +17,7 @@ from pathlib import Path
 
 import numpy as np
 from matplotlib.figure import Figure
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from gradmesh.audit.applied_weights import measure_applied_weights
@@ -25,7 +26,7 @@ from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.routing import Router
-from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol.settings import InfluenceConfig, ProtocolSettings
 from gradmesh.testing.faults import FaultPlan, Slow
 from gradmesh.testing.quadratic import QuadraticSolver, create_topology
 from gradmesh.testing.scenario import Scenario
@@ -191,8 +192,10 @@ def run_planned_schedule(scenario):
     return simulator
 
 
-def run_hub_schedule(scenario):
+def run_hub_schedule(scenario, has_limits):
+    """The influence limits refuse a part of what hubs push, which weakens the hubs."""
     timer = HubTimer()
+    settings = replace(scenario.settings, influence=InfluenceConfig(enabled=has_limits))
 
     class HubCore(WorkerCore):
         def __init__(self, settings, membership, state, *arguments):
@@ -200,7 +203,7 @@ def run_hub_schedule(scenario):
             router = HubRouter(timer, settings, membership, state.ledger.index)
             self._context.neighborhood.router = router
 
-    simulator = Simulator(dataclasses.replace(scenario, core_type=HubCore))
+    simulator = Simulator(dataclasses.replace(scenario, settings=settings, core_type=HubCore))
     while simulator.progress < 1:
         timer.epoch = max(0, int(simulator.progress * scenario.settings.rounds)) // HUB_ROUNDS
         simulator.step()
@@ -208,7 +211,11 @@ def run_hub_schedule(scenario):
     return simulator
 
 
-SCHEDULES = {"gradmesh routing": run_planned_schedule, "rotating hubs": run_hub_schedule}
+SCHEDULES = {
+    "gradmesh routing": run_planned_schedule,
+    "rotating hubs": partial(run_hub_schedule, has_limits=False),
+    "rotating hubs, influence limits": partial(run_hub_schedule, has_limits=True),
+}
 
 
 def measure_excess_losses(schedule, worker_count, rounds):
@@ -236,7 +243,7 @@ def measure_excess_losses(schedule, worker_count, rounds):
 def plot_losses(losses, worker_counts, rounds, path):
     figure = Figure(figsize=(10, 4), layout="constrained")
     by_workers, by_rate = figure.subplots(1, 2, sharey=True)
-    for schedule, color in zip(SCHEDULES, ("C0", "C3"), strict=True):
+    for schedule, color in zip(SCHEDULES, ("C0", "C3", "C1"), strict=True):
         best = [min(losses[schedule, count]) for count in worker_counts]
         by_workers.loglog(worker_counts, best, "o-", color=color, label=schedule)
         for count, style in zip(worker_counts, itertools.cycle(("o--", "s-", "^:"))):
@@ -249,7 +256,7 @@ def plot_losses(losses, worker_counts, rounds, path):
     for axes, ticks in ((by_workers, worker_counts), (by_rate, LEARNING_RATES)):
         axes.set_xticks(ticks, map(str, ticks))
         axes.set_xticks([], minor=True)
-        axes.legend(fontsize="small")
+        axes.legend(fontsize="x-small")
     figure.suptitle(f"Logistic regression on fresh data after {rounds} rounds (simulated network)")
     figure.savefig(path, dpi=110)
 
