@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime
 from importlib.metadata import version
@@ -24,6 +25,9 @@ RELEASE = version("gradmesh")
 # Each worker knows the whole cluster by gossip, so a few answers are enough.
 _FIRST_BATCH_SIZE = 5
 _LATER_BATCH_SIZE = 64
+# In a larger cluster, more workers are asked than must answer, because some are always slow.
+_MAX_UNHEDGED_WORKER_COUNT = 64
+_HEDGED_BATCH_SIZE = 9
 _TIMEOUT_SECONDS = 5.0
 # After the first answer, a paused or cut-off worker may delay the result by this much.
 _STRAGGLER_SECONDS = 0.5
@@ -63,9 +67,11 @@ class QueryResult:
 def query_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> QueryResult:
     """Ask a few workers, spread over all of `addresses`, and more until one answers."""
     indexes = sorted(addresses)
-    stride = max(1, len(indexes) // _FIRST_BATCH_SIZE)
+    is_hedged = len(indexes) > _MAX_UNHEDGED_WORKER_COUNT
+    batch_size = _HEDGED_BATCH_SIZE if is_hedged else _FIRST_BATCH_SIZE
+    stride = max(1, len(indexes) // batch_size)
     remaining = (index for offset in range(stride) for index in indexes[offset::stride])
-    result, batch_size = QueryResult(), _FIRST_BATCH_SIZE
+    result = QueryResult()
     while not result.answers and (batch := list(islice(remaining, batch_size))):
         _run_coroutine(
             _query_batch(kit, {index: addresses[index] for index in batch}, query, result)
@@ -78,7 +84,7 @@ def query_all_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) 
     """Ask every worker in `addresses`, and wait for each answer or failure."""
     result, remaining = QueryResult(), iter(addresses.items())
     while batch := dict(islice(remaining, _LATER_BATCH_SIZE)):
-        _run_coroutine(_query_batch(kit, batch, query, result, straggler_seconds=None))
+        _run_coroutine(_query_batch(kit, batch, query, result, needs_all=True))
     return result
 
 
@@ -93,7 +99,8 @@ async def _query_batch(
     addresses: Mapping[int, Address],
     query: Query,
     result: QueryResult,
-    straggler_seconds: float | None = _STRAGGLER_SECONDS,
+    *,
+    needs_all: bool = False,
 ) -> None:
     hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(query)
 
@@ -111,5 +118,7 @@ async def _query_batch(
     pending = {asyncio.create_task(collect_answer(*item)) for item in addresses.items()}
     while pending and not result.answers:
         _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-    if pending:
-        await asyncio.wait(pending, timeout=straggler_seconds)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(None if needs_all else _STRAGGLER_SECONDS):
+            while pending and (needs_all or len(result.answers) < _FIRST_BATCH_SIZE):
+                _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
