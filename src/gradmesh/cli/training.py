@@ -11,6 +11,7 @@ from typer import Argument, Option
 from gradmesh.cli import output
 from gradmesh.cli.parameters import FaultsPath, IsJson, JobPath
 from gradmesh.errors import InputError
+from gradmesh.runtime.heap import use_one_arena
 
 if TYPE_CHECKING:
     from gradmesh.runtime.report import JobReport
@@ -78,6 +79,8 @@ def run_train_command(
     is_json: IsJson = False,
 ) -> None:
     """Run one worker process for each shard on this machine."""
+    # This must precede the first thread, which importing PyArrow starts.
+    use_one_arena()
     from gradmesh.cli.progress import open_display
     from gradmesh.runtime.run_directory import RunDirectory
     from gradmesh.runtime.train import train_job

@@ -18,6 +18,7 @@ import numpy as np
 from gradmesh.protocol.commits import Publication
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.membership import MAX_WORKER_COUNT, Member
+from gradmesh.runtime.heap import release_free_pages
 from gradmesh.runtime.host import WorkerHost
 from gradmesh.transport.handshake import Address
 
@@ -48,6 +49,7 @@ _TABLE_FILE_NAME = "processes-2.table"
 _LOCK_FILE_NAME = "processes-2.lock"
 # The launcher locks this byte while the workers load. Its death releases them too.
 _START_LOCK_OFFSET = MAX_WORKER_COUNT
+_RELEASE_INTERVAL_SECONDS = 3.0
 # struct flock on 64-bit Linux: type, whence, start, length, process ID.
 _FLOCK = struct.Struct("hhqqi4x")
 
@@ -105,6 +107,7 @@ class LocalHost(WorkerHost):
         self._table = table
         self._row = table.rows[index]
         self._unsettled_indexes: set[int] | None = None
+        self._release_time = 0.0
 
     def get_address(self, member: Member) -> Address | None:
         return self._table.get_address(member.index)
@@ -131,6 +134,9 @@ class LocalHost(WorkerHost):
     ) -> None:
         row = self._row
         row["updated_at"] = now
+        if now >= self._release_time:
+            self._release_time = now + _RELEASE_INTERVAL_SECONDS
+            release_free_pages()
         if published is None:
             row["phase"] = Phase.RECOVERING
             return
