@@ -3,16 +3,17 @@
 Each measurement runs in a new process, so that it has its own peak memory. Files are in the
 page cache. With --streaming, a worker trains on ever larger directories of links to one file,
 with a second core for prefetching; the last is over ten times the process's peak memory.
+With --start, only the time to the first batch is measured, on directories of up to 400 GB.
 """
 
 import argparse
 import multiprocessing
 import resource
-import shutil
 import statistics
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 
@@ -21,6 +22,8 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 
 from gradmesh.data.config import DataConfig
+from gradmesh.data.fast_start import open_sampler
+from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.shards import list_files
@@ -34,7 +37,11 @@ from gradmesh.runtime.worker import run_worker
 CONFIG = DataConfig(shards="*")
 BATCH_SIZE = 256
 STEP_COUNT = 10_000
-LINK_COUNTS = (2, 32)
+# Past the early batches of Parquet, and among those of the larger CSV shards.
+LATE_STEP = 20_000
+# The layout's index in the result of `write_shards`, and the numbers of links to its file.
+STREAMED_SHARDS = {0: (1,), 1: (2, 32), 3: (16,)}
+STARTED_SHARDS = {0: (64, 1024, 16_384), 1: (1, 32, 1024), 2: (1, 2), 3: (1, 32, 1024)}
 
 
 def write_shards(directory, row_count):
@@ -43,6 +50,7 @@ def write_shards(directory, row_count):
     table = pq.read_table(directory / "shards")
     names = ("holdout.parquet", "row-groups.parquet", "one-row-group.parquet", "text.csv")
     paths = [directory / name for name in names]
+    pq.write_table(pq.read_table(paths[0]), paths[0], row_group_size=16_384)
     pq.write_table(table, paths[1], row_group_size=16_384)
     pq.write_table(table, paths[2], row_group_size=row_count)
     arrow_csv.write_csv(table, paths[3])
@@ -61,30 +69,38 @@ def measure_streaming(path, encoding):
 
 
 def measure_sampling(path, encoding):
-    cache_directory = path.parent / "cache"
-    shutil.rmtree(cache_directory, ignore_errors=True)
-    results = {}
-    for name in ("first start, s", "restart, s"):
-        sampler = None
-        start = time.perf_counter()
-        sampler = ShardSampler(path, encoding, BATCH_SIZE, 0, cache_directory)
-        sampler.read_batch(0)
-        results[name] = time.perf_counter() - start
+    sampler = ShardSampler(path, encoding, BATCH_SIZE, 0)
+    sampler.read_batch(0)
     durations = np.empty(STEP_COUNT)
     for step in range(STEP_COUNT):
         start = time.perf_counter()
         sampler.read_batch(step)
         durations[step] = time.perf_counter() - start
-    return results | {
+    return {
         "mean batch, us": durations.mean() * 1e6,
         "slowest batch, ms": durations.max() * 1e3,
         "peak memory, MiB": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024,
     }
 
 
+def measure_start(path, encoding):
+    """Time the first batch of a directory shard: with no state, and after a restart."""
+    results = {}
+    with tempfile.TemporaryDirectory(dir=path.parent) as name:
+        state, create = Path(name), partial(open_sampler, path, encoding, BATCH_SIZE, 0)
+        for case, step in (("first start, s", 0), ("", LATE_STEP), ("restart, s", LATE_STEP)):
+            start = time.perf_counter()
+            with closing(GrowingShard(path, encoding, create, state, state / "c", print)) as shard:
+                shard.read_batch(step)
+                results[case] = time.perf_counter() - start
+    # That pass did the work that a worker does in the background.
+    del results[""]
+    return results
+
+
 def measure_worker(path, encoding, round_count):
     """Run a real worker, alone in its job, with the default MLP and a synced commit each round."""
-    read_batch, start_times, waits = ShardSampler.read_batch, [], []
+    read_batch, start_times, waits = GrowingShard.read_batch, [], []
 
     def time_batch(sampler, step_index):
         start_times.append(time.perf_counter())
@@ -101,7 +117,7 @@ def measure_worker(path, encoding, round_count):
         manifest = check_job(directory / "job.toml").manifest
         assert manifest.encoding == encoding
         write_kits(manifest, directory)
-        ShardSampler.read_batch, start = time_batch, time.perf_counter()
+        GrowingShard.read_batch, start = time_batch, time.perf_counter()
         result = run_worker(load_kit(directory / "worker-0"), path, directory / "state")
     assert result.progress.is_finished
     step_count = result.progress.step_index
@@ -116,11 +132,17 @@ def measure_worker(path, encoding, round_count):
 
 
 def link_shard(file, link_count):
-    directory = file.parent / f"{link_count}-files"
+    directory = file.parent / f"{link_count} x {file.name}"
     directory.mkdir()
     for index in range(link_count):
-        (directory / f"{index}.parquet").hardlink_to(file)
+        (directory / f"{index}{file.suffix}").hardlink_to(file)
     return directory
+
+
+def link_shards(paths, link_counts):
+    return [
+        link_shard(paths[index], count) for index in link_counts for count in link_counts[index]
+    ]
 
 
 def run_in_process(function, *arguments):
@@ -133,14 +155,17 @@ def run_benchmark():
     parser.add_argument("--row-count", type=int, default=4_000_000)
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--streaming", action="store_true")
+    parser.add_argument("--start", action="store_true")
     parser.add_argument("--round-count", type=int, default=2000, help="for --streaming")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         paths, encoding = run_in_process(write_shards, Path(directory), arguments.row_count)
         measures = (measure_streaming, measure_sampling)
         if arguments.streaming:
-            paths = [paths[0], *(link_shard(paths[1], count) for count in LINK_COUNTS)]
+            paths = link_shards(paths, STREAMED_SHARDS)
             measures = (partial(measure_worker, round_count=arguments.round_count),)
+        elif arguments.start:
+            paths, measures = link_shards(paths, STARTED_SHARDS), (measure_start,)
         for path in paths:
             size = sum(file.stat().st_size for file in list_files(path))
             print(f"{path.name} ({size / 2**20:.0f} MiB): median (range)")

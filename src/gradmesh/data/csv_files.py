@@ -7,11 +7,12 @@ meaning depend on the row order and differ between sites.
 import csv
 import io
 import itertools
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from functools import reduce
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
@@ -34,13 +35,18 @@ class _Header(NamedTuple):
     names: list[str]
 
 
-def read_csv(file: Path, selection: ColumnSelection) -> Iterator[dict[str, pa.Array]]:
+def read_csv(
+    file: Path, selection: ColumnSelection, byte_ranges: Sequence[range] | None = None
+) -> Iterator[dict[str, pa.Array]]:
     """Yield the selected columns of `file` in chunks, without its blank rows."""
     header = _find_header(file, selection.required)
     if header is None:
         return
     indices = selection.match_header(file, header.names)
-    blocks = (_clean_block(file, block, header.delimiter) for block in _read_blocks(file, header))
+    source = file if byte_ranges is None else pa.py_buffer(_read_lines(file, header, byte_ranges))
+    blocks = (
+        _clean_block(file, block, header.delimiter) for block in _read_blocks(file, header, source)
+    )
     block_count = min(1 + len(indices) // _COLUMNS_PER_BLOCK, _MAX_CHUNK_BLOCK_COUNT)
     while group := list(itertools.islice(blocks, block_count)):
         yield {
@@ -84,7 +90,26 @@ def _find_header(file: Path, required: Collection[str]) -> _Header | None:
     return header if has_rows else None
 
 
-def _read_blocks(file: Path, header: _Header) -> Iterator[pa.RecordBatch]:
+def _read_lines(file: Path, header: _Header, byte_ranges: Sequence[range]) -> bytes:
+    """Return the lines up to the header, and those that start in `byte_ranges`."""
+    with file.open("rb") as stream:
+        parts = [stream.readline(_BLOCK_BYTES) for _ in range(header.line_index + 1)]
+        header_bytes = stream.tell()
+        for offsets in byte_ranges:
+            stream.seek(max(offsets.start, header_bytes) - 1)
+            stream.readline(_BLOCK_BYTES)
+            if (size := offsets.stop - stream.tell()) > 0:
+                parts += stream.read(size - 1), stream.readline(_BLOCK_BYTES)
+    content = b"".join(parts)
+    # A line with an odd number of quotes may be a part of a row, and so may its neighbors.
+    characters = np.frombuffer(content, np.uint8)
+    quotes, line_ends = (np.flatnonzero(characters == ord(symbol)) for symbol in '"\n')
+    if (np.searchsorted(quotes, line_ends) % 2).any() or b"\r" in parts[0].rstrip():
+        raise InputError(f"{file}: rows cannot be located by their byte offsets")
+    return content
+
+
+def _read_blocks(file: Path, header: _Header, source: Path | pa.Buffer) -> Iterator[pa.RecordBatch]:
     names = [str(index) for index in range(len(header.names))]
     problems: list[str] = []
 
@@ -99,7 +124,7 @@ def _read_blocks(file: Path, header: _Header) -> Iterator[pa.RecordBatch]:
         return "error"
 
     try:
-        with pa.input_stream(file) as stream:
+        with pa.input_stream(source) as stream:
             yield from arrow_csv.open_csv(
                 stream,
                 arrow_csv.ReadOptions(

@@ -1,6 +1,7 @@
 """The durable record of which files a directory shard consists of at each step."""
 
 import math
+import os
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
@@ -8,11 +9,12 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from gradmesh.data.shards import list_file_names
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.storage.files import write_atomically
 
 
-class FileVersion(Struct, frozen=True, array_like=True):
+class FileVersion(Struct, frozen=True, array_like=True, gc=False):
     """One content of a file. `name` is relative to the shard, so that the shard may be moved."""
 
     name: str
@@ -34,15 +36,19 @@ class _HistoryFile(Struct, kw_only=True):
     changes: list[_Change]
 
 
-def read_file_versions(shard: Path, files: Iterable[Path]) -> FileSet:
-    """Return the current versions of those `files` that exist."""
+def list_file_versions(shard: Path) -> FileSet:
+    return read_file_versions(shard, list_file_names(shard))
+
+
+def read_file_versions(shard: Path, names: Iterable[str]) -> FileSet:
+    """Return the current versions of those files that exist."""
     versions = set()
-    for file in files:
+    for name in names:
         try:
-            status = file.stat()
+            status = os.stat(f"{shard}/{name}")
         except OSError:
             continue
-        versions.add(FileVersion(str(file.relative_to(shard)), status.st_size, status.st_mtime_ns))
+        versions.add(FileVersion(name, status.st_size, status.st_mtime_ns))
     return frozenset(versions)
 
 

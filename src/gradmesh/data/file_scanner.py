@@ -8,10 +8,9 @@ from threading import Event
 import pyarrow as pa
 
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.file_history import FileSet, FileVersion, read_file_versions
+from gradmesh.data.file_history import FileSet, FileVersion, list_file_versions, read_file_versions
 from gradmesh.data.files import is_parquet, translate_read_errors
 from gradmesh.data.reader import encode_file
-from gradmesh.data.shards import list_files
 from gradmesh.errors import InputError
 
 
@@ -39,7 +38,7 @@ class FileScanner:
 
     def scan_files(self, accepted_files: FileSet) -> FileSet:
         """Return the files to train on, given those that are already accepted."""
-        files = read_file_versions(self._shard, list_files(self._shard))
+        files = list_file_versions(self._shard)
         stable_files, self._previous_files = files & self._previous_files, files
         self._rejections = {attempt for attempt in self._rejections if attempt[0] in files}
         new_files = frozenset(filter(self._is_valid, stable_files - accepted_files))
@@ -62,7 +61,7 @@ class FileScanner:
             self._report_rejection(str(error))
             self._rejections.add(attempt)
             return False
-        return version in read_file_versions(self._shard, [path])
+        return version in read_file_versions(self._shard, [version.name])
 
 
 def _check_last_line(path: Path, size: int) -> None:

@@ -49,11 +49,21 @@ def open_parquet(file: Path) -> pq.ParquetFile:
 
 
 def read_chunks(
-    file: Path, selection: ColumnSelection, row_groups: Sequence[int] | None = None
+    file: Path,
+    selection: ColumnSelection,
+    row_groups: Sequence[int] | None = None,
+    byte_ranges: Sequence[range] | None = None,
 ) -> Iterator[dict[str, Column]]:
-    """Yield the selected columns of `file`, or of its `row_groups`, in non-empty chunks."""
-    is_typed = is_parquet(file)
-    chunks = _read_parquet(file, selection, row_groups) if is_typed else read_csv(file, selection)
+    """Yield the selected columns in non-empty chunks.
+
+    Args:
+        row_groups: Read only these, from a Parquet file.
+        byte_ranges: Read only the rows that start in these, from a plain CSV file.
+    """
+    if is_typed := byte_ranges is None and is_parquet(file):
+        chunks = _read_parquet(file, selection, row_groups)
+    else:
+        chunks = read_csv(file, selection, byte_ranges)
     row_offset = 0
     with translate_read_errors(file):
         for chunk in chunks:

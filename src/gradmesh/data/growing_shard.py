@@ -17,10 +17,10 @@ import xxhash
 
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.file_history import FileHistory, FileSet, read_file_versions
+from gradmesh.data.fast_start import Sampler
+from gradmesh.data.file_history import FileHistory, FileSet, list_file_versions, read_file_versions
 from gradmesh.data.file_scanner import FileScanner
-from gradmesh.data.sampler import ShardSampler
-from gradmesh.data.shards import list_files, sort_data_paths
+from gradmesh.data.shards import sort_data_paths
 from gradmesh.errors import GradmeshError
 
 _HISTORY_FILE_NAME = "shard-files.json"
@@ -32,7 +32,7 @@ EventWriter = Callable[[str, str, int], None]
 
 class _Selection(NamedTuple):
     files: FileSet
-    sampler: ShardSampler
+    sampler: Sampler
     cache_directory: Path
 
 
@@ -40,7 +40,7 @@ class GrowingShard:
     """A `BatchSource` over the directory `path`. Call `read_batch` before any scan.
 
     Args:
-        create_sampler: `ShardSampler` with all arguments bound but `cache_directory`, `files` and
+        create_sampler: `open_sampler` with all arguments bound but `cache_directory`, `files` and
             `cancellation`.
         state_directory: Holds the file history.
         cache_directory: A directory private to this object.
@@ -50,7 +50,7 @@ class GrowingShard:
         self,
         path: Path,
         encoding: FeatureEncoding,
-        create_sampler: Callable[..., ShardSampler],
+        create_sampler: Callable[..., Sampler],
         state_directory: Path,
         cache_directory: Path,
         write_event: EventWriter,
@@ -114,7 +114,7 @@ class GrowingShard:
                 raise GradmeshError(f"{self._path} has no valid file; check that it is mounted")
             with self._lock:
                 if files != accepted_files == self._history.get_files():
-                    self._next_selection = self._load_files(files)
+                    self._next_selection = self._load_files(files, is_background=True)
             self._scan_problem = ""
         except CancelledError:
             pass
@@ -141,10 +141,10 @@ class GrowingShard:
         sizes = {(file.name, file.size) for file in self._read_versions(files)}
         kept_files = frozenset(file for file in files if (file.name, file.size) in sizes)
         if self._history.is_empty or (files and not kept_files):
-            kept_files = read_file_versions(self._path, list_files(self._path))
+            kept_files = list_file_versions(self._path)
         self._select_files(self._load_files(kept_files))
 
-    def _load_files(self, files: FileSet) -> _Selection:
+    def _load_files(self, files: FileSet, *, is_background: bool = False) -> _Selection:
         paths = sort_data_paths([self._path / file.name for file in files])
         identity = ascii(sorted((file.name, file.size, file.modified_ns) for file in files))
         cache_directory = self._cache_directory / xxhash.xxh3_64_hexdigest(identity.encode())
@@ -154,6 +154,9 @@ class GrowingShard:
         try:
             sampler = self._create_sampler(cache_directory, files=paths, cancellation=cancellation)
             sampler.read_batch(self._step_index)
+            if is_background:
+                # The count waits for the whole preparation, whose failure must not end training.
+                _ = sampler.row_count
         except GradmeshError:
             shutil.rmtree(cache_directory, ignore_errors=True)
             raise
@@ -174,7 +177,7 @@ class GrowingShard:
             shutil.rmtree(directory, ignore_errors=True)
 
     def _read_versions(self, files: FileSet) -> FileSet:
-        return read_file_versions(self._path, (self._path / file.name for file in files))
+        return read_file_versions(self._path, (file.name for file in files))
 
     def _report_change(self, previous_files: FileSet, selection: _Selection) -> None:
         added = sorted(file.name for file in selection.files - previous_files)

@@ -44,10 +44,11 @@ def encode_file(
     *,
     with_labels: bool = True,
     row_groups: Sequence[int] | None = None,
+    byte_ranges: Sequence[range] | None = None,
 ) -> Iterator[Batch]:
-    """Yield the encoded rows of one file, or of some of its Parquet `row_groups`."""
+    """Yield the encoded rows of one file, or of the part of it that `read_chunks` selects."""
     names = _list_columns(encoding, with_labels=with_labels)
-    for chunk in read_chunks(file, ColumnSelection(names), row_groups):
+    for chunk in read_chunks(file, ColumnSelection(names), row_groups, byte_ranges):
         yield _encode_chunk(chunk, encoding, with_labels=with_labels)
 
 

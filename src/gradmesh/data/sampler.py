@@ -9,6 +9,7 @@ The next segment and window load on other threads. journal/shuffling.md compares
 """
 
 import itertools
+import os
 import tempfile
 import weakref
 from collections.abc import Iterator, Sequence
@@ -28,6 +29,7 @@ from gradmesh.data.batch import Batch
 from gradmesh.data.children import run_in_children
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import translate_read_errors
+from gradmesh.data.plan_cache import load_plan
 from gradmesh.data.prefetch import Prefetcher
 from gradmesh.data.reader import encode_file
 from gradmesh.data.row_cache import BLOCK_ROW_COUNT, CacheFile, Rows, pack_rows, unpack_rows
@@ -68,6 +70,7 @@ class ShardSampler:
             `memory_bytes`. The default is a temporary directory, which a restart cannot reuse.
         memory_bytes: The budget for encoded rows. The order of a larger shard depends on it.
         files: The files to read, instead of all that `path` has.
+        row_groups: The row groups to read, instead of `files`.
         cancellation: Once it is set, decoding raises `CancelledError`. `close` sets it.
         may_fork: Decode a small shard in a child process, if this is the main thread. That saves
             5 MiB for each process, and suits only a process without threads of a user's program.
@@ -83,6 +86,7 @@ class ShardSampler:
         *,
         memory_bytes: int = DEFAULT_MEMORY_BYTES,
         files: Sequence[Path] | None = None,
+        row_groups: Sequence[RowGroup] | None = None,
         cancellation: Event | None = None,
         may_fork: bool = False,
     ) -> None:
@@ -91,7 +95,7 @@ class ShardSampler:
         self._numeric_count = encoding.numeric_count
         self._width = encoding.numeric_count + encoding.categorical_count + 1
         self._batch_size = batch_size
-        self._seed = seed % 2**64
+        self._seed = seed
         self._cache_directory = cache_directory
         self._max_row_count = max(memory_bytes // (4 * self._width), batch_size)
         files = list_files(path) if files is None else files
@@ -99,12 +103,12 @@ class ShardSampler:
         self._all_rows: Rows | CacheFile | None = None
         self._row_groups: list[RowGroup] = []
         self._segment_count = 1
-        if may_fork and current_thread() is main_thread():
+        if row_groups is not None:
+            self._all_rows = self._load_rows(_list_sources(row_groups))
+        elif may_fork and current_thread() is main_thread():
             self._all_rows = self._load_rows_in_child(files)
         if self._all_rows is None:
-            self._row_groups, self._segment_count = plan_segments(
-                files, encoding.label, self._max_row_count
-            )
+            self._row_groups, self._segment_count = self._plan_segments(files)
         if self._segment_count == 1:
             if self._all_rows is None:
                 self._all_rows = self._load_rows([(file, None) for file in files])
@@ -134,8 +138,14 @@ class ShardSampler:
         self._windows.close()
         self._segments.close()
 
-    def _create_generator(self, stream: int, position: int) -> np.random.Generator:
-        return np.random.default_rng([stream, *divmod(position, 2**32), self._seed])
+    def _plan_segments(self, files: Sequence[Path]) -> tuple[list[RowGroup], int]:
+        plan = partial(
+            plan_segments, files, self._encoding.label, self._max_row_count, self._cancellation
+        )
+        if self._cache_directory is None or not files:
+            return plan()
+        digest = self._compute_digest([(file, None) for file in files])
+        return load_plan(self._cache_directory, digest, files, plan)
 
     def _load_rows_in_child(self, files: Sequence[Path]) -> Rows | None:
         """Return None unless the shard is small, so that little is decoded twice."""
@@ -159,12 +169,12 @@ class ShardSampler:
         if isinstance(rows, CacheFile):
             block_count = -(-len(positions) // BLOCK_ROW_COUNT)
             window_count = -(-len(positions) * _WINDOWS_PER_BUDGET // self._max_row_count)
-            generator = self._create_generator(_WINDOW_STREAM, positions.start)
+            generator = create_generator(self._seed, _WINDOW_STREAM, positions.start)
             partition = StratifiedPartition(block_count, window_count, generator)
             sizes = partition.compute_part_sizes(BLOCK_ROW_COUNT, len(positions))
             index, positions = _locate_part(sizes, positions.start, position)
             rows = rows.read_blocks(partition.get_items(index).tolist())
-        generator = self._create_generator(_ROW_STREAM, positions.start)
+        generator = create_generator(self._seed, _ROW_STREAM, positions.start)
         return _Window(positions, rows, generator.permutation(len(positions)))
 
     def _load_segment(self, position: int) -> _Segment:
@@ -172,16 +182,12 @@ class ShardSampler:
         epoch_start = epoch_index * self.row_count
         if self._all_rows is not None:
             return _Segment(range(epoch_start, epoch_start + self.row_count), self._all_rows)
-        generator = self._create_generator(_SEGMENT_STREAM, epoch_start)
+        generator = create_generator(self._seed, _SEGMENT_STREAM, epoch_start)
         partition = StratifiedPartition(len(self._row_groups), self._segment_count, generator)
         row_counts = np.array([group.row_count for group in self._row_groups])
         sizes = [row_counts[partition.get_items(i)].sum() for i in range(self._segment_count)]
         index, positions = _locate_part(np.array(sizes), epoch_start, position)
-        groups = [self._row_groups[item] for item in partition.get_items(index)]
-        sources: _Sources = [
-            (file, [group.index for group in file_groups])
-            for file, file_groups in itertools.groupby(groups, lambda group: group.file)
-        ]
+        sources = _list_sources([self._row_groups[item] for item in partition.get_items(index)])
         # Consecutive segments alternate between two caches, because both are in use.
         rows = self._load_rows(sources, str((epoch_index * self._segment_count + index) % 2))
         if len(rows) != len(positions):
@@ -207,17 +213,31 @@ class ShardSampler:
         if self._cache_directory is None:
             self._cache_directory = Path(tempfile.mkdtemp(prefix="gradmesh-"))
             weakref.finalize(self, rmtree, self._cache_directory, ignore_errors=True)
+        read_source = partial(_read_sources, sources, self._encoding, self._cancellation)
+        directory = self._cache_directory / cache_name
+        return CacheFile(directory, self._compute_digest(sources), self._width, read_source)
+
+    def _compute_digest(self, sources: _Sources) -> str:
         digest = xxhash.xxh3_128(
             f"{self._encoding.compute_fingerprint()} {self._max_row_count}".encode()
         )
         for file, row_groups in sources:
             with translate_read_errors(file):
                 status = file.stat()
-            identity = (str(file.resolve()), status.st_size, status.st_mtime_ns, row_groups)
+            identity = (os.path.abspath(file), status.st_size, status.st_mtime_ns, row_groups)
             digest.update(ascii(identity).encode())
-        read_source = partial(_read_sources, sources, self._encoding, self._cancellation)
-        directory = self._cache_directory / cache_name
-        return CacheFile(directory, digest.hexdigest(), self._width, read_source)
+        return digest.hexdigest()
+
+
+def create_generator(seed: int, stream: int, position: int) -> np.random.Generator:
+    return np.random.default_rng([stream, *divmod(position, 2**32), seed % 2**64])
+
+
+def _list_sources(groups: Sequence[RowGroup]) -> _Sources:
+    return [
+        (file, [group.index for group in file_groups])
+        for file, file_groups in itertools.groupby(groups, lambda group: group.file)
+    ]
 
 
 def _read_sources(

@@ -1,22 +1,23 @@
 """Division of a large Parquet shard into segments, each a stratified sample of its row groups."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from concurrent.futures import CancelledError
 from pathlib import Path
+from threading import Event
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import normalize_name
 from gradmesh.data.files import is_parquet, open_parquet, translate_read_errors
 
-_MIN_ROW_GROUP_COUNT = 32
+MIN_ROW_GROUP_COUNT = 32
 _MAX_SINGLE_LABEL_FRACTION = 0.05
 
 
-@dataclass(frozen=True, slots=True)
-class RowGroup:
+class RowGroup(Struct, frozen=True, gc=False):
     """One Parquet row group. `label_range` is None if the file has no statistics for the label."""
 
     file: Path
@@ -52,7 +53,7 @@ class StratifiedPartition:
 
 
 def plan_segments(
-    files: Sequence[Path], label: str, max_row_count: int
+    files: Sequence[Path], label: str, max_row_count: int, cancellation: Event
 ) -> tuple[list[RowGroup], int]:
     """Return the row groups and the segment count, from the footers of `files` alone.
 
@@ -60,18 +61,22 @@ def plan_segments(
     """
     if not all(map(is_parquet, files)):
         return [], 1
-    groups = [group for file in files for group in _list_row_groups(file, normalize_name(label))]
+    groups: list[RowGroup] = []
+    for file in files:
+        if cancellation.is_set():
+            raise CancelledError
+        groups += list_row_groups(file, label)
     # Half the budget is the mean segment size, because row groups differ in size.
     segment_count = min(
-        len(groups) // _MIN_ROW_GROUP_COUNT,
+        len(groups) // MIN_ROW_GROUP_COUNT,
         2 * sum(group.row_count for group in groups) // max_row_count,
     )
-    if segment_count <= 2 or _is_clustered_by_label(groups):
+    if segment_count <= 2 or is_clustered_by_label(groups):
         return [], 1
     return groups, segment_count
 
 
-def _is_clustered_by_label(groups: Sequence[RowGroup]) -> bool:
+def is_clustered_by_label(groups: Sequence[RowGroup]) -> bool:
     ranges = [group.label_range for group in groups]
     if None not in ranges and len(set(ranges)) == 1:
         return False
@@ -79,7 +84,12 @@ def _is_clustered_by_label(groups: Sequence[RowGroup]) -> bool:
     return single_label_count > _MAX_SINGLE_LABEL_FRACTION * len(groups)
 
 
-def _list_row_groups(file: Path, label: str) -> Iterator[RowGroup]:
+def list_row_groups(file: Path, label: str) -> list[RowGroup]:
+    """Return the row groups that have rows."""
+    return list(_iterate_row_groups(file, normalize_name(label)))
+
+
+def _iterate_row_groups(file: Path, label: str) -> Iterator[RowGroup]:
     with translate_read_errors(file), open_parquet(file) as parquet:
         metadata = parquet.metadata
         if metadata.num_rows == 0:

@@ -1,6 +1,7 @@
 """Discovery of shards and of the files that they consist of."""
 
 import glob
+import os
 import re
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from gradmesh.errors import InputError
 _METADATA_PREFIXES = (".", "_", "~$")
 # Names under which programs write a file before they rename it.
 _TEMPORARY_SUFFIXES = (".tmp", ".part", ".partial", ".crdownload", ".filepart", "._COPYING_")
+_DIGITS = re.compile(r"([0-9]+)")
 
 
 def find_shards(config: DataConfig, base_directory: Path) -> list[Path]:
@@ -26,15 +28,27 @@ def find_shards(config: DataConfig, base_directory: Path) -> list[Path]:
 
 def list_files(shard: Path) -> list[Path]:
     """Return the data files of `shard`, which is a file or a directory tree, in natural order."""
-    if shard.is_file():
-        return [shard]
-    if not shard.is_dir():
-        raise InputError(f"{shard}: no such file or directory; correct the path")
+    return [shard] if shard.is_file() else [shard / name for name in list_file_names(shard)]
+
+
+def list_file_names(directory: Path) -> list[str]:
+    """As `list_files`, relative to `directory`. `Path` objects would take most of the time."""
+    if not directory.is_dir():
+        raise InputError(f"{directory}: no such file or directory; correct the path")
     try:
-        children = sort_data_paths(list(shard.iterdir()))
+        with os.scandir(directory) as entries:
+            is_file = {entry.name: entry.is_file() for entry in entries}
     except OSError as error:
-        raise InputError(f"{shard}: {error.strerror}; check the directory's permissions") from None
-    return [file for child in children for file in list_files(child)]
+        raise InputError(
+            f"{directory}: {error.strerror}; check the directory's permissions"
+        ) from None
+    names = []
+    for name in sorted(filter(_is_data_name, is_file), key=_compute_sort_key):
+        if is_file[name]:
+            names.append(name)
+        else:
+            names += (f"{name}/{child}" for child in list_file_names(directory / name))
+    return names
 
 
 def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
@@ -51,17 +65,17 @@ def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
 
 
 def sort_data_paths(paths: list[Path]) -> list[Path]:
-    def compute_sort_key(path: Path) -> tuple[list[str | int], Path]:
-        parts = re.split(r"([0-9]+)", str(path))
-        return [int(part) if index % 2 else part for index, part in enumerate(parts)], path
+    data_paths = (path for path in paths if _is_data_name(path.name))
+    return sorted(data_paths, key=lambda path: (_compute_sort_key(str(path))[0], path))
 
-    data_paths = (
-        path
-        for path in paths
-        if not path.name.startswith(_METADATA_PREFIXES)
-        and not path.name.endswith(_TEMPORARY_SUFFIXES)
-    )
-    return sorted(data_paths, key=compute_sort_key)
+
+def _is_data_name(name: str) -> bool:
+    return not name.startswith(_METADATA_PREFIXES) and not name.endswith(_TEMPORARY_SUFFIXES)
+
+
+def _compute_sort_key(name: str) -> tuple[list[str | int], str]:
+    parts = _DIGITS.split(name)
+    return [int(part) if index % 2 else part for index, part in enumerate(parts)], name
 
 
 def _check_disjoint(shards: list[Path], holdout: Path | None) -> None:

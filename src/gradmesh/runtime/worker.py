@@ -10,8 +10,8 @@ from typing import Any
 from threadpoolctl import ThreadpoolController
 
 from gradmesh.data.batch import BatchSource
+from gradmesh.data.fast_start import Sampler, open_sampler
 from gradmesh.data.growing_shard import GrowingShard
-from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import InputError
 from gradmesh.protocol.commits import Publication
 from gradmesh.protocol.steps import LocalSolver
@@ -103,10 +103,10 @@ def create_sampler(
     data_path: Path,
     cache_directory: Path | None = None,
     **options: Any,
-) -> ShardSampler:
+) -> Sampler:
     training = manifest.job.training
     seed = training.seed * _SEED_STRIDE + index
-    return ShardSampler(
+    return open_sampler(
         data_path, manifest.encoding, training.batch_size, seed, cache_directory, **options
     )
 
@@ -130,11 +130,11 @@ def limit_threads(thread_count: int) -> None:
 
 def _open_shard(
     manifest: Manifest,
-    create: Callable[..., ShardSampler],
+    create: Callable[..., Sampler],
     path: Path,
     state_directory: Path,
     event_log: EventLog,
-) -> ShardSampler | GrowingShard:
+) -> Sampler | GrowingShard:
     cache_directory = state_directory / _CACHE_DIRECTORY_NAME
     if not path.is_dir():
         return create(cache_directory)
