@@ -18,7 +18,9 @@ import numpy as np
 from local_runs import find_pids, query_run, start_training, sum_cpu_seconds, sum_field
 
 from gradmesh.data.synthetic import generate_dataset
+from gradmesh.protocol.clock import compute_limits
 from gradmesh.protocol.heartbeats import Phase
+from gradmesh.protocol.settings import ProtocolSettings
 
 SITE_COUNT = 6
 LOCAL_STEPS = 2
@@ -79,7 +81,11 @@ def measure_cluster(worker_count, seconds):
             report_stage(f"round {WARM_UP_ROUNDS}")
             pids = find_pids(run, worker_count)
             before = read_counters(rows, pids)
+            # The audit's cost comes in a burst, so the interval covers at least its period.
+            limits = compute_limits(ProtocolSettings(rounds=0), worker_count)
+            end_round = np.median(rows["round"]) + limits.audit_rounds
             time.sleep(seconds)
+            wait_until(lambda: np.median(rows["round"]) >= end_round)
             increases = read_counters(rows, pids) - before
             elapsed, round_count, cpu_seconds, sent, written, wake_count = increases
             status_seconds = statistics.median(time_status(run) for _ in range(3))
@@ -100,7 +106,7 @@ def measure_cluster(worker_count, seconds):
 def run_benchmark():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, nargs=2, default=(100, 1000))
-    parser.add_argument("--seconds", type=float, default=20, help="the measured interval")
+    parser.add_argument("--seconds", type=float, default=20, help="the shortest measured interval")
     arguments = parser.parse_args()
     small, large = (measure_cluster(count, arguments.seconds) for count in arguments.workers)
     results = {name: large[name] <= MAX_COST_RATIO * small[name] for name in COSTS} | {

@@ -178,6 +178,7 @@ class WorkerContext:
                 published.generation.number,
                 published.phase,
                 self.state.ledger.snapshot_index,
+                self.limits.tick_seconds,
                 now,
             )
 

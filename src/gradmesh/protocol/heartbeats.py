@@ -96,19 +96,19 @@ class HeartbeatTable(GossipTable):
         generation: int,
         phase: Phase,
         snapshot_index: int,
+        tick_seconds: float,
         now: float,
     ) -> None:
-        """Write this worker's row from committed state."""
+        """Write this worker's row from committed state, unless a recent one says as much."""
         if progress.round < self.known_round:
             # A lost disk had reached `known_round`, so no round may be shown until the log has it.
             phase = Phase.JOINING
         index = self._own_index
         state = incarnation, generation, phase, snapshot_index, self.known_round
-        if (
-            state == self._signed_state
-            and now - self.updated_at[index] < _SIGNING_INTERVAL_SECONDS
-            and 0 <= progress.position - self._signed_position < _SIGNING_INTERVAL_ROUNDS
-        ):
+        age, advance = now - self.updated_at.item(index), progress.position - self._signed_position
+        is_early = age < _SIGNING_INTERVAL_SECONDS and 0 <= advance < _SIGNING_INTERVAL_ROUNDS
+        is_repeated = progress.commit_index == self._own_version >> _BEAT_BITS
+        if state == self._signed_state and (is_early or (is_repeated and age < tick_seconds / 2)):
             return
         self._signed_state, self._signed_position = state, progress.position
         self._own_version = max(progress.commit_index << _BEAT_BITS, self._own_version + 1)
@@ -160,11 +160,11 @@ class HeartbeatTable(GossipTable):
 
     def is_stamp_contradicted(self, index: int, incarnation: int, stamp: CommitStamp) -> bool:
         """Return whether the row of `index` is from another start that lacked `stamp`'s commit."""
-        row = self.rows[index]
-        return (
-            int(row["incarnation"]) == incarnation
-            and int(row["start_nonce"]) != stamp.start_nonce
-            and int(row["start_version"]) >> _BEAT_BITS <= stamp.commit_index
+        rows = self.rows
+        return bool(
+            rows["start_nonce"].item(index) != stamp.start_nonce
+            and rows["incarnation"].item(index) == incarnation
+            and rows["start_version"].item(index) >> _BEAT_BITS <= stamp.commit_index
         )
 
     def check_own_row(self, row: np.void, incarnation: int) -> None:

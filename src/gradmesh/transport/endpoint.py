@@ -61,7 +61,9 @@ class Limits:
     # The kernel completes a TCP connection, but a handshake needs CPU time at both processes.
     connect_seconds: float = 10.0
     handshake_seconds: float = 60.0
-    idle_seconds: float = 60.0
+    # A schedule returns to a peer after 180 rounds, and a handshake costs as much as three rounds.
+    # A listener of release 0.1.0 closes an idle connection after 120 s, so this must stay below.
+    idle_seconds: float = 100.0
     redial_seconds: float = 0.1
     redial_after_refusal_seconds: float = 2.0
 
