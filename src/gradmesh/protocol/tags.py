@@ -26,20 +26,18 @@ class TagKind(IntEnum):
     RECEIPT = 2
     SEED = 3
     COMMIT = 4
-    PROJECTION = 5
 
 
 class Tagger:
     """A message authentication code. Signatures are deterministic, so one serves as its key."""
 
     def __init__(self, signer: Signer) -> None:
-        self._keyed_hash = hashlib.blake2b(digest_size=8, key=signer.sign("tag key", b""))
+        self._key = signer.sign("tag key", b"")
 
     def create_tag(self, kind: TagKind, *values: int) -> int:
         """Return 64 bits. Each of `values` is an unsigned 64-bit integer."""
-        keyed_hash = self._keyed_hash.copy()
-        keyed_hash.update(struct.pack(f"<B{len(values)}Q", kind, *values))
-        return int.from_bytes(keyed_hash.digest())
+        data = struct.pack(f"<B{len(values)}Q", kind, *values)
+        return int.from_bytes(hashlib.blake2b(data, digest_size=8, key=self._key).digest())
 
     def create_incarnation(self, previous: int, nonce: int) -> int:
         counter = (previous >> INCARNATION_NONCE_BITS) + 1
