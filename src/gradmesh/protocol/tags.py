@@ -26,6 +26,7 @@ class TagKind(IntEnum):
     RECEIPT = 2
     SEED = 3
     COMMIT = 4
+    PROJECTION = 5
 
 
 class Tagger:
