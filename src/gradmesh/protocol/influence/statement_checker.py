@@ -31,6 +31,8 @@ from gradmesh.protocol.online_audit import FailedSnapshot
 _DEADLINE_PERIODS = 2
 # Its pushes are refused after one audit period and this many ticks.
 _REFUSAL_TICKS = 2
+# Honest shares in flight are below this part of the outflow limit, unless a generation is new.
+_MAX_IN_FLIGHT_EXCESS = 0.5
 # A stalled audit is inspected after this many audit periods and ticks, then less and less often.
 _STALL_PERIODS = (2, 4, 8, 16, 32)
 
@@ -159,10 +161,10 @@ class StatementChecker:
         self._renew_demand(author, now)
 
     def _is_understated(self, author: int, term: Rows, statement: Statement) -> bool:
-        """Return whether the limits would have rejected the outflow, had the term shown it."""
-        declared = self._measure_excess(author, -np.nan_to_num(term["sketch"][:-1]).astype(float))
-        settled = self._measure_excess(author, -statement.sketch.convert_values()[:-1])
-        return settled > max(1, declared)
+        """Return whether `statement` differs from `term` by more than shares in flight would."""
+        declared = np.nan_to_num(term["sketch"][:-1]).astype(float)
+        in_flight = statement.sketch.convert_values()[:-1] - declared
+        return self._measure_excess(author, in_flight) > _MAX_IN_FLIGHT_EXCESS
 
     def _renew_demand(self, worker: int, now: Moment) -> None:
         latest = self._inspections[-1]
@@ -239,21 +241,21 @@ class StatementChecker:
             elif self._has_missed_deadline(demand.withheld_since, now):
                 del self._demands[worker]
                 self._quarantine.accuse(worker, "withheld_statement")
-            elif outcome == Outcome.UNVERIFIABLE:
-                self._handle_unverifiable(worker, demand, inspection.failure.generation, now)
-            is_unexplained = worker in self._demands and outcome != Outcome.WAITING
-            if is_unexplained and self._is_overdue(demand.created_at, now):
-                self._refused_workers.add(worker)
+            elif outcome == Outcome.UNVERIFIABLE and self._has_missed_deadline(
+                demand.created_at, now, 1 << self._refusal_counts[worker]
+            ):
+                self._refusal_counts[worker] += 1
+                del self._demands[worker]
+            elif outcome != Outcome.WAITING and self._is_overdue(demand.created_at, now):
+                self._refuse_worker(worker, demand, inspection.failure.generation, now)
 
-    def _handle_unverifiable(
-        self, worker: int, demand: _Demand, generation: int, now: Moment
-    ) -> None:
-        """Remove what `worker` may have forged, and refuse it for twice as long each time."""
-        if self._has_missed_deadline(demand.created_at, now):
+    def _refuse_worker(self, worker: int, demand: _Demand, generation: int, now: Moment) -> None:
+        """Stop `worker` from forging, and remove what it may have forged unless it has crashed."""
+        self._refused_workers.add(worker)
+        seconds = _REFUSAL_TICKS * self._context.limits.tick_seconds
+        is_running = self._context.heartbeats.updated_at[worker] > now.time - seconds / 2
+        if is_running and self._has_elapsed(demand.created_at, now, 2 * seconds, 2):
             self._request_reset(Incident("excess", generation, worker))
-        if self._has_missed_deadline(demand.created_at, now, 1 << self._refusal_counts[worker]):
-            self._refusal_counts[worker] += 1
-            del self._demands[worker]
 
     def _find_culprits(self) -> set[int]:
         return self._quarantine.reasons.keys() - self._quarantine.throttled_workers
