@@ -46,17 +46,20 @@ class Completion:
         self._sweep_count = self._close_sweep_count = self._confirming_sweep_count = 0
         self._context.swept_peers.clear()
         self._last_neighbor_at = self._sweep_started_at = now
-        self._few_unconverged_since = math.inf
+        self._few_unconverged_since = self._due_since = math.inf
+        self._ignored_peers: set[int] = set()
 
     def run_averaging_round(self, guard: InfluenceGuard, now: float) -> None:
         context, state = self._context, self._context.state
         models = context.mixer.pulled_models
         weights = context.mixer.compute_weights(guard.limit_pull)
         # A peer whose models are refused must not keep this worker from converging.
+        self._ignored_peers -= models.keys()
+        self._ignored_peers |= set(filter(guard.pulls.is_ignored, models))
         distances = (
             measure_distance(model.parameters, state.model, model.squared_error)
             for peer, model in models.items()
-            if not guard.pulls.is_ignored(peer)
+            if peer not in self._ignored_peers
         )
         distance = max(distances, default=0.0)
         context.swept_peers.update(models)
@@ -94,6 +97,10 @@ class Completion:
         if self._sweep_count >= _MAX_SWEEP_COUNT:
             return True
         is_due = (is_confirmed or self._cannot_pull(now)) and self._have_others_converged(now)
+        self._due_since = min(self._due_since, now) if is_due else math.inf
+        if self._ignored_peers and not self._is_grace_over(self._due_since, now):
+            # The own model may be the false one, so the final model of the others is preferred.
+            return False
         return is_due and self._context.verify_live_rows(now)
 
     def find_missing_workers(self, now: float) -> tuple[int, ...]:

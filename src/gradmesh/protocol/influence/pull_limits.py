@@ -9,7 +9,7 @@ Limiting a pull slows the mixing, and never changes the objective.
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 
 from gradmesh.arrays import FloatVector
 from gradmesh.kernels.vectors import summarize_vector
@@ -21,14 +21,16 @@ from gradmesh.protocol.influence.scale import Projection
 _STEP_LIMIT = 1 / 3
 _STEP_SAMPLE_INTERVAL_ROUNDS = 4
 _STEP_SMOOTHING = 0.5
+_RECENT_SAMPLE_COUNT = 20
 # The few links that leave a site must outweigh the attackers inside it, or the sites separate.
 _REMOTE_RADIUS_FACTOR = 2
 # The median distance raises the limit by its excess over this many step radii.
 _IGNORED_STEP_RADII = 2
-# These three are multiples of the step radius plus the median distance.
+# These two are multiples of `_expected_distance`.
 _TRAINING_REFUSAL_DISTANCE = 8
 _CONSENSUS_REFUSAL_DISTANCE = 4
-_CONSENSUS_BUDGET = 16
+# A multiple of the last step radius plus the median distance.
+_CONSENSUS_BUDGET = 8
 _LOGGED_REFUSAL_COUNT = 12
 
 
@@ -45,6 +47,8 @@ class PullLimiter:
         self._round_count = 0
         self._step_start: Projection | None = None
         self.step_radius = self._snapshot_step_radius = 0.0
+        self._recent_radii = deque([0.0], maxlen=_RECENT_SAMPLE_COUNT)
+        self._first_distances: dict[int, float] = {}
         # The number of consecutive refused pulls from each peer.
         self._refusal_counts: Counter[int] = Counter()
         self._consensus_totals: dict[int, float] = {}
@@ -53,7 +57,7 @@ class PullLimiter:
         is_sampled = self._round_count % _STEP_SAMPLE_INTERVAL_ROUNDS == 0
         self._step_start = summarize_vector(model).projection if is_sampled else None
         self._round_count += 1
-        self._consensus_totals.clear()
+        self._consensus_totals, self._first_distances = {}, {}
 
     def finish_steps(self, model: FloatVector, direction_scale: float) -> None:
         """Measure the steps without their damping, which the peers' steps may not have."""
@@ -66,6 +70,7 @@ class PullLimiter:
         displacement = _STEP_LIMIT * settings.influence.limit * math.sqrt(step.dot(step))
         radius = displacement / direction_scale / settings.tracking.mixing_weight
         self.step_radius = radius + _STEP_SMOOTHING * max(0.0, self.step_radius - radius)
+        self._recent_radii.append(self.step_radius)
 
     def read_terms(self, now: float) -> None:
         if self._median.measure_distance(now):
@@ -94,7 +99,8 @@ class PullLimiter:
 
     @property
     def _expected_distance(self) -> float:
-        return self.step_radius + self._median.distance
+        """Earlier steps count, because a distance shrinks more slowly than the learning rate."""
+        return max(self._recent_radii) + self._median.distance
 
     def _limit_training_pull(self, peer: int, distance: float) -> float:
         if distance > _TRAINING_REFUSAL_DISTANCE * self._expected_distance:
@@ -113,11 +119,15 @@ class PullLimiter:
         A worker refuses only peers that are farther from the median than itself. These approach by
         their own pulls, and use none of their budget until then.
         """
+        if distance > _CONSENSUS_REFUSAL_DISTANCE * self._expected_distance:
+            return 0.0
+        budget = _CONSENSUS_BUDGET * (self.step_radius + self._median.distance)
+        # The terms do not show a displacement in the null space of their projection.
+        budget += self._first_distances.setdefault(peer, distance)
+        if self._is_rare_remote_link(peer):
+            budget *= _REMOTE_RADIUS_FACTOR
         total = self._consensus_totals.get(peer, 0.0) + self._context.mixer.mixing_weight * distance
-        if (
-            distance > _CONSENSUS_REFUSAL_DISTANCE * self._expected_distance
-            or total > _CONSENSUS_BUDGET * self._expected_distance
-        ):
+        if total > budget:
             return 0.0
         self._consensus_totals[peer] = total
         return 1.0
