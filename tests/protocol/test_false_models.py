@@ -5,7 +5,6 @@ import pytest
 
 from gradmesh.testing import faults
 from gradmesh.testing.quadratic import create_topology
-from gradmesh.testing.simulator import Simulator
 from tests.protocol.test_influence import (
     ATTACK,
     ATTACKER,
@@ -23,6 +22,12 @@ HALF_OUTBOUND = create_topology([10, 10], outbound_only=range(0, WORKER_COUNT, 2
 def measure_weight_error(simulator):
     models = simulator.get_final_models()
     return max(np.abs(models[index] * WORKER_COUNT - 1).max() for index in HONEST)
+
+
+def assert_consensus(simulator):
+    models = simulator.get_final_models()
+    distance = max(np.linalg.norm(models[index] - models[0]) for index in HONEST)
+    assert distance < simulator.scenario.settings.tracking.consensus_tolerance
 
 
 def test_scaled_model_is_refused_and_its_source_is_logged():
@@ -55,8 +60,9 @@ def test_sites_agree_again_after_a_partition_too_short_to_replace_their_models()
 
 def test_consensus_phase_joins_models_that_are_still_far_apart():
     topology = create_topology([7, 7, 6], {0: [0, 1], 1: [1, 2], 2: [2, 0]})
-    simulator = Simulator(create_scenario(topology=topology, rounds=30))
-    simulator.run()
-    models = np.array(list(simulator.get_final_models().values()))
-    tolerance = simulator.scenario.settings.tracking.consensus_tolerance
-    assert np.linalg.norm(models - models[0], axis=1).max() < tolerance
+    assert_consensus(run_scenario(create_scenario(topology=topology, rounds=30)))
+
+
+def test_consensus_phase_ends_in_agreement_while_an_attacker_follows_the_limit():
+    attack = faults.ModelDrift(scale=7, **ATTACK)
+    assert_consensus(run_scenario(create_scenario(attack, topology=HALF_OUTBOUND, rounds=120)))
