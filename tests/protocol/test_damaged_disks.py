@@ -120,8 +120,12 @@ def test_late_rollback_is_repaired_although_all_peers_restart(link):
         cluster.step()
         verdicts = [status.audit for status in cluster.get_statuses().values()]
         assert not any(v.verdict == "passed" and v.generation == 0 for v in verdicts)
-    # The audit of the last snapshot may start a reset first.
-    assert cluster.get_resets()[-1] == ("lost_disk", 0)
+    # The audit of the last snapshot may propose the same generation first, and then names it.
+    states = cluster.read_states()
+    (loss,) = [i for i in states[0].ledger.accounts.incidents if i.cause == "lost_disk"]
+    assert loss.worker == 0 and cluster.count_events(0, "lost_disk") == 1
+    assert all(state.ledger.generation.number > loss.generation for state in states.values())
+    assert cluster.get_resets()[-1] in (("lost_disk", 0), ("audit", None))
     assert cluster.audit().passed
     report = check_history(cluster.history, damaged_disks=[0], expect_delivery=True)
     assert report.passed, report
