@@ -14,6 +14,8 @@ SEEDS = [*range(12), 160, 369, 552, 1672, 2709]
 SEEDS += [1501, 2740, 5527, 4609]
 # Positions fall below that of a snapshot whose terms are incomplete.
 SEEDS += [10269]
+# Only an added member keeps its disk.
+SEEDS += [11170, 11512]
 # Several disks are damaged at once.
 SEEDS += [2564, 3615, 7646, 8436, 3_000_152, 3_000_248, 3_000_508]
 

@@ -60,12 +60,16 @@ class ControlPlane:
             header.audit_reports = audit_table.encode(missing_rows, now)
         self._guard.add_bulletins(header, peer)
 
-    def receive_membership(self, peer: int, header: Header) -> bool:
+    def receive_membership(self, peer: int, header: Header, now: float) -> bool:
         """Apply the header's amendments, and return whether both workers are members."""
         if header.amendments:
             self._context.apply_amendments(header.amendments)
         self._peer_membership_versions[peer] = header.membership_version
-        return self._context.is_member and peer in self._context.membership.members
+        membership = self._context.membership
+        is_unknown = header.membership_version > membership.version
+        if is_unknown and peer not in membership.members and header.heartbeats:
+            self._recover_round(peer, header.heartbeats, now)
+        return self._context.is_member and peer in membership.members
 
     def receive_header(self, peer: int, header: Header, now: float, *, is_two_way: bool) -> bool:
         """Process `header`, and return whether the message's push or receipt is valid here.
@@ -105,6 +109,15 @@ class ControlPlane:
 
     def handle_stale_state(self, error: StaleStateError, header: Header, now: float) -> None:
         self._replace_incarnation(0, header, str(error), now)
+
+    def _recover_round(self, peer: int, update: TableUpdate, now: float) -> None:
+        """Take this worker's own signed row from a member that a lost amendment added."""
+        context, table = self._context, self._context.heartbeats
+        decoded = table.decode(peer, update, now)
+        offset = table.find_earlier_own_row(decoded)
+        if offset is not None and table.is_authentic(context.index, decoded.rows[offset]):
+            bound = int(decoded.rows["round"][offset]) + context.limits.lead_rounds
+            context.restore_round(min(bound, context.settings.rounds), now)
 
     def _receive_heartbeats(
         self, peer: int, update: TableUpdate, header: Header, now: float

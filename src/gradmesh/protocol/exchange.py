@@ -46,7 +46,7 @@ class Exchange:
             # The dialer infers a loss from replies that are out of order.
             self._answer_held_request(peer, now)
         try:
-            if not self._control.receive_membership(peer, message.header):
+            if not self._control.receive_membership(peer, message.header, now):
                 if isinstance(message, Request):
                     self._send_message(
                         peer, Reply(self._control.create_header(peer), message.request_id)

@@ -33,7 +33,8 @@ class JoinGate:
 
     def is_open(self, now: float) -> bool:
         view = self._context.get_view(now)
-        if not self._knows_progress(view, now):
+        # The decision must hold for the commit that publishes it, so that commit must be the next.
+        if self._context.commits.is_in_flight or not self._knows_progress(view, now):
             return False
         return not is_model_stale(self._context, view) or bool(
             self._replacements.find_confirmed_models(now)
@@ -78,8 +79,10 @@ class JoinGate:
             return True
         if self._has_lost_disk:
             return 2 * self._count_witnesses(now) >= member_count and not self._may_have_run_ahead()
+        # The witnesses of an empty disk may have started again without a member that was added.
+        is_complete = context.state.progress.has_joined or not context.membership.version
         # Nothing contradicts the disk. Within a liveness timeout, every reachable worker is heard.
-        return self._has_witness_majority(now) or (
+        return (is_complete and self._has_witness_majority(now)) or (
             view.has_majority and waited_seconds >= context.limits.liveness_seconds
         )
 

@@ -79,15 +79,15 @@ class Simulator:
 
     def read_states(self) -> dict[int, WorkerState]:
         """Return what the members' disks hold at this instant."""
-        states = {}
-        for index in self.membership.members:
-            try:
-                segment = read_live_segment(self.workers[index].disk)
-            except CorruptLogError:
-                continue
-            if segment and segment.records:
-                states[index] = recover_state(segment.records)
-        return states
+        states = {index: self.read_state(index) for index in self.membership.members}
+        return {index: state for index, state in states.items() if state}
+
+    def read_state(self, index: int) -> WorkerState | None:
+        try:
+            segment = read_live_segment(self.workers[index].disk)
+        except CorruptLogError:
+            return None
+        return recover_state(segment.records) if segment and segment.records else None
 
     def audit(self) -> AuditReport:
         return audit_states(self.read_states(), self.membership.members)

@@ -14,7 +14,7 @@ from gradmesh.protocol.state import Progress
 from gradmesh.runtime.observer import Observer
 from gradmesh.testing.faults import ClockSkew, DiskCorruption, DiskFault
 from gradmesh.testing.history import History
-from gradmesh.testing.history.events import Event, RoundPublished, Start
+from gradmesh.testing.history.events import Event, RoundPublished, Start, Sync
 from gradmesh.testing.history.recorder import Recorder
 from gradmesh.testing.simulator import Simulator
 
@@ -34,6 +34,8 @@ class WitnessMonitor(History):
         self._published_rounds: dict[int, int] = {}
         self._started_at: dict[int, float] = {}
         self._empty_starts: set[int] = set()
+        # The amendments in the commit with which each worker joined.
+        self._amendment_counts: dict[int, int] = {}
         # They are no witnesses, even if they have trained up to a lost round again.
         self._fallen_workers: set[int] = set()
         # When the last outage of each worker and link ended, or infinity while it lasts.
@@ -51,6 +53,9 @@ class WitnessMonitor(History):
                 self._empty_starts.discard(index)
                 if event.digest is None:
                     self._empty_starts.add(index)
+            elif isinstance(event, Sync) and self.simulator.workers[index].phase < Phase.TRAINING:
+                state = self.simulator.read_state(index)
+                self._amendment_counts[index] = len(state.signed_amendments) if state else 0
             elif isinstance(event, RoundPublished):
                 self._check_round(index, event.round)
 
@@ -91,8 +96,7 @@ class WitnessMonitor(History):
         if all(isinstance(fault, DiskCorruption) for fault, target in faults if target == index):
             return "its own log had that round"
         states = simulator.read_states()
-        amendment_count = len(states[index].signed_amendments) if index in states else 0
-        members = scenario.create_membership(amendment_count).members
+        members = scenario.create_membership(self._amendment_counts[index]).members
         limits = compute_limits(scenario.settings, len(members))
         witnesses = {
             peer
