@@ -4,6 +4,7 @@ DIRECTORY keeps the results, as for attacks.py. The attackers hold the shards of
 """
 
 import argparse
+from itertools import chain, repeat
 from pathlib import Path
 
 import numpy as np
@@ -37,9 +38,9 @@ def main():
     panels = dict(zip(TITLES, figure.subplots(1, len(TITLES), sharey=True), strict=True))
     for (attack, state), trial in trials.items():
         result, baseline = results[trial], results[trial.create_baseline()]
-        excesses = [
-            loss / other - 1 for loss, other in zip(result.curve, baseline.curve, strict=False)
-        ]
+        # A late quarantine extends a job beyond the end of its baseline.
+        reference = chain(baseline.curve, repeat(baseline.loss))
+        excesses = [loss / other - 1 for loss, other in zip(result.curve, reference, strict=False)]
         rounds = CURVE_INTERVAL_ROUNDS * np.arange(1, len(excesses) + 1)
         label = f"defence {state}: {result.loss / baseline.loss - 1:+.1%} at the end"
         panels[attack].plot(rounds, 100 * np.array(excesses), label=label)
