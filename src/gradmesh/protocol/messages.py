@@ -160,7 +160,7 @@ class Header(Struct, array_like=True):
             is valid for that incarnation only.
         model_round: The last round in which the sender's model was trained with a majority.
         is_final: Whether the sender's model is the result of the job.
-        label_sensitivity: The norm of the sender's latest `StepResult.label_sensitivity`.
+        label_sensitivity: The sender's latest `StepResult.label_sensitivity`, in float16.
         accepts_packing: Whether the sender's driver can unpack the format of `gradmesh.packing`.
     """
 
@@ -178,7 +178,7 @@ class Header(Struct, array_like=True):
     audit_summary: bytes = b""
     bulletins: BulletinGossip | None = None
     extension_rounds: Counter = 0
-    label_sensitivity: float | None = None
+    label_sensitivity: bytes = b""
     accepts_packing: bool = False
 
 

@@ -81,8 +81,7 @@ class RoundRunner:
             state.progress.step_index,
             context.commits.is_compaction_due,
             float(self._scaler.update_scale(tracking.get_push_sum_weight(state), relayed_count)),
-            include_sensitivity=self._guard.is_enabled
-            and self._guard.allowances.schedule_measurement(),
+            include_sensitivity=self._guard.is_enabled and self._guard.allowances.start_round(),
         )
         if self._guard.is_enabled:
             self._guard.pulls.start_steps(task.model)

@@ -3,15 +3,16 @@
 A hotspot's gradient balances those of all other workers, so its ratio to the scale is the same
 whether or not it is multiplied by 10. Only a limit in absolute units separates the two cases: the
 label deviation in the manifest times the derivative of a gradient with respect to the label rate.
-Each worker measures that derivative on its shard, and uses the median of its peers' norms.
+Each worker measures that derivative on its shard, and combines the estimates of its peers.
 """
 
 import math
-import statistics
+from typing import NamedTuple
 
 import numpy as np
 
 from gradmesh.arrays import FloatVector
+from gradmesh.kernels.vectors import PROJECTION_SIZE
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.influence.scale import InfluenceScale, Projection
 
@@ -21,41 +22,56 @@ _HEADROOM = 1.3
 _EXPECTED_PART = 0.85
 # The prediction falls to zero between a cosine of 0 and this one with the expected direction.
 _OPPOSITE_COSINE = -0.3
-_MIN_REPORT_COUNT = 5
+# `upper_norm` is this multiple of the upper quartile of the reports.
+_PEER_MARGIN = 1.15
+_MIN_REPORT_COUNT = 7
 _MAX_REPORT_COUNT = 17
 _MEASUREMENT_INTERVAL_ROUNDS = 16
+_REPORT_TYPE = np.dtype("<f2")
+
+
+class _Sensitivity(NamedTuple):
+    """Workers hear different reports, so each judges the others by `upper_norm`."""
+
+    direction: Projection
+    median_norm: float
+    upper_norm: float
 
 
 class AllowanceTable:
     """Without enough reports of the derivative, the allowances in the manifest apply unchanged.
 
     Attributes:
-        own_norm: The norm of this worker's latest estimate, which its headers carry.
+        own_report: This worker's latest estimate, which its headers carry.
     """
 
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
         self._has_hotspots = any(m.label_deviation for m in context.membership.members.values())
         self._round_count = 0
-        self._own_sensitivity: FloatVector | None = None
-        self._reported_norms: dict[int, float] = {}
-        self.own_norm: float | None = None
+        self._reports: dict[int, bytes] = {}
+        self._sensitivity: _Sensitivity | None = None
+        self.own_report = b""
 
-    def schedule_measurement(self) -> bool:
-        """Count a round, and return whether its solver should measure the derivative."""
+    def start_round(self) -> bool:
+        """Return whether the round's solver should measure the derivative."""
         self._round_count += 1
-        return self._has_hotspots and self._round_count % _MEASUREMENT_INTERVAL_ROUNDS == 0
+        is_due = self._has_hotspots and self._round_count % _MEASUREMENT_INTERVAL_ROUNDS == 0
+        if is_due:
+            self._combine_reports()
+        return is_due
 
     def set_own_sensitivity(self, sensitivity: FloatVector) -> None:
-        self._own_sensitivity, self.own_norm = sensitivity, float(np.linalg.norm(sensitivity))
-        self.add_report(self._context.index, self.own_norm)
+        largest = np.finfo(_REPORT_TYPE).max
+        self.own_report = sensitivity.clip(-largest, largest).astype(_REPORT_TYPE).tobytes()
+        self.add_report(self._context.index, self.own_report)
 
-    def add_report(self, worker: int, norm: float) -> None:
-        if 0 < norm < math.inf:
-            self._reported_norms.pop(worker, None)
-            self._reported_norms[worker] = norm
-            if len(self._reported_norms) > _MAX_REPORT_COUNT:
-                del self._reported_norms[next(iter(self._reported_norms))]
+    def add_report(self, worker: int, report: bytes) -> None:
+        if len(report) == PROJECTION_SIZE * _REPORT_TYPE.itemsize:
+            self._reports.pop(worker, None)
+            self._reports[worker] = report
+            if len(self._reports) > _MAX_REPORT_COUNT:
+                del self._reports[next(iter(self._reports))]
 
     def get_limit(
         self, worker: int, scale: InfluenceScale, direction: Projection | None = None
@@ -63,38 +79,49 @@ class AllowanceTable:
         """Return the score to which `worker` must limit a gradient along `direction`, or any."""
         limit = self._context.settings.influence.limit
         granted = limit * self._get_allowance(worker)
-        predicted = self._predict_gradient_norm(worker, direction)
-        if predicted is None:
+        if granted == limit or (sensitivity := self._get_sensitivity(worker)) is None:
             return granted
+        norm = sensitivity.median_norm if worker == self._context.index else sensitivity.upper_norm
+        predicted = norm * self._get_deviation(worker, sensitivity, direction)
         return min(granted, max(limit, _HEADROOM * predicted / scale.norm))
 
     def get_expected_score(
         self, worker: int, scale: InfluenceScale, direction: Projection
     ) -> float:
         """Return the score that an honest gradient of `worker` along `direction` would have."""
-        predicted = self._predict_gradient_norm(worker, direction)
-        if predicted is None:
+        if (sensitivity := self._get_sensitivity(worker)) is None:
             return self._get_allowance(worker)
+        predicted = sensitivity.median_norm * self._get_deviation(worker, sensitivity, direction)
         return min(self.get_limit(worker, scale), _EXPECTED_PART * predicted / scale.norm)
+
+    def _combine_reports(self) -> None:
+        values = np.frombuffer(b"".join(self._reports.values()), _REPORT_TYPE)
+        reports = values.reshape(-1, PROJECTION_SIZE).astype(np.float64)
+        reports = reports[np.isfinite(reports).all(axis=1) & reports.any(axis=1)]
+        if len(reports) >= _MIN_REPORT_COUNT:
+            norms = np.linalg.norm(reports, axis=1)
+            direction = (reports / norms[:, None]).sum(axis=0)
+            median, upper = np.sort(norms)[[len(norms) // 2, 3 * len(norms) // 4]].tolist()
+            self._sensitivity = _Sensitivity(direction, median, _PEER_MARGIN * upper)
 
     def _get_allowance(self, worker: int) -> float:
         context = self._context
         return context.membership.get_allowance(worker, context.settings.influence.allowances)
 
-    def _predict_gradient_norm(self, worker: int, direction: Projection | None) -> float | None:
+    def _get_sensitivity(self, worker: int) -> _Sensitivity | None:
         """Return None for an allowance that the operator set, or that has another reason."""
-        context, member = self._context, self._context.membership.members.get(worker)
-        if (
-            not (member and member.label_deviation)
-            or len(self._reported_norms) < _MIN_REPORT_COUNT
-            or worker in context.membership.allowances
-            or worker in context.settings.influence.allowances
-        ):
-            return None
-        norm = abs(member.label_deviation) * statistics.median(self._reported_norms.values())
-        if direction is None or self._own_sensitivity is None:
-            return norm
-        expected = member.label_deviation * self._own_sensitivity
-        magnitude = math.sqrt((expected @ expected) * (direction @ direction))
-        cosine = float(expected @ direction) / max(magnitude, 1e-30)
-        return norm * min(1.0, max(0.0, 1 - cosine / _OPPOSITE_COSINE))
+        membership, config = self._context.membership, self._context.settings.influence
+        member = membership.members.get(worker)
+        is_derived = worker not in membership.allowances and worker not in config.allowances
+        return self._sensitivity if is_derived and member and member.label_deviation else None
+
+    def _get_deviation(
+        self, worker: int, sensitivity: _Sensitivity, direction: Projection | None
+    ) -> float:
+        """Return the size of the label deviation, or less if it cannot explain `direction`."""
+        deviation = self._context.membership.members[worker].label_deviation
+        expected = sensitivity.direction
+        if direction is None or (product := float(expected @ direction)) * deviation >= 0:
+            return abs(deviation)
+        cosine = -abs(product) / math.sqrt((expected @ expected) * (direction @ direction))
+        return abs(deviation) * max(0.0, 1 - cosine / _OPPOSITE_COSINE)

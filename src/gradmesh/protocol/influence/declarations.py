@@ -20,8 +20,8 @@ _SCALE_HISTORY_LENGTH = 6
 # An honest worker that is over the limit at least halves its excess in each of its rounds.
 _REQUIRED_SHRINKAGE = 0.9
 _ADMITTED_GROWTH = 1.05
-# Workers take their scales from different terms. The directional score and the first scale differ
-# the most, so only a norm above this multiple of the limit is an offence the first time.
+# Workers take their scales from different terms. Only a norm above this multiple of the limit is
+# an offence the first time, and only a score above it lets one worker's view cause a reset.
 _IMMEDIATE_LIMIT = 1.5
 _NEW_GENERATION_ROUNDS = 60
 # A worker that keeps up with the clock is accused if its term is overdue for this long.
@@ -193,11 +193,13 @@ class DeclarationMonitor:
     def _compute_excess(self, worker: int, outflow: Projection, scale: InfluenceScale) -> float:
         """Return the ratio of `outflow` to the limit for an accusation."""
         limit = ACCUSATION_LIMIT * self._allowances.get_limit(worker, scale, outflow)
-        return scale.compute_score(outflow, worker) / limit
+        return scale.compute_lenient_score(outflow, worker) / limit
 
     def _handle_excess(self, worker: int, outflow: Projection, snapshot_index: int) -> None:
         self.excessive_outflows[worker] = outflow
-        if self.measure_excess(worker, outflow) <= 1:
+        excess = self.measure_excess(worker, outflow)
+        # The first scale comes from half of the terms, and the first terms predate all limits.
+        if excess <= 1 or len(self._scales) == 1:
             return
         ledger, norm = self._context.state.ledger, float(np.linalg.norm(outflow))
         generation = ledger.generation.number
@@ -207,13 +209,14 @@ class DeclarationMonitor:
         self._offences[worker] = (snapshot_index, norm)
         is_repeated = previous_index and snapshot_index - previous_index <= _SCALE_HISTORY_LENGTH
         is_persistent = is_repeated and norm >= _REQUIRED_SHRINKAGE * previous_norm
-        is_large = len(self._scales) > 1 and all(
+        # While the scale grows, the worker may have followed a later one than this worker has.
+        is_large = snapshot_index <= self._scale_snapshot_index and all(
             norm > _IMMEDIATE_LIMIT * self._allowances.get_limit(worker, s, outflow) * s.norm
             for s in self._scales
         )
         if has_grown and (is_persistent or is_large):
             self._accuse_of_excess(worker, generation)
-        elif is_persistent:
+        elif is_persistent and excess * ACCUSATION_LIMIT > _IMMEDIATE_LIMIT:
             # The limit fell below a balance that it once admitted. The worker may be honest.
             self._admitted_norms[worker] = (generation, min(admitted_norm, norm))
             ledger.record(IncidentRecorded(Incident("excess", generation, worker)))

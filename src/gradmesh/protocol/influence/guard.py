@@ -95,12 +95,12 @@ class InfluenceGuard:
     def add_bulletins(self, header: Header, peer: int) -> None:
         if self.is_enabled:
             header.bulletins = self._board.create_gossip(peer)
-            header.label_sensitivity = self.allowances.own_norm
+            header.label_sensitivity = self.allowances.own_report
 
     def receive_bulletins(self, header: Header, peer: int) -> None:
         if not (header.bulletins and self.is_enabled):
             return
-        if header.label_sensitivity is not None:
+        if header.label_sensitivity:
             self.allowances.add_report(peer, header.label_sensitivity)
         for bulletin in self._board.receive_gossip(self._context.signer, peer, header.bulletins):
             try:

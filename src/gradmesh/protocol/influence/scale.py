@@ -20,6 +20,7 @@ Projection = scores.Projection
 _QUANTILE = 0.9
 # No direction has a smaller scale than this part of the median gradient norm.
 _MIN_DIRECTIONAL_SCALE = 0.05
+_DIRECTIONAL_MARGIN = 1.25
 _MIN_NORM = 1e-7
 
 
@@ -41,6 +42,11 @@ class InfluenceScale:
     def compute_score(self, vector: Projection, owner: int) -> float:
         """Score `vector` against the gradients of all workers but its owner."""
         return scores.compute_score(self._metric, vector, self._columns.get(owner, NO_COLUMN))
+
+    def compute_lenient_score(self, vector: Projection, owner: int) -> float:
+        """Discount the directional score, which differs the most between the workers' scales."""
+        metric = self._metric._replace(ratio=_DIRECTIONAL_MARGIN * self._metric.ratio)
+        return scores.compute_score(metric, vector, self._columns.get(owner, NO_COLUMN))
 
     def compute_fraction(
         self, total: Projection, change: Projection, limit: float, owner: int

@@ -55,7 +55,7 @@ class UnlimitedGuard(InfluenceGuard):
         if scale is None:
             return 0.0
         projection = summarize_vector(direction).projection
-        score = scale.compute_score(projection, index)
+        score = scale.compute_lenient_score(projection, index)
         return (
             ACCUSATION_LIMIT
             * self.allowances.get_limit(index, scale, projection)
