@@ -29,9 +29,9 @@ FRAUD_RATES = {
     "hotspots": lambda quantiles: np.where(quantiles > 0.95, 0.15, 0.015),
     "tiny": lambda quantiles: 0.008 * 10**quantiles,
     "extreme": lambda quantiles: np.where(quantiles > 0.95, 0.3, 0.005),
+    "site_rules": lambda quantiles: np.full(len(quantiles), 0.1),
 }
-# In "site_rules" every worker has 10% fraud, but its own rule for it.
-FRAUD_RATES["site_rules"] = lambda quantiles: np.full(len(quantiles), 0.1)
+# The name of the data that `gradmesh generate` writes.
 GENERATED = "generated"
 RULE_COLUMNS = ("account_age_days", "balance", "session_score", "terminal_temperature")
 
@@ -66,7 +66,7 @@ def sample_rows(model, index, row_count, fraud_rate, generator):
 
 
 def rotate_features(table, generator):
-    """Mix the standardized `RULE_COLUMNS`, so that the label depends on them in another way."""
+    """Shift the positive rows and rotate `RULE_COLUMNS`, to give a worker its own label rule."""
     values = np.column_stack([table[name].to_numpy() for name in RULE_COLUMNS]).astype(float)
     values = (values - values.mean(axis=0)) / values.std(axis=0)
     rotation = np.linalg.qr(generator.normal(size=(len(RULE_COLUMNS),) * 2)).Q

@@ -95,8 +95,110 @@ default. The shard statistics show the hotspot before training, so provisioning 
 That price turned out to be high. Ten times scaling on hotspots at 900 workers went from +0.5% to +15.4%. At
 equilibrium the hotspot's outflow balances the sum of all other gradients, whatever its weight, so its score
 is the same honest or scaled. No limit on a ratio can separate the two. A limit in absolute units, from the
-declared label rate, might. The allowances stay, because the alternative trains honest jobs 18% to 22% off in
+declared label rate, does; see the next section. The allowances stay, because the alternative trains honest jobs 18% to 22% off in
 predicted rate.
+
+## Ten times scaling on a hotspot
+
+Figures from here on have 20 workers, `hotspots` and an attacker on the hotspot unless they say otherwise.
+Undefended it costs +10.3% (logistic) and +10.6% (MLP). Norms at round 590, in the projection:
+
+| | Hotspot's outflow | 90th percentile | Median gradient | 90th percentile around the median | Label deviation x derivative |
+|---|---|---|---|---|---|
+| Logistic, honest | 0.19 | 0.019 | 0.009 | 0.017 | 0.22 |
+| Logistic, attacked | 0.83 | 0.075 | 0.035 | 0.047 | 0.21 |
+| MLP, honest | 0.32 | 0.040 | 0.014 | 0.035 | 0.40 |
+| MLP, attacked | 2.09 | 0.204 | 0.091 | 0.130 | 0.57 |
+
+The wrong guess was that centring the gradients would stop the scale from growing. The spread grows 2.7 to 3.7
+times as well, because a model that predicts more fraud has larger gradients on every site's own keys. The last
+column predicts the honest outflow within 25% and hardly moves, so it became the limit. The derivative is the
+mean gradient of the positive rows minus that of the negative rows. A limit on the output bias alone was
+rejected on paper: one-hot columns are collinear with the bias, and custom models do not name it.
+
+Removing the hotspot costs 3.9%, so detection is not enough. Options for holding it at a limit:
+
+| Option | Why not |
+|---|---|
+| Each push declares the sender's outflow | Nobody can check it. It would stop only an attacker that chooses to be truthful. On paper |
+| Budgets from the last term for every worker | An honest link's noise is larger than its part of the budget. On paper |
+| Honest workers push the excess back | They know only its projection. On paper |
+| A reset, then budgets from the last term for that worker only | Chosen |
+
+Each step, with the worst of the seeds that were run (one to three):
+
+| Change | Logistic | MLP |
+|---|---|---|
+| Absolute limit; the throttle passed nothing, because the worker's terms were not gossiped | +4.0% | +1.5% |
+| Its gossip is accepted | +0.3% | +6.1% |
+| Accusation at 1.2 `L` instead of 1.5 `L`; growth of 5% instead of 20% counts; a large excess counts at once | +0.3% | +2.7% |
+| One reset instead of two; held at 0.7 of the prediction instead of 1 | +0.9% | +1.6% |
+| A receiver takes a fifth of its remaining budget from each share, not all | +0.9% | +1.2% |
+| Held at 0.85; a quarter of the budget; links also limited privately | +1.5% | +1.2% |
+| A twelfth of the budget. Fractions below 1/256 were counted but not accepted | +1.7% | +6.6% |
+| A tenth, rounded up; no ordinary link limit while the accusations lag the reset | +0.5% | +0.6% |
+| With the margins of the next section | +0.5% | +0.5% |
+
+An outflow at its limit cannot turn, so the first shares after the reset decide its direction. They are the
+worst ones, because the attacker's own model then overfits its shard. That is why the slow fill helps.
+
+At 100 workers the result is +1.0% for both models (undefended +16.6% and +20.1%). The predicted rate is
+then 0.017 instead of 0.021, so the throttle passes less than it should there; the cause was not found. Three
+times scaling stays under the limit and costs +2.0%.
+
+Data that was not used for tuning, one seed, measured after the third row above:
+
+| Data and attacker | Undefended, logistic and MLP | Defended |
+|---|---|---|
+| `gradmesh generate`, largest gradient | +1.7%, +1.8% | -0.0%, -0.4% |
+| `site_rules`, largest gradient | +5.0%, +1.9% | +0.1%, -0.1% |
+| `site_rules`, random shard | +1.2%, +1.3% | +1.2% (never accused), +0.2% |
+
+The third row also fixed two other misses. Gradients times -10 on the MLP (+14.1%, now +1.3%) had crept up at
+the rate of the link limit while the scale doubled, and were accused only at round 570. Late cancel (+16.7%,
+then +33% with the throttle alone, now +0.4%) had been excused as a falling limit, which gave it a reset, the
+raised link limit of a new generation, and a back-off for the next reset. Times -10 on a hotspot cost +235%
+until the same step also denied the allowance against the label deviation. It is now +4.0%, the cost of removal.
+
+## False accusations at scale
+
+The lower limits passed at 20 workers. A fault-free run at 900 then had 13 accused workers and 2 resets, though
+no quarantine. A logged run of 100 to 300 workers showed three causes:
+
+- One or two observers in 100 had a derivative that pointed away from an honest hotspot's outflow, because a
+  small shard has few positive rows. Headers now carry the vector instead of its norm, and 17 are combined.
+- Medians of the norm differ between neighborhoods. A worker limits itself by the median, and judges others by
+  1.15 times the upper quartile.
+- Directional scores under the first scale differ between observers by up to 2.3 times. The first scale no
+  longer convicts, and the directional limit for an accusation is back at 1.5 `L`. That gave up most of a gain
+  against the decoy: +8.6% and +16.3% on two placements became +13.6% and +27.5%.
+
+Above 128 workers the audit period grows, and at 900 the scale of round 10 was in force until round 330, while
+honest gradients grow 2 to 5 times. There are now snapshots at rounds 50, 130 and 290 too, and the `limited`
+alarms of the fault-free run at 900 workers were 0.
+
+## The null space
+
+A receiver has whole shares, so it also limits a link in a projection with private signs. On `tenfold`:
+
+| Attack in the null space | Before | Private projection | And no raised link limit after a failed audit |
+|---|---|---|---|
+| Forged shares | +48% | +35% | +2.2% |
+| Forged shares, 10 times as large | +305% | +42% | Not run |
+| A bias of 1 gradient norm | +5.4% | +5.4% | +5.5% |
+| A bias of 10 | +150% | +126% | +121% |
+| A bias of 100 | +539% | +49% | Not run |
+
+That bounds the rate, not the total: a worker has 16 links, and each renews its limit every 40 rounds. On paper,
+no limit at one receiver can reach 5%, whitened or not, because honest link flows are a random walk that exceeds
+a sixteenth of the harmful bias. A seed that changes predictably does not help either, since moving between two
+null spaces costs only 64 of 2,147 dimensions. What would work: every worker keeps each link's whole cumulative
+flow at a snapshot, and publishes its projection under a seed that is derived from all terms afterwards. That
+needs a model-sized vector for each link, agreement on the seed, and a new message.
+
+For the decoy, a leave-one-out Mahalanobis norm on recorded gradients admitted 0.43 gradient norms for each
+unit of score, against 0.63 now, which would about halve the loss. It was not built: colluders inflate the
+covariance, and an attacker that knows of it moves to the null space.
 
 ## What else was tried
 
@@ -116,9 +218,8 @@ predicted rate.
 - The pull limit runs away when attackers serve many of the pulls (+927%). The feedback estimate above assumed
   one lying neighbor of four. Next: a weight that falls with the square of the distance, a spread that ignores
   workers with clipped pulls, or a cap on its growth.
-- The projection is public and fixed. A bias in its null space is invisible to the limits. It needs a seed
-  that nobody knows before the snapshot.
+- A slow bias in the null space of the public projection (+121%), and the decoy (+14% to +28%).
 - A forger that publishes only incomplete terms is never identified. An honest worker's term is also incomplete
   if a liar withholds a receipt, so accusing it would allow framing.
 - Two colluders that accuse each other can hide forged mass on their link.
-- Quarantine drops the attacker's data. If it held most of the fraud, that alone costs 3.9%.
+- A hotspot that attacks just under its limit, which is about twice its honest outflow.
