@@ -71,6 +71,8 @@ class DeclarationMonitor:
     @property
     def max_outflow_norm(self) -> float:
         """The largest net outflow that an honest worker can have, or infinity if it is unknown."""
+        if self._find_unsettled_workers():
+            return math.inf
         return max(self._outflow_limits, default=math.inf)
 
     def find_overdue_workers(self) -> None:
@@ -128,6 +130,8 @@ class DeclarationMonitor:
             return
         self._checked_snapshots.resize(len(rows), refcheck=False)
         changed = members[snapshot_indexes[members] != self._checked_snapshots[members]]
+        if unsettled := self._find_unsettled_workers():
+            changed = np.setdiff1d(changed, unsettled)
         if not len(changed):
             return
         self._checked_snapshots[changed] = snapshot_indexes[changed]
@@ -152,6 +156,12 @@ class DeclarationMonitor:
             else:
                 norm = float(np.linalg.norm(outflows[row]))
                 self._admitted_norms[worker] = (int(terms["generation"][row]), norm)
+
+    def _find_unsettled_workers(self) -> list[int]:
+        """Return the throttled workers whose terms count large pending shares as outflow."""
+        is_complete = self._context.audit_table.rows["is_complete"]
+        workers = self._quarantine.throttled_workers & self._context.membership.members.keys()
+        return [worker for worker in workers if not is_complete[worker]]
 
     def _find_due_snapshot(self) -> Snapshot | None:
         context, accounts = self._context, self._context.state.ledger.accounts
