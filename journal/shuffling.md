@@ -70,6 +70,51 @@ hit the page cache); three runs each, one for the last:
 | 58 GB | 0.34 to 0.52 s | 1.5 to 1.9 s |
 | 575 GB | 4.7 s | 2.1 s |
 
+## A start that does not grow with the shard
+
+The first batch needed every footer, or the whole cache. `FastStartSampler` now takes the first steps
+from a sample of bounded size, and prepares `ShardSampler` on another thread.
+
+| Option | Verdict |
+|---|---|
+| Read the footers on threads | Not built: it stays linear, and the loop over row groups holds the GIL |
+| Store the footers in the statistics pass | Not built: that pass has no state directory, and files arrive later |
+| Read CSV from its beginning until the cache is ready | Not built: that is "file order" above, and the switch would depend on timing |
+| Put the sample before the first epoch | It would shift every later step of a run from 0.1.0 |
+| **Let the sample replace the first steps** | Later steps keep their rows, and the switch is at a fixed step |
+
+For Parquet one sample of 32 row groups outlasts the footers. For CSV it cannot: the cache takes 0.87M
+rows a second and training up to 0.35M, so the sample must stream, for a whole epoch. Files are cut into
+128 KiB slices, and a segment is a stratified part of them. Without row counts a step cannot find its
+segment, so each segment is cut or padded at random to the length of the first. In the tests more than
+96% of the rows occur in the first epoch. I did not measure this order's variance ratios; the nearest
+row above is "Stratified 1,024-row blocks".
+
+A byte offset can fall inside a quoted value, so a line with an odd number of quotes disables the
+segment. Falling back for each segment that lacks a label would bias a label-sorted file: the other
+segments have too many positives. So that decision is taken once, on the first segment.
+
+Seconds to the first batch on 16,384 links to a 5 MB file with eight row groups; single runs on a
+loaded machine, each row with the changes above it:
+
+| Change | First start | Restart at step 20,000 |
+|---|---|---|
+| None | 7.8 | The same work |
+| The row groups cached on disk | 7.8 | 1.9 to 2.6 |
+| The sample | 1.6 | 3.1 |
+| No `Path` objects and no `resolve` in the listing; the sample decoded only if it is used | 1.1 | 1.1 |
+
+A CSV file of 208 MB went from 3.1 s to 0.33 s at the first start, and from 0.04 s to 0.31 s at a
+restart, which decodes the first segment to learn its length. docs/data.md has the current figures.
+
+Still not flat:
+
+- PyArrow cannot seek in a row group or in compressed CSV, and parses a file's footer as a whole.
+- Listing and `stat` take 50 µs a file.
+- While the CSV cache is written, the default MLP ran 330 steps a second instead of 1,250, with 8% of
+  its time in `read_batch`. I did not separate the GIL from the commits' syncs behind the cache's
+  writes. Before, it ran no step until the cache was complete.
+
 ## Many processes on one machine
 
 A forked worker with a Parquet shard has one thread. With CSV it has three, because Arrow's
@@ -77,7 +122,7 @@ streaming reader starts helpers even with `use_threads=False`; they idle after l
 `release_unused` after decoding took a forked worker with 25,000 rows from 16.7 MB to 11.4 MB of
 private memory for Parquet, and from 28 MB to 18 MB for CSV. Releasing with
 `ARROW_DEFAULT_MEMORY_POOL=system` left 7 MB for both; a launcher has to set that before it imports
-PyArrow.
+PyArrow. worker-memory.md has what replaced this for small shards.
 
 ## Wrong guesses and open problems
 
@@ -88,5 +133,3 @@ PyArrow.
   otherwise mixed (495 above). Each row still has equal weight in each epoch.
 - Decoding the next segment only when it was needed paused training for 0.24 s with 16,384-row
   groups and 1.5 s with 131,072-row groups. growing-shards.md has the prefetch that replaced this.
-- Reading footers is linear in the file count, at 0.3 ms a file. Caching them would remove that
-  from a restart.

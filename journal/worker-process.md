@@ -69,7 +69,7 @@ Arrow's system allocator lowered the PSS from 19.4 to 16.4 MiB in one run; it wa
 
 **Wrong guess:** threads would speed the shard statistics up. Four threads took 1.0-1.2 s instead of
 1.5-1.6 s for 8 shards of 250,000 rows, but 3.6-3.8 s instead of 2.8-3.8 s for 200 tiny shards, at
-twice the CPU. The check is serial.
+twice the CPU. `train` now uses processes (worker-memory.md).
 
 ## Ports and liveness
 
