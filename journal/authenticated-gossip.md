@@ -105,7 +105,8 @@ had gone stale during the wait for more sources (seed 69), so those are now refr
   place one reset just before the end. Five liars fail the weight test at 100 workers. With three
   liars among 60, the error was 6.9%, after a reset in round 378 of 400. The run with 94% was not
   diagnosed, and is worse than the 56% before. A back-off
-  for the whole cluster would also delay repairs after real losses and quarantines, and was not built.
+  for the whole cluster would also delay repairs after real losses and quarantines, and was not built
+  at first. [audit-evidence.md](audit-evidence.md) has the one that closed this.
 - Liars can give workers different proposers for one generation, and then move up to `f` honest
   workers into the next one early. Those exchange no mass until the others' back-off ends.
 - A liar can keep the cluster in strict mode without leaving proof.

@@ -219,7 +219,5 @@ covariance, and an attacker that knows of it moves to the null space.
   one lying neighbor of four. Next: a weight that falls with the square of the distance, a spread that ignores
   workers with clipped pulls, or a cap on its growth.
 - A slow bias in the null space of the public projection (+121%), and the decoy (+14% to +28%).
-- A forger that publishes only incomplete terms is never identified. An honest worker's term is also incomplete
-  if a liar withholds a receipt, so accusing it would allow framing.
-- Two colluders that accuse each other can hide forged mass on their link.
+- The ways in which a forger can still hide, which [audit-evidence.md](audit-evidence.md) lists.
 - A hotspot that attacks just under its limit, which is about twice its honest outflow.
