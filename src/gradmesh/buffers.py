@@ -17,6 +17,8 @@ _MAX_FREE_BYTES = 2**29
 # Capacities are rounded up to this many significant bits, so that a share, a delta and the residues
 # of one model usually have the same. Unwritten pages occupy no memory.
 _CLASS_BITS = 3
+# malloc aligns to 16 bytes, so that each 64-byte load of a kernel would span two cache lines.
+_ALIGNMENT_BYTES = 64
 
 _free_blocks: dict[int, deque[NDArray[np.uint8]]] = {}
 
@@ -32,7 +34,8 @@ def allocate_array(size: int, dtype: np.dtype[Any]) -> NDArray[Any]:
     try:
         block = free_blocks.pop()
     except IndexError:
-        block = np.empty(capacity, np.uint8)
+        block = np.empty(capacity + _ALIGNMENT_BYTES, np.uint8)
+        block = block[-block.ctypes.data % _ALIGNMENT_BYTES :]
     # Views of an array that wraps a memoryview refer to that array, and not to `block`.
     array = np.frombuffer(block.data, dtype, size)
     weakref.finalize(array, free_blocks.append, block).atexit = False
