@@ -5,14 +5,13 @@ than all the arithmetic of a round: see journal/large-model-path.md.
 """
 
 import weakref
-from collections import deque
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 MIN_POOLED_BYTES = 2**22
-# Each capacity keeps free blocks up to this total, and at least one.
+# Beyond this total the oldest free blocks are released, except for the latest one.
 _MAX_FREE_BYTES = 2**29
 # Capacities are rounded up to this many significant bits, so that a share, a delta and the residues
 # of one model usually have the same. Unwritten pages occupy no memory.
@@ -20,7 +19,8 @@ _CLASS_BITS = 3
 # malloc aligns to 16 bytes, so that each 64-byte load of a kernel would span two cache lines.
 _ALIGNMENT_BYTES = 64
 
-_free_blocks: dict[int, deque[NDArray[np.uint8]]] = {}
+# By identity, oldest first. Any thread may change it, so each access is one atomic operation.
+_free_blocks: dict[int, NDArray[np.uint8]] = {}
 
 
 def allocate_array(size: int, dtype: np.dtype[Any]) -> NDArray[Any]:
@@ -29,16 +29,10 @@ def allocate_array(size: int, dtype: np.dtype[Any]) -> NDArray[Any]:
     if byte_count < MIN_POOLED_BYTES:
         return np.empty(size, dtype)
     shift = byte_count.bit_length() - _CLASS_BITS
-    capacity = ((byte_count >> shift) + 1) << shift
-    free_blocks = _free_blocks.setdefault(capacity, deque(maxlen=_MAX_FREE_BYTES // capacity or 1))
-    try:
-        block = free_blocks.pop()
-    except IndexError:
-        block = np.empty(capacity + _ALIGNMENT_BYTES, np.uint8)
-        block = block[-block.ctypes.data % _ALIGNMENT_BYTES :]
+    block = _take_block(((byte_count >> shift) + 1) << shift)
     # Views of an array that wraps a memoryview refer to that array, and not to `block`.
     array = np.frombuffer(block.data, dtype, size)
-    weakref.finalize(array, free_blocks.append, block).atexit = False
+    weakref.finalize(array, _return_block, block).atexit = False
     return array
 
 
@@ -52,5 +46,21 @@ def allocate_bytes(byte_count: int) -> memoryview:
 
 def release_free_blocks() -> None:
     """Return unused memory to the kernel, before an allocation that sets the process's peak."""
-    for free_blocks in list(_free_blocks.values()):
-        free_blocks.clear()
+    _free_blocks.clear()
+
+
+def _take_block(capacity: int) -> NDArray[np.uint8]:
+    for key, block in reversed(_free_blocks.copy().items()):
+        if len(block) == capacity and _free_blocks.pop(key, None) is not None:
+            return block
+    block = np.empty(capacity + _ALIGNMENT_BYTES, np.uint8)
+    return block[-block.ctypes.data % _ALIGNMENT_BYTES :][:capacity]
+
+
+def _return_block(block: NDArray[np.uint8]) -> None:
+    total_bytes = len(block)
+    for key, older_block in reversed(_free_blocks.copy().items()):
+        total_bytes += len(older_block)
+        if total_bytes > _MAX_FREE_BYTES:
+            _free_blocks.pop(key, None)
+    _free_blocks[id(block)] = block

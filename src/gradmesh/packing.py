@@ -17,8 +17,9 @@ from gradmesh.kernels.zeros import LINE_BYTES, pack_words, unpack_words
 _MAGIC = b"\xc1packed\x01"
 _LENGTHS = struct.Struct("<QQ")
 _PREFIX = struct.Struct(f"<{len(_MAGIC)}sQ")
-# A denser buffer is not copied, which bounds the memory that packing a checkpoint takes.
 _MAX_DENSITY = 0.5
+# The nonzero words are copied. This bounds the memory that packing a checkpoint takes.
+_MAX_COPIED_BYTES = 192 * 2**20
 
 
 def pack_payload(payload: bytes | Chunks) -> bytes | Chunks:
@@ -26,12 +27,15 @@ def pack_payload(payload: bytes | Chunks) -> bytes | Chunks:
     if not isinstance(payload, Chunks):
         return payload
     buffers: list[Buffer] = [_PREFIX.pack(_MAGIC, len(payload))]
+    available_bytes = _MAX_COPIED_BYTES
     for buffer in payload.buffers:
         view = memoryview(buffer)
         length = len(view) // LINE_BYTES * LINE_BYTES
-        if length >= MIN_CHUNK_BYTES and (parts := pack_words(view[:length], _MAX_DENSITY)):
-            buffers += (_LENGTHS.pack(length, sum(map(len, parts))), *parts)
-            view = view[length:]
+        max_bytes = min(int(_MAX_DENSITY * length), available_bytes)
+        if length >= MIN_CHUNK_BYTES and (parts := pack_words(view[:length], max_bytes)):
+            stored_length = sum(map(len, parts))
+            buffers += (_LENGTHS.pack(length, stored_length), *parts)
+            view, available_bytes = view[length:], available_bytes - stored_length
         buffers += (_LENGTHS.pack(len(view), len(view)), view)
     return min(payload, Chunks(buffers), key=len)
 

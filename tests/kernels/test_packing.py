@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from gradmesh import packing
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks
 from gradmesh.kernels.zeros import gather_table_rows, mark_nonzero_rows, scatter_table_rows
 from gradmesh.packing import UnpackedRecords, pack_payload, unpack_payload
@@ -29,6 +30,14 @@ def test_sparse_buffers_shrink_and_are_restored(density):
 @pytest.mark.parametrize("payload", [bytes(99), Chunks([b"head", create_buffer(0.6)])])
 def test_small_and_dense_payloads_are_not_copied(payload):
     assert pack_payload(payload) is payload
+
+
+def test_buffers_beyond_the_memory_limit_are_not_copied(monkeypatch):
+    monkeypatch.setattr(packing, "_MAX_COPIED_BYTES", MIN_CHUNK_BYTES // 2)
+    buffer = create_buffer(0.4)
+    packed = bytes(pack_payload(Chunks([buffer] * 3)))
+    assert 2.4 < len(packed) / len(buffer) < 2.5
+    assert unpack_payload(packed) == buffer * 3
 
 
 def test_malformed_payloads_are_refused():

@@ -15,13 +15,13 @@ WORD_BYTES = 8
 LINE_BYTES = 64
 
 
-def pack_words(data: Buffer, max_density: float) -> tuple[Buffer, Buffer] | None:
-    """Return the bitmap and the nonzero words, or None if their fraction exceeds `max_density`.
+def pack_words(data: Buffer, max_bytes: int) -> tuple[Buffer, Buffer] | None:
+    """Return the bitmap and the nonzero words, or None if the words exceed `max_bytes`.
 
     The length of `data` must be a multiple of `LINE_BYTES`.
     """
     bitmap = allocate_bytes(len(data) // LINE_BYTES)
-    max_count = int(max_density * len(data) / WORD_BYTES)
+    max_count = max_bytes // WORD_BYTES
     count = _native.mark_words(bitmap, data, max_count)
     if count > max_count:
         return None

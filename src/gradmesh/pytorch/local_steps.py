@@ -17,6 +17,7 @@ from torch import Tensor
 from torch.optim import Optimizer, SparseAdam
 from torch.optim.lr_scheduler import LRScheduler
 
+from gradmesh.buffers import release_free_blocks
 from gradmesh.errors import InputError
 from gradmesh.protocol.steps import StepResult, StepTask
 from gradmesh.pytorch import optimizer_state
@@ -119,6 +120,7 @@ class LocalSteps:
         self._slots = []
         del self._mean_gradient
         if task.include_solver_state:
+            release_free_blocks()
             buffers = flat_module.get_integer_buffers()
             solver_state = optimizer_state.serialize_state(self._optimizers, buffers)
         model = flat_module.store_vector(task.model)
