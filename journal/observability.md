@@ -115,6 +115,20 @@ two columns run the same code, the threads lost: CPU time equalled wall time, so
 core, and they cost about 10% more CPU. `predict` now does 1.1 million rows a second from Parquet and
 600,000 from CSV at the usual size, and 3.1 million and 935,000 at ten times that.
 
+### Ten times the columns
+
+That table had no wide input, and the worst gaps were there. With 140 columns, on four cores of a machine
+with a load of about 30, in alternating runs:
+
+| Command | Cause | Before, s | After, s |
+|---|---|---|---|
+| `check`, 200,000 rows | Two large regular expressions were compiled for each chunk of each string column. A cheap one now removes plain text first | 7.8, 6.6, 7.0 | 4.5, 3.3, 4.0 |
+| `predict`, 300,000 rows of CSV | A 1 MiB block had 700 rows, so each column's fixed cost dominated. A chunk now joins up to 16 blocks, for about 80 MB more memory | 11.0, 8.8, 8.2 | 4.7, 5.5, 4.7 |
+
+Summarizing the shards on four threads, on top of the first change, took 4.8, 5.6 and 4.2 s, and was dropped. The
+four cores were shared, so an idle machine might gain. These runs had cached bytecode; without it every command
+takes up to 0.4 s longer.
+
 Not fixed: measuring the effective node count from 1,000 full traces takes 23 s and 1.4 GB, of a
 report's 25 s. I suspected the garbage collector; turning it off gave 21 s. Shorter traces would be
 faster, but `report` would then disagree with `speedup`.
