@@ -25,9 +25,14 @@ def run_worker(worker: Worker) -> None:
     dist.init_process_group("gloo", address, world_size=trial.worker_count, rank=worker.index)
     module = None
     if trial.system != "local-sgd":
-        # All workers already have the same parameters, so no broadcast is needed.
+        # All workers already have the same parameters and buffers, so no broadcast is needed. An
+        # explicit `bucket_cap_mb` puts all dense gradients in one bucket.
         module = DistributedDataParallel(
-            learner.module, gradient_as_bucket_view=True, init_sync=False
+            learner.module,
+            gradient_as_bucket_view=True,
+            init_sync=False,
+            broadcast_buffers=False,
+            bucket_cap_mb=25,
         )
         module.register_comm_hook(trial, _average_bucket)
     worker.wait_for_start()
