@@ -19,6 +19,8 @@ def create_vector(size, dtype, seed=0):
     rng = np.random.default_rng(seed)
     scales = (10.0 ** rng.uniform(-14, 7, size // 64 + 1)).repeat(64)[:size]
     is_zero = (rng.random(size // 48 + 1) < 0.5).repeat(48)[:size]
+    # Short vectors and the incomplete last block must have values to get wrong.
+    is_zero[-64:] = False
     return np.where(is_zero, 0, rng.standard_normal(size) * scales).astype(dtype)
 
 

@@ -67,6 +67,15 @@ def test_resets_back_off_against_a_crash_looping_worker(fault_type, duration):
     cluster.assert_promises()
 
 
+def test_crash_loop_within_the_start_timeout_causes_no_reset_and_no_bias():
+    starts = np.arange(0.02, 0.8, 0.08).tolist()
+    faults = [Kill(workers=(0,), start=start, end=start + 0.05) for start in starts]
+    cluster = run_cluster(*faults, settings=create_settings(1200), topology=create_topology([4]))
+    assert cluster.get_resets() == []
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+    cluster.assert_promises()
+
+
 @pytest.mark.parametrize(
     ("site_sizes", "dials", "outbound_only", "expected_sites"),
     [

@@ -87,14 +87,16 @@ def test_non_finite_and_huge_values_leave_honest_state_finite_and_name_the_sende
     assert named == {f"worker {attacker}"}
 
 
-def test_restarted_slow_and_late_workers_follow_the_cluster_schedule():
+@pytest.mark.parametrize("settling_rounds", [1, SHORT_GENERATIONS.settling_rounds])
+def test_restarted_slow_and_late_workers_follow_the_cluster_schedule(settling_rounds):
     errors = {index: [] for index in range(7)}
 
     class ScheduleCore(IndexedCore):
         def start_round(self, now):
             if task := super().start_round(now):
-                positions = [cluster.workers[i].core.published.progress.position for i in (3, 4, 5)]
-                errors[self.index].append(task.schedule_round - np.median(positions))
+                peers = [cluster.workers[i].core.published.progress for i in (3, 4, 5)]
+                expected = np.median([peer.position - peer.extension_rounds for peer in peers])
+                errors[self.index].append(task.schedule_round - expected)
             return task
 
     faults = (
@@ -102,8 +104,8 @@ def test_restarted_slow_and_late_workers_follow_the_cluster_schedule():
         Slow(workers=(1,), speed=0.2),
         Kill(workers=(2,), start=0.0, end=0.6),
     )
-    # Without an extension, the schedule's round is the position on the clock.
-    settings = create_settings(generations=replace(SHORT_GENERATIONS, settling_rounds=1))
+    generations = replace(SHORT_GENERATIONS, settling_rounds=settling_rounds)
+    settings = create_settings(generations=generations)
     scenario = create_scenario(
         *faults, settings=settings, topology=create_topology([7]), core_type=ScheduleCore
     )
@@ -111,7 +113,9 @@ def test_restarted_slow_and_late_workers_follow_the_cluster_schedule():
     cluster.run()
     for index in range(3):
         assert 20 < len(errors[index]) < 0.9 * scenario.settings.rounds
-        assert np.abs(errors[index]).max() < 0.05 * scenario.settings.rounds
+        # An extension takes a few rounds to reach every worker.
+        outlier_count = np.count_nonzero(np.abs(errors[index]) >= 0.05 * scenario.settings.rounds)
+        assert outlier_count <= (0 if settling_rounds == 1 else 3)
 
 
 def count_references(root):

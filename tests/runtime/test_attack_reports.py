@@ -20,7 +20,8 @@ def test_train_exports_the_honest_result_and_names_the_attacker(workspace):
     assert [(w["index"], w["is_quarantined"]) for w in report["restricted_workers"]] == [(0, True)]
     attacker_weight, *weights = workspace.read_weights()
     assert 0.5 < attacker_weight * WORKER_COUNT < 1.5
-    np.testing.assert_allclose(weights, 1 / (WORKER_COUNT - 1), atol=0.1 / WORKER_COUNT)
+    expected = (1 - attacker_weight) / (WORKER_COUNT - 1)
+    np.testing.assert_allclose(weights, expected, atol=0.1 / WORKER_COUNT)
 
 
 def test_status_names_the_quarantined_worker_and_the_reason(workspace):

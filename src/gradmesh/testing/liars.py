@@ -94,6 +94,22 @@ class ClockForger(Liar):
         self._forge_heartbeats(peer, message.header, set_last_round)
 
 
+class PositionForger(Liar):
+    """As `ClockForger`, but with true model rounds, to which the clock then goes back."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        rounds = self._context.settings.rounds
+        self._forge_heartbeats(peer, message.header, lambda rows: rows["position"].fill(rounds))
+
+
+class ModelRoundForger(Liar):
+    """Claims that no majority has trained since round 1, so that the clock goes back."""
+
+    def alter_message(self, peer: int, message: Message) -> None:
+        self._alter_heartbeat(message.header, model_round=1)
+        self._forge_heartbeats(peer, message.header, lambda rows: rows["model_round"].fill(1))
+
+
 class GradualClockForger(Liar):
     """Relays rows that are ahead of the clock by less than any threshold."""
 
@@ -319,6 +335,8 @@ class AuditForger(Liar):
 
 LIAR_TYPES: tuple[type[Liar], ...] = (
     ClockForger,
+    PositionForger,
+    ModelRoundForger,
     GradualClockForger,
     VersionForger,
     IncarnationForger,

@@ -51,7 +51,7 @@ class OutflowPlanner:
     def _is_snapshot_within(self, round_count: int) -> bool:
         context, state = self._context, self._context.state
         position = state.progress.position + round_count
-        index = compute_snapshot_index(position, context.settings.rounds, context.limits)
+        index = compute_snapshot_index(position, context.end_position, context.limits)
         return index > state.ledger.snapshot_index
 
     def _extend_to_limit(self, direction: FloatVector) -> FloatVector:
