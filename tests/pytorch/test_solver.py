@@ -160,7 +160,13 @@ def test_empty_shard_contributes_no_gradient():
         ),
     ],
 )
-def test_hyperparameters_depend_only_on_the_round(create_scheduler):
+@pytest.mark.parametrize("checkpoint_interval", [1, 4, 256])
+def test_hyperparameters_depend_only_on_the_round(
+    create_scheduler, checkpoint_interval, monkeypatch
+):
+    monkeypatch.setattr(
+        "gradmesh.pytorch.schedule._CHECKPOINT_INTERVAL_ROUNDS", checkpoint_interval
+    )
     reference, optimizer = (torch.optim.Adam([nn.Parameter(torch.ones(1))]) for _ in range(2))
     scheduler, expected = create_scheduler(reference), []
     for _ in range(19):
@@ -169,9 +175,22 @@ def test_hyperparameters_depend_only_on_the_round(create_scheduler):
         scheduler.step()
     schedule, group = ClockSchedule(create_scheduler(optimizer)), optimizer.param_groups[0]
     # A late start, a repeated round, a skip, and a clock that falls.
-    for schedule_round in (7, 8, 8, 15, 2, 0, 18):
+    for schedule_round in (7, 8, 8, 15, 2, 0, 18, 13, 14, 4, 6):
         schedule.set_round(schedule_round)
         assert (group["lr"], group["betas"]) == expected[schedule_round]
+
+
+def test_extension_does_not_replay_the_schedule_from_round_0():
+    replayed_rounds = []
+    optimizer = torch.optim.Adam([nn.Parameter(torch.ones(1))])
+    schedule = ClockSchedule(
+        lr_scheduler.LambdaLR(optimizer, lambda index: replayed_rounds.append(index) or 1.0)
+    )
+    schedule.set_round(5000)
+    replayed_rounds.clear()
+    for schedule_round in (4600, 4601, 4599):
+        schedule.set_round(schedule_round)
+    assert min(replayed_rounds) > 4000
 
 
 def test_scheduler_that_depends_on_the_loss_is_refused():

@@ -41,7 +41,7 @@ class MeshOptimizer:
         scheduler: Takes one step for each round of the cluster clock. Do not call its `step`.
 
     Attributes:
-        round: The position on the cluster clock.
+        round: The round of the schedule. It goes back when the job is extended.
         step_index: The number of steps of this worker, including those before a restart.
     """
 
