@@ -51,6 +51,27 @@ behind relays that still oscillates 350 rounds after a reset. Eight more were of
 (n - 1) / n. In the one that I traced, a worker was killed for good in the last rounds and kept its weight, which
 is right; the fuzzer's expectation does not cover that, so these seeds are not part of it.
 
+## What a review of the extension found
+
+The fuzzer's faults end long before the last round, so a second model wrote scenarios with faults between 80%
+and 150% of the run, and jobs of 1 to 40 rounds. All figures are simulated, with a constant step of 0.1.
+
+| Scenario | Before | Cause | Change |
+|---|---|---|---|
+| 20 workers, one disk lost at 99%, defence off | A weight off by 342%; 0.0% after | The others refused the lone extension. The worker waited for the clock without mixing, so every model converged to its own | It averages while it waits, and withdraws after two liveness timeouts |
+| 20 workers, one returns at 98% | Its weight was 0, and it was not named | The same refusal; it was live at the end | Workers adopt an extension while more than 5% have not converged. A worker that is absent when averaging starts stays missing |
+| A worker misses the whole extension | The online audit stayed incomplete | Its end position selected an earlier last snapshot | It takes the end position with the final model |
+| A partition in the last rounds | Final models differed by 0.03 to 0.17 | Each side converged alone. After the heal all rows said so, while failed links were not yet retried | No finish without the final model for five liveness timeouts |
+| Every log corrupt at 96%, 2 workers | A weight off by 3.6% | All ledgers restart from zero, but nobody starts a generation | A corrupt log extends the job |
+| 20 workers, a second lost disk | That worker's verdict stayed "failed" | Its empty heartbeat table confirmed only generation 0 as lost | The first admitted generation confirms the peer's claim |
+
+Adopting any extension in any phase is simpler, but a liar could then send it just after one honest worker has
+finished, which leaves that worker with another model. For the partition I first changed only the timeout of a
+worker without neighbors. That missed a side of two or more, whose workers do have neighbors.
+
+Two guesses were wrong: the consensus phase's pull budget is cleared by the next training round, and a forged
+notice cannot raise a durability finding, because relays verify its signature.
+
 ## Restarts counted as absences
 
 With rounds of 2 ms, a restart on a loaded machine misses 200 rounds and the 2 s liveness timeout, and caused

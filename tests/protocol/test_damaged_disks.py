@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from gradmesh.protocol.accounts import find_responsible_workers
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import ProtocolViolationError
 from gradmesh.protocol.tags import is_first_incarnation
@@ -274,3 +275,13 @@ def test_lower_first_incarnation_shows_a_lost_disk_until_the_worker_has_joined(h
     header.peer_incarnation = core._context.tagger.create_incarnation(0, nonce=0)
     core._control.receive_header(1, header, now=0, is_two_way=True)
     assert is_first_incarnation(core._context.state.incarnation) == has_joined
+
+
+def test_empty_disk_accounts_for_the_generation_that_it_could_not_confirm_at_first():
+    faults = DiskLoss(workers=(1,), start=0.1), DiskLoss(workers=(2,), start=0.5)
+    cluster = Cluster(create_scenario(*faults, topology=create_topology([20])))
+    cluster.run_until(0.6)
+    incidents = cluster.read_states()[2].ledger.accounts.incidents
+    # Otherwise the worker would report the remainder of generation 1 as a failed audit.
+    assert find_responsible_workers(incidents, 1) == (2,)
+    assert cluster.get_resets() == [("lost_disk", 1), ("lost_disk", 2)]

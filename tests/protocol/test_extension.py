@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from gradmesh.protocol.actions import Send
 from gradmesh.protocol.core import WorkerCore
-from gradmesh.testing.faults import DiskLoss, Kill, Partition
+from gradmesh.protocol.settings import InfluenceConfig
+from gradmesh.testing.faults import DiskCorruption, DiskLoss, Kill, Partition
 from gradmesh.testing.quadratic import create_topology
 from tests.protocol.cluster import (
     SHORT_GENERATIONS,
@@ -75,6 +76,61 @@ def test_liar_extends_the_job_by_at_most_twice_the_settling_rounds():
     cluster = run_cluster(core_types={0: ExtensionLiar}, topology=create_topology([20]))
     assert get_extensions(cluster) == {2 * SETTLING_ROUNDS}
     assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+
+
+def test_job_is_extended_if_every_log_is_corrupt():
+    corruption = DiskCorruption(workers=(0, 1, 2), start=0.95)
+    cluster = run_cluster(corruption, topology=create_topology([3]))
+    assert cluster.get_resets() == [] and min(get_extensions(cluster)) > 0
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+
+
+def create_liar_tolerant_scenario(*faults):
+    """No pull limit hides a bias, and one worker is too few to be believed."""
+    settings = create_settings(200, influence=InfluenceConfig(enabled=False))
+    return create_scenario(*faults, settings=settings, topology=create_topology([20]))
+
+
+def test_worker_whose_extension_is_refused_does_not_bias_the_result():
+    cluster = Cluster(create_liar_tolerant_scenario(DiskLoss(workers=(1,), start=0.98)))
+    cluster.run()
+    assert cluster.count_events(1, "extension") and not cluster.count_events(0, "extension")
+    assert get_extensions(cluster) == {0}
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+    cluster.assert_promises()
+
+
+def test_minority_withdraws_an_extension_that_the_majority_ignores():
+    class ReleasedCore(WorkerCore):
+        """Like release 0.1.0, it knows no extension."""
+
+        def __init__(self, *arguments):
+            super().__init__(*arguments)
+            self._control.extender._extend_job = lambda *_: None
+
+    cluster = run_cluster(
+        DiskLoss(workers=(4,), start=0.6), core_types=dict.fromkeys(range(3), ReleasedCore)
+    )
+    assert cluster.queue.now < 2 * ROUNDS * cluster.scenario.timing.round_seconds
+    assert cluster.count_events(4, "extension") == 2 and get_extensions(cluster) == {0}
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
+
+
+@pytest.mark.parametrize("end", [0.96, 0.97, 0.98, 0.99])
+def test_worker_that_returns_at_the_end_has_its_weight_or_is_named(end):
+    cluster = Cluster(create_liar_tolerant_scenario(Kill(workers=(1,), start=0.2, end=end)))
+    cluster.run()
+    missing_workers = cluster.get_statuses()[0].missing_workers
+    counted_workers = [index for index in cluster.workers if index not in missing_workers]
+    assert missing_workers in ((), (1,))
+    assert measure_weight_error(cluster, counted_workers) < 3 * WEIGHT_TOLERANCE
+
+
+def test_worker_that_missed_the_extension_takes_part_in_the_last_snapshot():
+    cluster = run_cluster(LATE_FAULTS[0], Kill(workers=(2,), start=0.9, end=3))
+    cluster.queue.run_for(1)
+    assert len(get_extensions(cluster)) == 1
+    assert {status.audit.verdict for status in cluster.get_statuses().values()} == {"passed"}
 
 
 def test_rounds_without_any_majority_are_repeated():

@@ -123,3 +123,25 @@ def test_one_stopped_worker_stalls_no_other_for_more_than_one_round(fault_type):
     del start_times[0]
     for times in start_times.values():
         assert np.diff(times).max() < 2 * scenario.timing.round_seconds
+
+
+@pytest.mark.parametrize(
+    ("site_sizes", "faults"),
+    [
+        ([4], [Partition(workers=(3,), start=0.8, end=1.1)]),
+        (
+            [4],
+            [Partition(workers=(3,), start=0.85, end=1.02), Pause(workers=(3,), start=1, end=1.1)],
+        ),
+        ([4, 2], [Partition(workers=MINORITY, start=0.8, end=1.1)]),
+        ([4, 2], [Partition(workers=(index, index + 1), start=0.8, end=1.1) for index in (0, 2)]),
+    ],
+    ids=["one_worker", "paused", "minority", "no_majority"],
+)
+def test_workers_that_are_cut_off_in_the_last_rounds_end_with_the_same_model(site_sizes, faults):
+    # The job ends before the models agree, and before any of them is stale.
+    topology = create_topology(site_sizes)
+    cluster = run_cluster(*faults, settings=create_settings(40), topology=topology)
+    models = np.array(list(cluster.get_final_models().values()))
+    assert len(models) == len(cluster.workers)
+    assert np.ptp(models, axis=0).max() < cluster.scenario.settings.tracking.consensus_tolerance

@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from gradmesh.protocol.accounts import Incident, IncidentRecorded
 from gradmesh.protocol.clock import compute_snapshot_index
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.generations import is_reset_allowed
@@ -26,13 +27,19 @@ _ASSUMED_BACKOFF = 2
 
 
 class GenerationGate:
-    """Starts generations, and admits those that other workers started."""
+    """Starts generations, and admits those that other workers started.
+
+    Attributes:
+        unconfirmed_lost_generation: The generation of the peer that revealed this worker's lost
+            disk. An empty heartbeat table cannot confirm it, but the next admitted generation does.
+    """
 
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
         self.budget = ResetBudget(context)
         # The last generation that this worker could not judge, and its position at the time.
         self._first_offer = (0, 0)
+        self.unconfirmed_lost_generation = 0
         self._joined_at = -math.inf
         self._ended_at = math.inf
 
@@ -122,6 +129,10 @@ class GenerationGate:
         return position >= min(self._first_offer[1] + delay, context.end_position)
 
     def _join_generation(self, generation: Generation, now: float) -> None:
+        if lost_generation := min(self.unconfirmed_lost_generation, generation.number):
+            incident = Incident("lost_disk", lost_generation, self._context.index)
+            self._context.state.ledger.record(IncidentRecorded(incident))
+            self.unconfirmed_lost_generation = 0
         self._context.delivery.join_generation(generation)
         self._context.deferred_workers = set()
         self._context.update_exclusions()

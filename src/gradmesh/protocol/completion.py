@@ -16,6 +16,7 @@ import numpy as np
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.influence.guard import InfluenceGuard
+from gradmesh.protocol.links import LINK_RETRY_TIMEOUTS
 from gradmesh.protocol.mixing import measure_distance
 from gradmesh.protocol.settlement import find_unsettled_workers
 
@@ -28,6 +29,8 @@ _REQUIRED_SWEEP_COUNT = 2
 _EXIT_DELAY_TICKS = 4
 # Workers that may be lying are awaited for this many liveness timeouts.
 _GRACE_TIMEOUTS = 3
+# After a partition, a worker may pull only from its own side until it retries its failed links.
+_RECONNECTION_TIMEOUTS = LINK_RETRY_TIMEOUTS + 1
 
 
 class Completion:
@@ -39,7 +42,27 @@ class Completion:
         self._all_finished_at = math.inf
         self._unfinished_since: dict[int, float] = {}
         self._silent_peers: set[int] = set()
-        self.absent_workers: list[int] = []
+        self._absent_workers: set[int] = set()
+        self._omitted_workers: set[int] = set()
+        self._ticked_at = math.inf
+        self._disconnected_at = -math.inf
+        self.restart(now)
+
+    def handle_tick(self, absent_workers: set[int], now: float) -> None:
+        """Take note of `absent_workers`, and of a pause or a partition of this worker."""
+        context = self._context
+        was_paused = now - self._ticked_at > context.limits.liveness_seconds
+        if was_paused or not context.get_view(now).has_majority:
+            self._disconnected_at = now
+        self._ticked_at, self._absent_workers = now, absent_workers
+        if context.phase > Phase.TRAINING:
+            self._omitted_workers |= absent_workers
+
+    def start_averaging(self, now: float) -> None:
+        """A worker that is absent now has no weight. It is named as missing even if it returns."""
+        context, positions = self._context, self._context.heartbeats.rows["position"]
+        min_position = context.end_position - context.settings.generations.absence_rounds
+        self._omitted_workers = {i for i in self._absent_workers if positions[i] < min_position}
         self.restart(now)
 
     def restart(self, now: float) -> None:
@@ -91,7 +114,9 @@ class Completion:
         ledger = self._context.state.ledger
         if not self._context.get_view(now).has_majority:
             return False
-        if ledger.find_incident(ledger.generation.number):
+        reconnection_seconds = _RECONNECTION_TIMEOUTS * self._context.limits.liveness_seconds
+        is_reconnecting = now - self._disconnected_at < reconnection_seconds
+        if is_reconnecting or ledger.find_incident(ledger.generation.number):
             return False
         is_confirmed = self._confirming_sweep_count >= _REQUIRED_SWEEP_COUNT
         if self._sweep_count >= _MAX_SWEEP_COUNT:
@@ -108,8 +133,10 @@ class Completion:
         unfinished = table.member_indexes[
             table.take(table.member_indexes)["phase"] < Phase.FINISHED
         ]
-        live = set(self._context.get_view(now).live_indexes.tolist()) - set(self.absent_workers)
-        return tuple(i for i in unfinished.tolist() if i not in live and i != self._context.index)
+        live = set(self._context.get_view(now).live_indexes.tolist())
+        missing = (set(unfinished.tolist()) - live) | self._omitted_workers
+        missing.discard(self._context.index)
+        return tuple(i for i in table.member_indexes.tolist() if i in missing)
 
     def can_exit(self, now: float) -> bool:
         """Return whether no member can still need the result from this finished worker."""
@@ -145,7 +172,7 @@ class Completion:
     def _have_others_converged(self, now: float) -> bool:
         context = self._context
         has_converged = context.heartbeats.rows["phase"] >= Phase.CONVERGED
-        has_converged[[context.index, *self.absent_workers]] = True
+        has_converged[[context.index, *self._absent_workers]] = True
         unconverged_count = np.count_nonzero(~has_converged[context.get_view(now).live_indexes])
         if unconverged_count > context.limits.tolerated_count:
             return False

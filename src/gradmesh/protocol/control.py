@@ -168,3 +168,4 @@ class ControlPlane:
     ) -> None:
         generation = self._context.find_confirmed_value("generation", header.generation.number, now)
         self._context.replace_incarnation(known_incarnation, generation, cause)
+        self.generation_gate.unconfirmed_lost_generation = header.generation.number

@@ -171,7 +171,7 @@ class WorkerCore:
         """Return the next round's local steps, or None if the worker must not start one now."""
         if self._context.phase != Phase.TRAINING or not self._is_idle:
             return None
-        task = self._rounds.start(now)
+        task = None if self._control.extender.is_waiting else self._rounds.start(now)
         if task:
             self._poll_deadline = self._commit_deadline = math.inf
             self._round_started_at = now
@@ -235,7 +235,7 @@ class WorkerCore:
                 context.heartbeats, view.clock, context.limits, now
             )
             limit = context.settings.generations.absence_rounds
-            self._completion.absent_workers = [i for i, a in absences.items() if a.rounds > limit]
+            self._completion.handle_tick({i for i, a in absences.items() if a.rounds > limit}, now)
             generations = propose_generations(
                 context.settings, state, absences, self._joined_position
             )
@@ -266,10 +266,13 @@ class WorkerCore:
             # This side of a partition ran ahead. It trains on at the majority's position.
             set_position(context, view.clock + lead_rounds)
         self._control.extender.extend_if_disturbed(now)
+        self._control.extender.withdraw_if_refused(now)
         if view.clock >= context.end_position:
             set_position(context, view.clock)
         if progress.position < context.end_position:
             context.phase = Phase.TRAINING
+            if self._control.extender.is_waiting:
+                self._average_pulled_models(now)
         else:
             self._advance_averaging(now)
 
@@ -281,10 +284,8 @@ class WorkerCore:
     def _advance_averaging(self, now: float) -> None:
         context, completion = self._context, self._completion
         if context.phase == Phase.TRAINING:
-            completion.restart(now)
-        if context.mixer.pulled_models and not self._has_uncommitted_round:
-            completion.run_averaging_round(self._guard, now)
-            self._has_uncommitted_round = True
+            completion.start_averaging(now)
+        self._average_pulled_models(now)
         is_stale = is_model_stale(context, context.get_view(now))
         if completion.can_finish(now) and not is_stale:
             self._finish_job(now)
@@ -292,12 +293,18 @@ class WorkerCore:
             has_converged = completion.has_converged(now) and not is_stale
             context.phase = Phase.CONVERGED if has_converged else Phase.AVERAGING
 
+    def _average_pulled_models(self, now: float) -> None:
+        if self._context.mixer.pulled_models and not self._has_uncommitted_round:
+            self._completion.run_averaging_round(self._guard, now)
+            self._has_uncommitted_round = True
+
     def _adopt_model(self, now: float) -> None:
         model_round = self._context.state.progress.model_round
         if adopted := self._control.replacements.adopt_models(now):
             self._control.extender.note_missed_rounds(adopted.model_round - model_round)
             self._completion.restart(now)
             if adopted.is_final:
+                self._control.extender.adopt_final_extension()
                 self._finish_job(now)
 
     def _finish_job(self, now: float) -> None:

@@ -9,6 +9,8 @@ from gradmesh.protocol.routing import Router
 
 # A link with this many unanswered requests gets only one request a tick.
 _MAX_UNANSWERED_REQUESTS = 3
+# A failed link to a live peer is usable again after this many liveness timeouts.
+LINK_RETRY_TIMEOUTS = 4
 
 
 @dataclass(slots=True)
@@ -120,4 +122,5 @@ class Neighborhood:
         if heard_at == -math.inf:
             return now - link.failed_at > timeout
         has_restarted = link.failed_start_nonce != self._table.rows["start_nonce"][peer]
-        return now - heard_at < timeout and (has_restarted or now - link.failed_at > 4 * timeout)
+        is_retry_due = now - link.failed_at > LINK_RETRY_TIMEOUTS * timeout
+        return now - heard_at < timeout and (has_restarted or is_retry_due)
