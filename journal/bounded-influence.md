@@ -143,8 +143,11 @@ An outflow at its limit cannot turn, so the first shares after the reset decide 
 worst ones, because the attacker's own model then overfits its shard. That is why the slow fill helps.
 
 At 100 workers the result is +1.0% for both models (undefended +16.6% and +20.1%). The predicted rate is
-then 0.017 instead of 0.021, so the throttle passes less than it should there; the cause was not found. Three
-times scaling stays under the limit and costs +2.0%.
+then 0.017 instead of 0.021. It was right until three of the five attackers lost their throttle too, probably
+because they push their refused mass to each other. Three times scaling stays under the limit and costs +2.0%.
+
+On real processes the throttle became a full quarantine in 3 of 5 runs. An incomplete term counts pending shares
+as outflow, and a throttled worker's are large. Only its complete terms are judged now (0 of 8 runs).
 
 Data that was not used for tuning, one seed, measured after the third row above:
 
@@ -174,8 +177,9 @@ no quarantine. A logged run of 100 to 300 workers showed three causes:
   against the decoy: +8.6% and +16.3% on two placements became +13.6% and +27.5%.
 
 Above 128 workers the audit period grows, and at 900 the scale of round 10 was in force until round 330, while
-honest gradients grow 2 to 5 times. There are now snapshots at rounds 50, 130 and 290 too, and the `limited`
-alarms of the fault-free run at 900 workers were 0.
+honest gradients grow 2 to 5 times. There are now snapshots at rounds 50, 130 and 290 too, and the
+fault-free run at 900 workers cost +0.01% and raised no `limited` alarm. After the three changes above, a second
+such run logged no excess, accusation or reset.
 
 ## The null space
 
@@ -200,6 +204,12 @@ For the decoy, a leave-one-out Mahalanobis norm on recorded gradients admitted 0
 unit of score, against 0.63 now, which would about halve the loss. It was not built: colluders inflate the
 covariance, and an attacker that knows of it moves to the null space.
 
+## CPU time
+
+The scores moved to C, the set of overdue workers is computed every 8 rounds instead of for each push, and the
+private projection was added. With other changes to the round in between, `benchmarks/attacks_cost.py` went
+from +28% to +11% for logistic regression (2.18, 2.25 and 2.26 ms off; 2.72, 2.50 and 2.39 ms on; a loaded machine).
+
 ## What else was tried
 
 - A decoy component along a direction in which honest gradients vary hides the rest of a bias from the
@@ -220,4 +230,5 @@ covariance, and an attacker that knows of it moves to the null space.
   workers with clipped pulls, or a cap on its growth.
 - A slow bias in the null space of the public projection (+121%), and the decoy (+14% to +28%).
 - The ways in which a forger can still hide, which [audit-evidence.md](audit-evidence.md) lists.
-- A hotspot that attacks just under its limit, which is about twice its honest outflow.
+- A hotspot that attacks just under its limit, which is about twice its honest outflow: +4.2% along the label
+  direction, and +69% with the decoy.
