@@ -139,7 +139,8 @@ class Exchange:
         # Gossip needs a request for each slot in each tick, and rounds may have sent that many.
         expected_count = self._request_count_at_tick + len(neighborhood.neighbors)
         for peer in sorted(peers, key=lambda peer: (links[peer].requested_at, peer)):
-            has_reason = is_pull or links[peer].is_congested or self._request_count < expected_count
+            is_in_rotation = peer in neighborhood.neighbors and not links[peer].is_congested
+            has_reason = is_pull or not is_in_rotation or self._request_count < expected_count
             idle_ticks = _MIN_IDLE_TICKS if has_reason else _MAX_IDLE_TICKS
             if now - links[peer].requested_at >= idle_ticks * tick_seconds:
                 self._send_request(peer, now, is_pull=is_pull and self._can_pull(peer, now))
