@@ -69,6 +69,13 @@ Adopting any extension in any phase is simpler, but a liar could then send it ju
 finished, which leaves that worker with another model. For the partition I first changed only the timeout of a
 worker without neighbors. That missed a side of two or more, whose workers do have neighbors.
 
+I first withdrew an extension only if most workers refused it. With 8 of 22 workers that ignore extensions, as
+release 0.1.0 does, the others ran on, reset them as absent, and withdrew 260 rounds late: a weight was off by 224%.
+Now any honest refusal stops the extension at once.
+
+With 264 workers in six sites, a tenth of them slow, the clock was at most 17 rounds ahead of the recent model round,
+and it goes back only beyond 66.
+
 Two guesses were wrong: the consensus phase's pull budget is cleared by the next training round, and a forged
 notice cannot raise a durability finding, because relays verify its signature.
 

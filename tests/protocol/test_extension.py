@@ -100,7 +100,8 @@ def test_worker_whose_extension_is_refused_does_not_bias_the_result():
     cluster.assert_promises()
 
 
-def test_minority_withdraws_an_extension_that_the_majority_ignores():
+@pytest.mark.parametrize("released_count", [1, 3])
+def test_extension_that_other_workers_ignore_is_withdrawn(released_count):
     class ReleasedCore(WorkerCore):
         """Like release 0.1.0, it knows no extension."""
 
@@ -108,11 +109,11 @@ def test_minority_withdraws_an_extension_that_the_majority_ignores():
             super().__init__(*arguments)
             self._control.extender._extend_job = lambda *_: None
 
-    cluster = run_cluster(
-        DiskLoss(workers=(4,), start=0.6), core_types=dict.fromkeys(range(3), ReleasedCore)
-    )
+    core_types = dict.fromkeys(range(released_count), ReleasedCore)
+    cluster = run_cluster(DiskLoss(workers=(4,), start=0.6), core_types=core_types)
     assert cluster.queue.now < 2 * ROUNDS * cluster.scenario.timing.round_seconds
-    assert cluster.count_events(4, "extension") == 2 and get_extensions(cluster) == {0}
+    assert cluster.count_events(4, "extension") == 2
+    assert {status.missing_workers for status in cluster.get_statuses().values()} == {()}
     assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
 
 

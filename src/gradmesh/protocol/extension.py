@@ -12,14 +12,13 @@ import numpy as np
 
 from gradmesh.protocol.context import WorkerContext
 from gradmesh.protocol.generations import is_repeated_cause
-from gradmesh.protocol.gossip import Indexes
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Generation
 from gradmesh.protocol.settings import ProtocolSettings
 
 # The total extension is at most this many times the settling rounds.
 _MAX_SETTLING_PERIODS = 2
-# An extension that most workers have not adopted after this many liveness timeouts is withdrawn.
+# An extension that others have not adopted after this many liveness timeouts is withdrawn.
 _ADOPTION_TIMEOUTS = 2
 
 
@@ -41,11 +40,11 @@ class JobExtender:
         # If every log is corrupt, all ledgers restart from zero and no worker starts a generation.
         self._has_corrupt_log = context.state.incarnation == 0 and context.state.progress.round > 0
         self._waiting_since = math.inf
-        self._withdrawal_clock = -1
+        self._has_withdrawn = False
 
     @property
     def is_waiting(self) -> bool:
-        """Whether most workers are averaging, because they have not adopted this extension.
+        """Whether an honest worker is averaging, because it has not adopted this extension.
 
         This worker must then average too. Otherwise all models would converge to its own.
         """
@@ -69,35 +68,36 @@ class JobExtender:
             self._is_disturbed |= not is_repeated_cause(context.settings, state, cause.worker)
         if self._is_disturbed and context.get_view(now).has_majority:
             self._is_disturbed = False
-            self._extend_job(self._compute_extension(context.get_view(now).clock), now)
+            self._extend_job(self._compute_extension(context.get_view(now).clock))
 
     def withdraw_if_refused(self, now: float) -> None:
-        """Update `is_waiting`, and return to the end position of the others after a timeout."""
+        """Update `is_waiting`, and end the training at the clock after a timeout."""
         context, view = self._context, self._context.get_view(now)
         waiting_since, self._waiting_since = min(self._waiting_since, now), math.inf
-        if not (view.has_majority and context.settings.rounds <= view.clock < context.end_position):
+        if self._has_withdrawn or not context.settings.rounds <= view.clock < context.end_position:
             return
-        phases = context.heartbeats.rows["phase"][view.live_indexes]
-        averaging_indexes = view.live_indexes[phases > Phase.TRAINING]
-        training_count = int(np.count_nonzero(phases == Phase.TRAINING))
-        if len(averaging_indexes) < max(1, training_count):
-            return
-        extension_rounds = self._read_extension(averaging_indexes)
-        if extension_rounds >= context.state.progress.extension_rounds:
+        rows = context.heartbeats.take(view.live_indexes)
+        has_refused = (rows["phase"] > Phase.TRAINING) & (rows["position"] < context.end_position)
+        if not view.has_majority or np.count_nonzero(has_refused) <= context.limits.tolerated_count:
             return
         is_overdue = now - waiting_since > _ADOPTION_TIMEOUTS * context.limits.liveness_seconds
         if is_overdue and context.verify_live_rows(now):
-            context.state.progress.extension_rounds = extension_rounds
-            self._withdrawal_clock = view.clock
-            context.log("extension", "withdrawn, because most workers are about to finish")
+            context.state.progress.extension_rounds = view.clock - context.settings.rounds
+            self._has_withdrawn = True
+            context.log("extension", "withdrawn, because other workers have not adopted it")
         else:
             self._waiting_since = waiting_since
 
     def adopt_final_extension(self) -> None:
         """Take the end position of the finished workers, which selects the last audit snapshot."""
-        finished_indexes = np.flatnonzero(self._context.heartbeats.rows["phase"] == Phase.FINISHED)
-        if len(finished_indexes):
-            self._context.state.progress.extension_rounds = self._read_extension(finished_indexes)
+        context, rows = self._context, self._context.heartbeats.rows
+        positions = np.sort(rows["position"][rows["phase"] == Phase.FINISHED])
+        if len(positions):
+            # Liars cannot raise the position at this rank.
+            rank = max(len(positions) // 2, context.limits.tolerated_count)
+            end_position = int(positions[max(0, len(positions) - 1 - rank)])
+            end_position = min(end_position, compute_max_end_position(context.settings))
+            context.state.progress.extension_rounds = max(0, end_position - context.settings.rounds)
 
     def receive_extension(self, extension_rounds: int, now: float) -> None:
         """Adopt a peer's extension, as far as a disturbance at this time could justify it."""
@@ -110,27 +110,18 @@ class JobExtender:
         unconverged_count = np.count_nonzero(phases < Phase.CONVERGED)
         if context.phase <= Phase.TRAINING or unconverged_count > context.limits.tolerated_count:
             limit = self._compute_extension(view.clock + context.limits.stale_rounds)
-            self._extend_job(min(extension_rounds, limit), now)
-
-    def _read_extension(self, indexes: Indexes) -> int:
-        """Return the extension of workers at their end position. Liars cannot raise it."""
-        positions = np.sort(self._context.heartbeats.rows["position"][indexes])
-        rank = max(len(positions) // 2, self._context.limits.tolerated_count)
-        end_position = int(positions[max(0, len(positions) - 1 - rank)])
-        extension_rounds = max(0, end_position - self._context.settings.rounds)
-        return min(extension_rounds, self._compute_extension(end_position))
+            self._extend_job(min(extension_rounds, limit))
 
     def _compute_extension(self, disturbed_position: int) -> int:
         settings = self._context.settings
         end_position = disturbed_position + compute_settling_rounds(settings)
         return min(end_position, compute_max_end_position(settings)) - settings.rounds
 
-    def _extend_job(self, extension_rounds: int, now: float) -> None:
+    def _extend_job(self, extension_rounds: int) -> None:
         context, progress = self._context, self._context.state.progress
         finished_count = np.count_nonzero(context.heartbeats.rows["phase"] == Phase.FINISHED)
         is_over = progress.is_finished or finished_count > context.limits.tolerated_count
-        is_refused = context.get_view(now).clock == self._withdrawal_clock
-        if is_over or is_refused or extension_rounds <= progress.extension_rounds:
+        if is_over or self._has_withdrawn or extension_rounds <= progress.extension_rounds:
             return
         if not progress.extension_rounds:
             context.log("extension", "adding rounds so that the tracker can mix before the end")
