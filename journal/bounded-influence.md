@@ -146,6 +146,10 @@ At 100 workers the result is +1.0% for both models (undefended +16.6% and +20.1%
 then 0.017 instead of 0.021. It was right until three of the five attackers lost their throttle too, probably
 because they push their refused mass to each other. Three times scaling stays under the limit and costs +2.0%.
 
+There is no result for the attack at 900 workers. One run, of the fourth row's code, was stopped after 60
+CPU-minutes and 17 GB; the fault-free run took 26 and 6. The extension of the job and every worker's copy of
+900 bulletins with 45 accusations each are the likely causes, but a stall was not ruled out.
+
 On real processes the throttle became a full quarantine in 3 of 5 runs. An incomplete term counts pending shares
 as outflow, and a throttled worker's are large. Only its complete terms are judged now (0 of 8 runs).
 
