@@ -229,3 +229,14 @@ def test_removed_member_leaves_a_remainder_in_its_generation_only():
     assert [f.message[-12:] for f in report.exemptions if f.rule == "conservation"] == [
         "generation 0"
     ]
+
+
+def test_backup_may_hold_a_write_that_the_next_start_did_not_recover(history):
+    events = history.events[0]
+    last_write = events[find_last_index(events, Write)]
+    unsynced_write = replace(last_write, digest=1, entries=[])
+    events += [unsynced_write, Start(last_write.digest), Start(unsynced_write.digest)]
+    assert find_violated_rules(history) == {"recovery"}
+    assert not find_violated_rules(history, damaged_disks=[0])
+    events.append(Start(2))
+    assert find_violated_rules(history, damaged_disks=[0]) == {"recovery"}

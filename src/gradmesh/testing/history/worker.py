@@ -36,6 +36,8 @@ class WorkerChecker:
         self._writes: list[tuple[Write, int]] = []
         self._head_index = -1
         self._unsynced: Write | None = None
+        # By digest, the unsynced writes that the next start did not recover. A backup may have one.
+        self._dropped_writes: dict[int | None, tuple[Write, int]] = {}
         self._highest_durable_round = 0
         self._published_round = 0
         # The highest round that was published before records were lost, until it is reached again.
@@ -65,12 +67,16 @@ class WorkerChecker:
         if self._unsynced and self._unsynced.digest == event.digest:
             self._report.counts["unsynced_records_recovered"] += 1
             self._make_durable(event)
+        elif self._unsynced:
+            self._dropped_writes[self._unsynced.digest] = (self._unsynced, self._head_index)
         self._unsynced, head = None, self._head
         if event.digest == (head.digest if head else None):
             return
         matches = (i for i, (write, _) in enumerate(self._writes) if write.digest == event.digest)
         head_index = max(matches, default=-1)
-        if head_index < 0 and event.digest is not None:
+        if head_index < 0 and event.digest in self._dropped_writes:
+            self._unsynced, head_index = self._dropped_writes.pop(event.digest)
+        if head_index < 0 and event.digest is not None and not self._unsynced:
             message = f"worker {self._index} recovered records that its history does not have"
             self._report.add_finding("recovery", message)
         else:
@@ -81,6 +87,8 @@ class WorkerChecker:
                 is_exempt=self._index in self._evidence.damaged_disks,
             )
         self._roll_back(head_index)
+        if self._unsynced:
+            self._make_durable(event)
 
     def _roll_back(self, head_index: int) -> None:
         self._evidence.lost_ledgers.add((self._index, self.ledger.incarnation))
