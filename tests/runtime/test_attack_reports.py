@@ -18,6 +18,7 @@ def test_train_exports_the_honest_result_and_names_the_attacker(workspace):
 
     assert report["result_worker"] == 1 and report["missing_workers"] == []
     assert [(w["index"], w["is_quarantined"]) for w in report["restricted_workers"]] == [(0, True)]
+    assert report["restricted_workers"][0]["effective_weight"] == 1
     attacker_weight, *weights = workspace.read_weights()
     assert 0.5 < attacker_weight * WORKER_COUNT < 1.5
     expected = (1 - attacker_weight) / (WORKER_COUNT - 1)

@@ -19,6 +19,11 @@ THROTTLE_REASON: Final = "excessive_outflow"
 LIMITED_WEIGHT = 0.9
 
 
+def get_quarantine_weight(reason: AccusationReason | None) -> float:
+    """Return the nominal effective weight of a worker that is quarantined for `reason`."""
+    return 1.0 if reason == THROTTLE_REASON else 0.0
+
+
 class MemberStatus(Struct, frozen=True):
     """One member, from the latest heartbeat that reached the reporting worker.
 

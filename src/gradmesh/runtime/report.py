@@ -13,7 +13,7 @@ from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol.mixing import measure_distance
 from gradmesh.protocol.state import WorkerState
-from gradmesh.protocol.status import LIMITED_WEIGHT, AccusationReason
+from gradmesh.protocol.status import LIMITED_WEIGHT, AccusationReason, get_quarantine_weight
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.model_selection import select_majority_worker
 from gradmesh.training.factory import create_trainer
@@ -119,7 +119,8 @@ def _find_restricted_workers(states: Mapping[int, WorkerState]) -> tuple[Restric
     for index, state in sorted(states.items()):
         snapshot = state.ledger.accounts.snapshot
         if 2 * len(votes[index]) > len(states):
-            workers.append(RestrictedWorker(index, 0.0, True, statistics.mode(votes[index])))
+            reason = statistics.mode(votes[index])
+            workers.append(RestrictedWorker(index, get_quarantine_weight(reason), True, reason))
         elif snapshot and (weight := snapshot.declaration.effective_weight) < LIMITED_WEIGHT:
             workers.append(RestrictedWorker(index, weight, False, None))
     return tuple(workers)

@@ -18,7 +18,13 @@ from msgspec import Struct
 
 from gradmesh.protocol.clock import compute_limits
 from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.status import AccusationReason, MemberStatus, WorkerStateName, WorkerStatus
+from gradmesh.protocol.status import (
+    AccusationReason,
+    MemberStatus,
+    WorkerStateName,
+    WorkerStatus,
+    get_quarantine_weight,
+)
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.states import read_progress
@@ -124,7 +130,8 @@ def _merge_restrictions(
         worker.quarantine_reason = statistics.mode(m.quarantine_reason for m in members)
         worker.effective_weight = statistics.median(m.effective_weight for m in members)
         if worker.quarantine_reason:
-            worker.state, worker.effective_weight = "quarantined", 0.0
+            worker.state = "quarantined"
+            worker.effective_weight = get_quarantine_weight(worker.quarantine_reason)
 
 
 def _add_local_processes(
