@@ -1,0 +1,37 @@
+import asyncio
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from gradmesh.runtime import queries
+from gradmesh.runtime.queries import Query, query_all_workers, query_workers
+
+KIT = SimpleNamespace(manifest=SimpleNamespace(create_hello=lambda: None), credentials=None)
+
+
+@pytest.fixture
+def asked_indexes(monkeypatch):
+    """Each worker answers with its index. Those from 600 on never do."""
+    indexes = []
+
+    async def answer_query(address, index, *_):
+        indexes.append(index)
+        await asyncio.sleep(index / 100_000 if index < 600 else 1e6)
+        return msgspec.msgpack.encode(index)
+
+    monkeypatch.setattr(queries, "query_worker", answer_query)
+    monkeypatch.setattr(queries, "Answer", int)
+    monkeypatch.setattr(queries, "_STRAGGLER_SECONDS", 1e6)
+    return indexes
+
+
+def test_query_of_a_large_cluster_does_not_wait_for_its_slowest_workers(asked_indexes):
+    result = query_workers(KIT, dict.fromkeys(range(1080)), Query())
+    assert asked_indexes == list(range(0, 1080, 120))
+    assert sorted(result.answers) == asked_indexes[:5]
+
+
+def test_query_of_all_workers_waits_for_each(asked_indexes):
+    result = query_all_workers(KIT, dict.fromkeys(range(0, 600, 6)), Query())
+    assert sorted(result.answers) == asked_indexes == list(range(0, 600, 6))
