@@ -111,8 +111,44 @@ five learning rates (commit `b158e01`):
 | Hubs that change every 60 rounds | 31, 88 | 3.6e-4 | 7.9e-5 |
 | Hubs that change every 12 rounds | 14, 18 | 5.6e-4 | 1.3e-4 |
 
-The lockstep calculation shows the cap, but the real core is far better than it predicts. A likely
-cause, not checked: workers are up to 20 rounds apart on the clock, so hubs take over gradually.
+The lockstep calculation shows the cap, but the real core was far better than it predicts. Traced
+`n_eff` from round 50 of 200, with half of all links to six hubs that change every 12 rounds:
+
+| The hubs change | 30 workers | 150 | 450 |
+|---|---|---|---|
+| At each worker's own round, one slot after another, as above | 11.9 | 34.2 | |
+| At each worker's own round, both slots together | 10.4 | 29.3 | |
+| At one instant for all workers | 9.6 | 13.8 | 28.7 |
+| **At one instant, without the influence limits** | 8.9 | 12.8 | 12.4 |
+
+So there were two causes, and a third that lowers the noise at every size:
+
+1. **A gradual takeover.** The 5th and the 95th percentile of the workers' rounds are 10, 12 and 21
+   apart, as long as a hub lasts. My explanation: the harm comes from a hub's last full steps before
+   everyone copies its model. If early workers push to it first, its push-sum weight has already
+   divided those steps by a number that grows with n. A network that reroutes on a timer does not wait
+   for anyone's round, so the baseline now switches on the simulator's clock.
+2. **The influence limits.** With hubs, receivers accepted 92%, 93% and 85% of the pushes. I did not
+   isolate which limit helps. The benchmark plots hubs with and without them.
+3. **Smoothing**, which the planned method ignores. The traces of the first row give 7.1 and 14.6 when
+   they are evaluated with a smoothing of 0.
+
+Making the hubs stronger did not help while the takeover was gradual. At 150 workers, all links to six
+hubs gave 34.6, all links to two hubs 37.1, and half of them to one hub 33.9 (the last two for 20 rounds).
+
+Excess loss with the timer, by learning rate, in the one run at full size:
+
+| Schedule | Workers | 0.1 | 0.2 | 0.3 | 0.45 | 0.7 |
+|---|---|---|---|---|---|---|
+| gradmesh routing | 100 | 3.0e-3 | 3.6e-4 | **2.6e-4** | 3.7e-4 | 5.0e-4 |
+| | 900 | 7.3e-3 | 1.1e-3 | 1.7e-4 | **3.7e-5** | 2.0e-4 |
+| Hubs | 100 | 3.3e-3 | **8.9e-4** | 1.0e-3 | 1.2e-3 | 1.4e-3 |
+| | 900 | 1.5e-2 | 4.2e-3 | 2.0e-3 | **9.2e-4** | 1.2e-3 |
+| Hubs with the influence limits | 100 | 4.7e-3 | **1.2e-3** | 1.3e-3 | 1.6e-3 | 1.8e-3 |
+| | 900 | 8.2e-3 | 1.9e-3 | 1.1e-3 | **6.9e-4** | 1.1e-3 |
+
+Every optimum is inside the range. At low rates 900 workers are worse than 100 under every schedule, so
+their effective step is smaller. I did not find out why.
 
 ## 1,000 processes
 
