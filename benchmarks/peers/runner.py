@@ -15,7 +15,7 @@ from msgspec import Struct
 from benchmarks.peers.network import Network
 from benchmarks.peers.processes import call_in_processes, kill_process, start_process
 from benchmarks.peers.systems import import_system
-from benchmarks.peers.trial import Trial, Worker
+from benchmarks.peers.trial import Trial, Worker, read_snapshot
 from benchmarks.peers.workloads import SITE_COUNT
 from gradmesh.storage.files import write_atomically
 
@@ -150,7 +150,7 @@ def _score_worker(trial: Trial, target: float, index: int) -> Score:
     torch.set_num_threads(trial.dataset.workload.cores_per_worker)
     score = Score(None, 0.0, math.inf)
     for seconds, path in reversed(trial.list_snapshots(index)):
-        parameters = np.load(path)
+        parameters = read_snapshot(path)
         is_finite = np.isfinite(parameters).all()
         loss = trial.dataset.compute_holdout_loss(parameters) if is_finite else math.inf
         if not score.last_seconds:

@@ -9,7 +9,9 @@ import numpy as np
 from msgspec import Struct
 
 from benchmarks.peers.workloads import SITE_COUNT, Dataset
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import FloatVector, view_bytes
+from gradmesh.chunks import Chunks, list_buffers
+from gradmesh.packing import pack_payload, unpack_payload
 
 SLOW_SPEED = 1 / 3
 _POLL_SECONDS = 0.002
@@ -84,7 +86,7 @@ class Trial:
         return index * SITE_COUNT // self.worker_count
 
     def list_snapshots(self, index: int) -> list[tuple[float, Path]]:
-        paths = self.snapshot_directory.glob(f"model-{index}-*.npy")
+        paths = self.snapshot_directory.glob(f"model-{index}-*.bin")
         return sorted((float(path.stem.rpartition("-")[2]), path) for path in paths)
 
 
@@ -129,6 +131,13 @@ class Worker:
         """Record the model for scoring after the run. The intervals grow geometrically."""
         seconds, directory = self.elapsed_seconds, self.trial.snapshot_directory
         self._next_snapshot_seconds = seconds * (1 + self.trial.dataset.workload.snapshot_spacing)
-        partial_path = directory / f"partial-{self.index}.npy"
-        np.save(partial_path, parameters)
-        os.replace(partial_path, directory / f"model-{self.index}-{seconds:.4f}.npy")
+        partial_path = directory / f"partial-{self.index}.bin"
+        # Eight dense copies of the large model would take fresh pages for most of an interval.
+        values = view_bytes(parameters.astype(np.float32, copy=False))
+        with partial_path.open("wb") as file:
+            file.writelines(list_buffers(pack_payload(Chunks([values]))))
+        os.replace(partial_path, directory / f"model-{self.index}-{seconds:.4f}.bin")
+
+
+def read_snapshot(path: Path) -> FloatVector:
+    return np.frombuffer(unpack_payload(path.read_bytes()), np.float32).copy()

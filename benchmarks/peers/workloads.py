@@ -58,7 +58,7 @@ WORKLOADS = {
         row_count=2_400_000,
         model=ModelConfig(factory=f"{__name__}:create_large_trainer"),
         tolerance=0.04,
-        first_snapshot_seconds=5.0,
+        first_snapshot_seconds=2.0,
         snapshot_spacing=0.1,
     ),
 }
