@@ -34,6 +34,10 @@ Both examples failed on compressed CSV, because both renamed the shard to `data`
 The guide had no installation step, and its upgrade step could neither stop nor await a worker that accepts no
 connection.
 
+## CUDA
+
+The CUDA tests have still not run. No GPU machine could be started in seven requests over 80 minutes.
+
 ## Files of a release
 
 `tests/compatibility/releases/` has an archive that 0.1.0 wrote: two killed runs, a stopped worker with its kits,

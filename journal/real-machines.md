@@ -48,3 +48,33 @@ What was not expected:
   rounds at this size, and each reset makes the last verdict stale.
 - The cut was shorter than the 16 s liveness timeout at this size, so it tested delivery and not the handling of
   an absent site.
+
+## A rolling upgrade (`0351972` to `ee552f1`)
+
+12 machines followed docs/deployment.md: an operator, and 22 workers in four sites, of which one accepts no
+connection. 22 is enough to turn the defence on, so that the releases judge each other. Two pairs of sites had a
+30 ms round trip. Disks were capped at 400 and then 120 operations a second, so that the 20,000 rounds outlasted
+the upgrade. The operator provisioned from statistics files, and every machine installed from wheels without an
+index. All certificates were renewed when ten workers had the new release.
+
+| | |
+|---|---|
+| One worker, from `stop` until `status` showed it training | Median 6.1 s; 2.7 to 16.6 s |
+| All 22, with the pause for the renewal | 215 s, during which the job went from round 13,640 to 17,007 |
+| `status` at the operator, 241 samples | No round fell. The median round rose between any two samples of the upgrade |
+| Certificates | 22 of 22 loaded without a restart |
+| Resets during the upgrade | None |
+| Offline audit | Exact; the 22 final models were within 2.0e-7 |
+| Held-out loss | 0.099167, as for central training |
+
+What was not expected:
+
+- Eight resets came before any worker was stopped, while `pip install` ran on all machines at once. It shared the
+  capped disks with the commits, and workers fell more than 200 rounds behind.
+- An upgraded worker, 2 s after its own restart, accused a worker that had just stopped of `withheld_statement`. One
+  accusation causes no quarantine.
+
+A rehearsal on loopback found a hang. Only 0.2.0 extends a job after a late disturbance. With half the workers on
+each release, the old ones waited for consensus at the last round, and the new ones waited for the clock. A refused
+extension is now withdrawn, and the same case finishes. Mixed releases also finished a job with 1.1M parameters.
+0.1.0 refuses a kit that 0.2.0 provisioned, because the manifest has a new setting.
