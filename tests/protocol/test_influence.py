@@ -5,6 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 
+from gradmesh.protocol.actions import Log
 from gradmesh.protocol.influence.scale import InfluenceScale
 from gradmesh.protocol.membership import Amendment
 from gradmesh.protocol.settings import InfluenceConfig, NetworkConfig, ProtocolSettings
@@ -133,6 +134,28 @@ def test_quarantine_survives_a_restart_of_all_workers():
     simulator = run_scenario(create_scenario(attack, restart, rounds=600))
     assert get_quarantine_reasons(simulator) == {ATTACKER: "false_statement"}
     assert abs(get_weights(simulator)[ATTACKER]) < 0.02
+
+
+@pytest.mark.parametrize("peer_rounds", [0, 100])
+def test_worker_without_a_term_is_accused_only_if_it_trains_on(monkeypatch, peer_rounds):
+    simulator = Simulator(create_scenario())
+    while simulator.progress < 0.6:
+        simulator.step()
+    core, now = simulator.workers[0].core, simulator.queue.now
+    context, monitor = core._context, core._guard._declarations
+    for table in (context.audit_table, context.heartbeats):
+        monkeypatch.setattr(table, "verify_rows", lambda *_: True)
+    context.audit_table.rows["snapshot_index"][ATTACKER] = 0
+    # This worker has just restarted, and catches up with the clock between the two checks.
+    context.state.progress.position -= 100
+    context.heartbeats.rows["position"][ATTACKER] -= peer_rounds
+    monitor.accuse_silent_workers(now)
+    context.state.progress.position += 100
+    context.heartbeats.rows["position"][ATTACKER] += peer_rounds
+    context.heartbeats.updated_at += 1
+    monitor.accuse_silent_workers(now + 1)
+    events = [action.event for action in context.actions if isinstance(action, Log)]
+    assert events.count("accusation") == bool(peer_rounds)
 
 
 def test_scaled_gradient_takes_over_without_the_defence():

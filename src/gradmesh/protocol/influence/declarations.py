@@ -102,22 +102,24 @@ class DeclarationMonitor:
         """Accuse the workers that train on without publishing terms."""
         context, position = self._context, self._context.state.progress.position
         due, live = self._find_due_snapshot(), context.get_view(now).live_indexes
-        heartbeats = context.heartbeats.take(live)
+        table = context.heartbeats
+        heartbeats = table.take(live)
         is_overdue = context.audit_table.rows["snapshot_index"][live] < (due.index if due else 0)
         is_overdue &= heartbeats["phase"] == Phase.TRAINING
         is_overdue &= heartbeats["position"] > position - context.limits.stale_rounds
         # Each start of a worker gets the whole time, so that a series of crashes does not add up.
-        nonces = heartbeats["start_nonce"][is_overdue].tolist()
+        nonces, positions = heartbeats["start_nonce"][is_overdue].tolist(), table.rows["position"]
         self._overdue_since = {
-            start: self._overdue_since.get(start, (position, now))
-            for start in zip(live[is_overdue].tolist(), nonces, strict=True)
+            (worker, nonce): self._overdue_since.get((worker, nonce), (positions[worker], now))
+            for worker, nonce in zip(live[is_overdue].tolist(), nonces, strict=True)
         }
+        # The rounds are those of the silent worker, because one that has stopped owes no term.
         for (worker, _), (start_position, start_time) in self._overdue_since.items():
             if (
-                position - start_position > _SILENCE_PERIODS * context.limits.audit_rounds
+                positions[worker] - start_position > _SILENCE_PERIODS * context.limits.audit_rounds
                 and now - start_time > context.limits.liveness_seconds
                 and context.audit_table.verify_rows(np.array([worker]), now)
-                and context.heartbeats.verify_rows(np.array([worker]), now)
+                and table.verify_rows(np.array([worker]), now)
             ):
                 self._quarantine.accuse(worker, "withheld_statement")
 
