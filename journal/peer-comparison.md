@@ -65,3 +65,33 @@ Runs of hours, with many faults, would favor a system that does not stall. This 
   groups that never formed. One run with 1.5 s, on an overloaded machine, left a worker without a
   usable model. This is probably the configuration, so it is no result.
 - Killing the benchmark left its process groups running. They now exit with their parent.
+
+## The large model, second pass
+
+`sparse-tables.md` has the changes. Every system got the two new settings, `momentum` and
+`table_rate_factor`. Convergence was first tuned in one process with a table of 30,011 rows (simulated):
+about 40 trials for gradmesh, 11 for DDP and 11 for local SGD. DDP needs about 60 steps, local SGD 256 to
+384, and gradmesh 40 rounds of 8. gradmesh's mean model is below the target after half of them, but its
+worst worker is then 10% to 90% above it, and arrives only when the learning rate is nearly zero.
+
+DDP had three handicaps at 50 ms: gloo's sparse all-reduce, a broadcast of the buffers in each step, and a
+second bucket. Removing the last two took a step from 0.43 to 0.30 s. Local SGD still averages the dense
+table, as PyTorch's does. One that sent only changed rows would be much faster over slow links.
+
+Real processes on the tuning seed, two trials at a time on 16 cores each of an otherwise idle machine:
+
+| System | Scenario | Batch, steps, period | Seconds to the target |
+| --- | --- | --- | --- |
+| DDP | loopback | 256, 60 to 80, 1 | 21.8 and 12.4 cold; at most 5.1 in three warm runs, one with fp16 |
+| Local SGD | loopback | 256, 256, 32 and 256, 320, 40 | +0.44% and 5.8, warm |
+| DDP | wan | 512, 44, 1 (with the last two handicaps) and 256, 70, 1 | 26.0 and 21.7, cold |
+| DDP, fp16 | wan | 512, 48, 1 | 12.9, cold |
+| Local SGD | wan | 256, 384, 64 | Not reached in 35 s |
+| DDP | faults | 512, 48, 1 and 256, 70, 1 and, with fp16, 256, 80, 1 | 21.3, 27.5 and 25.0, cold |
+| Local SGD | faults | 256, 384, 48 | 21.3, cold |
+| gradmesh | all three | 256, 256 to 384, 8 or 16 | Not reached in 28 s in seven cold trials: +0.3% to +75% |
+
+A trial was cold if it followed a pause, and warm if it followed another trial. The virtual machine returns
+free pages to its host after 2 s, which probably explains the factor of 4: each page that a worker touches
+first must be mapped again. That costs gradmesh most, with 2.5 GiB a worker. Dense snapshots added 1.3 GB
+of fresh pages at each interval for every system, and are now packed. I first blamed DDP's second thread.

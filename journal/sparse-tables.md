@@ -72,8 +72,30 @@ Momentum matters for the same reason: 0.9 is a lag of ten rounds. An epsilon of 
 and removing the correction from the second moment 0.1. The factor is not a default, because it would
 change running jobs at an upgrade, and a pretrained table may not tolerate it.
 
+On real processes (3 workers, 40 rounds, chosen step counts, one run each), the example's held-out loss
+was 0.0935 with a factor of 1 and 0.0899 with 16. Compressed pulls and commits then cost 0.18%: 0.09044
+against 0.09028 with `--exact`, at 50 steps a round.
+
+## Together
+
+The example on 3 workers, 13 rounds, old and new alternately, at a load average of 29 to 43:
+
+| | Sent, MB | Written, MB | Pause, s | Exchange, s | CPU outside the solver, s |
+|---|---|---|---|---|---|
+| Old, loopback, two runs | 81, 74 | 217, 217 | 0.47, 0.40 | 1.41, 1.17 | 1.42, 1.08 |
+| New | 13.5, 13.7 | 35, 33 | 0.21, 0.18 | 0.50, 0.50 | 0.49, 0.36 |
+| Old, 1 Gbit/s, 11 rounds | 76 | 155 | 0.22 | 1.46 | 0.85 |
+| New | 13.0 | 19 | 0.16 | 0.55 | 0.32 |
+
+With dense data the CPU time fell by 7% to 25%, in three pairs. The measured exchange was longer in all three
+(0.92, 1.09 and 1.24 s against 0.70, 0.75 and 1.11). The cause is unknown: the new version also had other
+changes to the protocol, and the measure restarts at each round's end, so it is too low for a late pull.
+
 ## Wrong guesses
 
+- A larger pool looked free, because its blocks would be allocated again anyway. With a limit for each
+  size, the blocks of packed payloads and of gathered rows added up, and the peak rose from 2.49 to
+  2.92 GiB. One limit for all sizes, and one for the copies of packing, gave 2.56.
 - I expected skipped blocks to make the kernels several times faster. With prefetching they run at the
   speed of memory, about 7 ms for each 160 MB on the loaded machine, and a skipped block is still read.
   Fusing passes would save one read of the gradient and one of the model, about 15 ms, and was not built.
