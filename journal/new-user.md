@@ -36,7 +36,7 @@ connection.
 
 ## CUDA
 
-The CUDA tests have still not run. No GPU machine could be started in seven requests over 80 minutes.
+The CUDA tests have still not run. No GPU machine could be started, in repeated requests over 80 minutes.
 
 ## Files of a release
 
