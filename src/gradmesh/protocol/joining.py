@@ -128,7 +128,7 @@ class JoinGate:
         if len(context.membership.members) == 1:
             return 0
         lead_rounds = context.limits.lead_rounds
-        position = self._find_highest_value("position", now)
+        position = max(self._find_highest_value("position", now), context.state.progress.position)
         if self._has_lost_disk:
             position = max(position, context.heartbeats.known_round)
         # A peer with a corrupt log keeps its round, but not its position. Rounds get no margin,
