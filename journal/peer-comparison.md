@@ -95,3 +95,10 @@ A trial was cold if it followed a pause, and warm if it followed another trial. 
 free pages to its host after 2 s, which probably explains the factor of 4: each page that a worker touches
 first must be mapped again. That costs gradmesh most, with 2.5 GiB a worker. Dense snapshots added 1.3 GB
 of fresh pages at each interval for every system, and are now packed. I first blamed DDP's second thread.
+
+The reporting trials followed each other without a pause, after 51 GB had been touched, and had packed
+snapshots. gradmesh still finished none of its seven trials in 30 s, so cold pages are not the whole cause,
+and **the cause is not isolated**. A round of 8 steps should take about 0.3 s, and 40 of them 12 s. The
+candidates are memory bandwidth, since eight workers each move about 5 GB a round, and the pages that the
+pool releases at each checkpoint. No profile of eight 40M workers was taken, and that is the next step.
+gradmesh's settings come from the simulator alone, because no real tuning trial reached the target.

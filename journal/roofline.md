@@ -57,6 +57,22 @@ because a result is checked before it changes anything and the defence measures 
 TLS goes through Python once for each 16 KiB record, on the thread that also runs the kernels.
 Splitting the kernels over cores, or fusing the checks into the next pass, are the untried steps.
 
+### On an idle machine, after `sparse-tables.md`
+
+Three workers, 11 rounds, one run each, with the dense job and the example at the same time. The influence
+limits are inactive below 20 workers, here and in the table above.
+
+| | Dense, loopback | Dense, 1 Gbit/s | Example, loopback | Example, 1 Gbit/s |
+|---|---|---|---|---|
+| Sent, MB | 82.5 | 82.5 | 13.8 | 13.3 |
+| Pause, s | 0.33 | 0.39 | 0.24 | 0.28 |
+| Exchange, s | 0.73 | 1.29 | 0.40 | 0.66 |
+| Over the dense roofline | **2.0** | **1.56** | 1.1 | 0.8 |
+| Over DDP's all-reduce, measured at 2.27 s | | **0.57** | | 0.29 |
+
+With its own bytes the example's loopback roofline is about 160 ms, so it is at 2.5 times that. The pause is
+the gap in every column: its kernels take about 0.13 s by themselves.
+
 ## One round at 10k parameters
 
 A sync takes 0.25 ms, TLS and system calls for 50 KB each way about 0.15 ms, and the kernels 0.04 ms:

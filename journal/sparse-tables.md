@@ -87,9 +87,10 @@ The example on 3 workers, 13 rounds, old and new alternately, at a load average 
 | Old, 1 Gbit/s, 11 rounds | 76 | 155 | 0.22 | 1.46 | 0.85 |
 | New | 13.0 | 19 | 0.16 | 0.55 | 0.32 |
 
-With dense data the CPU time fell by 7% to 25%, in three pairs. The measured exchange was longer in all three
-(0.92, 1.09 and 1.24 s against 0.70, 0.75 and 1.11). The cause is unknown: the new version also had other
-changes to the protocol, and the measure restarts at each round's end, so it is too low for a late pull.
+Dense data gains nothing measurable. In three short pairs the exchange was longer (0.92, 1.09 and 1.24 s
+against 0.70, 0.75 and 1.11), but that measure restarts at each round's end, so it is too low for a late
+pull. In three pairs of 30 longer rounds it took 0.89, 0.92 and 1.03 s against 1.01, 0.87 and 0.99, with 0.81
+to 0.90 s of CPU against 0.78 to 0.89. The faster kernels do not show in the whole round.
 
 ## Wrong guesses
 
