@@ -17,7 +17,7 @@ SEEDS += [10269]
 # Only an added member keeps its disk.
 SEEDS += [11170, 11512]
 # Several disks are damaged at once.
-SEEDS += [2564, 3615, 7646, 7682, 8436, 3_000_152, 3_000_248, 3_000_508]
+SEEDS += [2564, 3615, 5587, 7646, 7682, 8436, 3_000_152, 3_000_248, 3_000_508]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -1,8 +1,9 @@
 """Decides, at the instant at which a published round falls, whether an assumption was broken.
 
 Section 3 of docs/guarantees.md states the assumptions. A witness is another member whose disk is
-within `lead_rounds` of the lost round. The decision rests on the simulator's disks and faults, not
-on what the damaged worker believes.
+within `lead_rounds` of the lost round, both when the damaged worker starts and at the fall. A peer
+that lost its disk too, and then learns of the round from a delayed message, is none. The decision
+rests on the simulator's disks and faults, not on what the damaged worker believes.
 """
 
 import itertools
@@ -34,6 +35,7 @@ class WitnessMonitor(History):
         self._published_rounds: dict[int, int] = {}
         self._started_at: dict[int, float] = {}
         self._empty_starts: set[int] = set()
+        self._progress_at_start: dict[int, dict[int, Progress]] = {}
         # The amendments in the commit with which each worker joined.
         self._amendment_counts: dict[int, int] = {}
         # They are no witnesses, even if they have trained up to a lost round again.
@@ -51,6 +53,8 @@ class WitnessMonitor(History):
             if isinstance(event, Start):
                 self._started_at[index] = self._running_since[index] = self.simulator.queue.now
                 self._empty_starts.discard(index)
+                states = self.simulator.read_states() if index in self._published_rounds else {}
+                self._progress_at_start[index] = {i: state.progress for i, state in states.items()}
                 if event.digest is None:
                     self._empty_starts.add(index)
             elif isinstance(event, Sync) and self.simulator.workers[index].phase < Phase.TRAINING:
@@ -98,10 +102,12 @@ class WitnessMonitor(History):
         states = simulator.read_states()
         members = scenario.create_membership(self._amendment_counts[index]).members
         limits = compute_limits(scenario.settings, len(members))
+        earlier = self._progress_at_start[index]
         witnesses = {
             peer
-            for peer in states.keys() & members.keys() - self._fallen_workers
+            for peer in states.keys() & earlier.keys() & members.keys() - self._fallen_workers
             if self._is_witness(states[peer].progress, index, lost_round, limits.lead_rounds)
+            and self._is_witness(earlier[peer], index, lost_round, limits.lead_rounds)
         }
         if len(witnesses) <= limits.tolerated_count:
             return None
