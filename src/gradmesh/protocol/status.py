@@ -15,8 +15,9 @@ AccusationReason = Literal[
 FindingKind = Literal["early_push", "early_receipt", "early_round", "lost_commits"]
 # A worker that is quarantined for this reason keeps the outflow that an honest one would have.
 THROTTLE_REASON: Final = "excessive_outflow"
-# A worker is reported as limited if its effective weight is below this.
-LIMITED_WEIGHT = 0.9
+# A worker is reported as limited if its effective weight is below this. A hotspot with a weight of
+# 0.9 has lowered the predicted fraud rate by 7%.
+LIMITED_WEIGHT = 0.96
 
 
 def get_quarantine_weight(reason: AccusationReason | None) -> float:
