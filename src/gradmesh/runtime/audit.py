@@ -1,6 +1,8 @@
 """`gradmesh audit`: the workers' online verdict, or the offline audit of a stopped run."""
 
 import time
+from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -36,15 +38,16 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
         result = cluster.query_members()
         if not result.answers and cluster.run is None:
             raise create_unreachable_error(result)
-        verdicts = [answer.status.audit for answer in result.answers]
+        answers = _exclude_quarantined_workers(result.answers)
+        verdicts = [answer.status.audit for answer in answers]
         no_verdict = AuditVerdict(missing_workers=tuple(cluster.membership.members))
         verdict = max(verdicts, key=_rank_verdict, default=no_verdict)
         # A verdict is also incomplete for a moment while the terms of live workers are spreading.
         is_waiting = verdict.verdict == "incomplete" and not (
-            verdict.snapshot_index and all(map(_has_unreachable_member, result.answers))
+            verdict.snapshot_index and all(map(_has_unreachable_member, answers))
         )
         if not is_waiting or time.monotonic() >= deadline:
-            findings = tuple(f for answer in result.answers for f in answer.status.findings)
+            findings = tuple(f for answer in answers for f in answer.status.findings)
             return convert_verdict(verdict, _find_dead_workers(cluster), findings)
         time.sleep(_POLL_SECONDS)
 
@@ -63,6 +66,16 @@ def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
     if not is_stopped() or (start_counts != run.process_table.rows["start_count"]).any():
         return None
     return audit_states(states, member_indexes)
+
+
+def _exclude_quarantined_workers(answers: Sequence[Answer]) -> list[Answer]:
+    """Drop the answer of each worker that most of `answers` report as quarantined.
+
+    The worst verdict is reported, so such a worker could otherwise fail every audit.
+    """
+    members = (member for answer in answers for member in answer.status.members)
+    votes = Counter(member.index for member in members if member.quarantine_reason)
+    return [answer for answer in answers if 2 * votes[answer.status.index] <= len(answers)]
 
 
 def _has_unreachable_member(answer: Answer) -> bool:
