@@ -14,7 +14,7 @@ from gradmesh.testing.faults import FaultPlan, Kill, MessageFaults, Partition
 from gradmesh.testing.quadratic import create_topology
 from gradmesh.testing.random_scenarios import create_random_scenario
 from gradmesh.testing.simulator import SimulationError, Simulator
-from tests.protocol.cluster import create_scenario
+from tests.protocol.cluster import Cluster, create_scenario, create_settings
 
 MEMBERS = create_topology([2, 2])[1]
 
@@ -97,3 +97,15 @@ def test_fault_that_ends_before_its_start_is_refused():
     text = '[[faults]]\nkind = "pause"\nworkers = [0]\nstart = 0.5\nend = 0.4'
     with pytest.raises(msgspec.ValidationError, match="is less than start"):
         msgspec.toml.decode(text, type=FaultPlan)
+
+
+def test_run_settles_a_push_that_is_pending_when_the_last_worker_finishes():
+    broken_link = Partition(workers=(0,), peers=(1,), start=0.9)
+    cluster = Cluster(
+        create_scenario(broken_link, settings=create_settings(60), topology=create_topology([3]))
+    )
+    cluster.run_until_finished()
+    with pytest.raises(AssertionError, match="never settled"):
+        cluster.assert_promises()
+    cluster.run()
+    cluster.assert_promises()

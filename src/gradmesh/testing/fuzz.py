@@ -67,7 +67,7 @@ def run_weight_test(scenario: Scenario) -> Outcome:
         if 0 <= simulator.progress < damage_start and rng.random() < _AUDIT_PROBABILITY:
             outcome.violations += simulator.audit().violations
 
-    simulator.run(act_as_client)
+    simulator.run_until_finished(act_as_client)
     # Pushes on a link that is broken for good take a few timeouts to resolve.
     simulator.queue.run_for(5 * scenario.settings.network.liveness_timeout_seconds)
     members = simulator.membership.members

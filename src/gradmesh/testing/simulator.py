@@ -64,8 +64,30 @@ class Simulator:
             worker in finished or not self._can_reach_result(worker, finished) for worker in workers
         )
 
+    @property
+    def is_settled(self) -> bool:
+        """Whether no push and no reset is pending among the finished workers that run."""
+        cores = {
+            index: worker.core
+            for index, worker in self.workers.items()
+            if worker.core and worker.phase == Phase.FINISHED and not worker.is_paused
+        }
+        if any(core.find_unsettled_workers() & cores.keys() for core in cores.values()):
+            return False
+        # A settlement reaches the sender's disk only with its next commit.
+        states = filter(None, map(self.read_state, cores))
+        links = (link for state in states for link in state.ledger.accounts.outbound.items())
+        return not any(link.pending and peer in cores for peer, link in links)
+
     def run(self, after_step: Callable[[], None] = lambda: None) -> None:
-        """Run until the job has finished. `after_step` is called about once a round."""
+        """Run until `train` would stop the workers: finished, and settled or timed out."""
+        self.run_until_finished(after_step)
+        deadline = self.queue.now + self.scenario.settings.network.linger_seconds
+        while not self.is_settled and self.queue.now < deadline:
+            self.queue.run_for(self.scenario.timing.round_seconds)
+
+    def run_until_finished(self, after_step: Callable[[], None] = lambda: None) -> None:
+        """Run until `is_finished`. `after_step` is called about once a round."""
         while not self.is_finished:
             self.step()
             after_step()
