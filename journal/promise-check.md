@@ -71,7 +71,7 @@ from 15% to 45%. It occurred with two of three seeds, and in none of five simila
 | Reset if a worker has pushed to a throttled one in the current generation | 1.00, 0.99 | 1 |
 | Both | 0.99, 0.99 | 0 |
 
-I proposed both, because the first does not cover a worker that also misses a later reset. My first guesses were
+Both are in place, because the first does not cover a worker that also misses a later reset. My first guesses were
 slow settling and the link limits. A trace refuted them: the weight stood at 0.54 for 300 rounds, while the worker's
 balance showed that it had pushed everything.
 

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from gradmesh.protocol.actions import Log
+from gradmesh.protocol.influence import guard
 from gradmesh.protocol.influence.scale import InfluenceScale
 from gradmesh.protocol.membership import Amendment
 from gradmesh.protocol.settings import InfluenceConfig, NetworkConfig, ProtocolSettings
@@ -221,3 +222,20 @@ def test_offset_model_cannot_move_or_prolong_the_consensus_phase():
     simulator = run_scenario(create_scenario(attack))
     assert np.abs(get_weights(simulator) - 1).max() < 0.02
     assert simulator.workers[0].core._completion._sweep_count < 200
+
+
+@pytest.mark.parametrize("delay_rounds", [guard._ACCUSATION_DELAY_ROUNDS, 0])
+def test_workers_that_stall_during_a_quarantine_keep_their_weights(monkeypatch, delay_rounds):
+    """Without the delay, worker 13 pushes to the throttled worker, and a reset must repair that."""
+    monkeypatch.setattr(guard, "_ACCUSATION_DELAY_ROUNDS", delay_rounds)
+    attack = faults.GradientScale(workers=(0,), scale=10, start=0.1)
+    stall = faults.Pause(workers=(3, 5, 8, 11, 13, 17), start=0.15, end=0.45)
+    plan = faults.FaultPlan(faults=(attack, stall))
+    simulator = run_scenario(
+        create_weight_test(
+            ProtocolSettings(rounds=500), create_topology([20]), faults=plan, learning_rate=0.1
+        )
+    )
+    state = simulator.read_state(1)
+    np.testing.assert_allclose(state.model[1:] * WORKER_COUNT, 1, atol=0.1)
+    assert state.ledger.generation.number == (1 if delay_rounds else 2)

@@ -1,5 +1,7 @@
 """The points at which the rest of the protocol consults the defence."""
 
+from collections import Counter
+
 import numpy as np
 
 from gradmesh.arrays import Buffer, FloatVector
@@ -47,6 +49,8 @@ class InfluenceGuard:
         self._updated_at_position = -_UPDATE_INTERVAL_ROUNDS
         self._projection_seed = context.tagger.create_tag(TagKind.PROJECTION, context.nonce) >> 11
         self._limited_round_count = 0
+        # The rounds that this process has computed, by generation number.
+        self._own_round_counts: Counter[int] = Counter()
         self._audit_revision = 0
 
     @property
@@ -153,6 +157,7 @@ class InfluenceGuard:
         context, state = self._context, self._context.state
         if not self.is_enabled:
             return 1.0
+        self._own_round_counts[state.ledger.generation.number] += 1
         smoothed_gradient = state.smoothed_gradient[: len(state.model)]
         gradient = summarize_vector(smoothed_gradient).projection
         factor = self._flows.limit_gradient(gradient)
@@ -214,12 +219,12 @@ class InfluenceGuard:
 
     def _is_accountable(self, peer: int) -> bool:
         context = self._context
-        generation, start_position = context.state.ledger.accounts.history[-1]
-        if generation.worker == peer and generation.cause == "quarantine":
-            # A reset spreads faster than the accusations that caused it.
-            age_rounds = abs(context.state.progress.position - start_position)
-            if age_rounds < _ACCUSATION_DELAY_ROUNDS:
-                return False
+        generation = context.state.ledger.generation
+        # A reset spreads faster than the accusations that caused it. The delay counts own rounds,
+        # because the position of a worker that was behind jumps to the clock.
+        is_recent = self._own_round_counts[generation.number] < _ACCUSATION_DELAY_ROUNDS
+        if is_recent and generation.worker == peer and generation.cause == "quarantine":
+            return False
         if peer in self._declarations.overdue_workers or self._statements.is_refused(peer):
             return False
         return not context.is_excluded(peer)
@@ -231,6 +236,8 @@ class InfluenceGuard:
         links = (ledger.accounts.outbound.get(worker), ledger.accounts.inbound.get(worker))
         generation = max((link.generation for link in links if link), default=-1)
         if reason == THROTTLE_REASON:
-            # It may exchange mass in later generations too, and those need no reset.
+            # Its pushes in later generations need no reset, but a push to it never comes back.
+            pushed_generation = links[0].generation if links[0] else -1
             generation = self._declarations.accused_generations.get(worker, -1)
+            generation = max(generation, pushed_generation)
         ledger.record(IncidentRecorded(Incident("quarantine", generation, worker, reason)))
