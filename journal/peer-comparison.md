@@ -66,6 +66,43 @@ Runs of hours, with many faults, would favor a system that does not stall. This 
   usable model. This is probably the configuration, so it is no result.
 - Killing the benchmark left its process groups running. They now exit with their parent.
 
+## The small model, second pass
+
+The simulator ran the benchmark's data with a round time fitted to real workers, and scored the worst worker
+beside the mean of all models. Seeds 100 and 101, single runs, about 250 trials.
+
+**The mean model was never the problem.** At 55% of a 150-round run it was below the target, while the worst
+worker was 35% above it. Four times the batch did not narrow that gap, so it is not sampling noise. It is the
+tracking loop, which oscillates at these step sizes until the learning rate has decayed.
+
+| One change at a time, worst worker above the target | At 55% | At 70% | At 85% |
+| --- | --- | --- | --- |
+| Defaults | 35% | 14% | 2.3% |
+| Mixing weight 0.5 | 10% | 1.6% | -0.3% |
+| And smoothing 0.5 | 4.0% | 0.7% | -0.3% |
+
+Smoothing 0 left the mean model 2.7% above the target after 80 rounds. A push fraction of 0.25 gained 0.2% of
+final loss. With four sites, more links between them (`neighbor_count` 2, or 16 under delay, which keeps more
+pulls in flight) mattered more than any of these. For a fixed product of rate and steps, six or eight small steps
+a round were more reliable than two large ones. I left the defaults alone: a mixing weight of 0.25 gives the
+higher effective node count and the better mean model, and a 2,000-round job has time to agree.
+
+Wrong guess: that the embedding table is the slow part and needs a higher rate than the dense layers. Four times
+its rate changed nothing, and halving the dense rate cost 3%. The hidden layer has to travel.
+
+A real round takes 4 to 5 ms here, where my first model assumed 1.6: about 1.2 for the sync, 1.3 for four steps,
+and the rest for the protocol and TLS (a loaded machine). Putting the rows on the last axis of the MLP's arrays took
+a gradient of 512 rows from 152 and 167 us to 110 and 137. A native MLP would gain about three times on the steps
+(estimate). I did not build it, because wide layers would still need BLAS and the logic would exist twice.
+
+The peers were retuned by exact lockstep emulation and a few real runs: DDP needs 45 to 55 steps of 4,096 rows, and
+no smaller batch tried crossed the target in under 74. Local SGD needs 31 rounds or more on seed 100, and only one of 21
+settings reached the target on seed 101, after 72 rounds. Both kept their settings.
+
+Before and after, alternately, on a host whose other tenants were busy: gradmesh missed the target in 7 of 9 runs,
+and now in none of 9. The README's figures are from a later run on a quiet host. The ratios are 1.7, 1.7 and 0.7,
+against goals of 3, 2 and 1. What remains is the cost of a round and the 125 to 280 rounds that agreement takes.
+
 ## The large model, second pass
 
 `sparse-tables.md` has the changes. Every system got the two new settings, `momentum` and

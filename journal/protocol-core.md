@@ -98,7 +98,7 @@ fault never does it.
 Two of the fuzzer's checks were relaxed after failures that were not faults of the system. An independent
 review found both too lenient and tightened them (`fbf6f08`), and found five more bugs in the core.
 
-## Open failures in the first 10,000 seeds
+## The failures of the first 10,000 seeds
 
 Seeds 0 to 2,888 ran on ea77fcf (those with a lone root worker again on d0fdaf2), 455 more on d0fdaf2, and the
 other 6,656 on 7305835, as did every earlier failure. Twenty fail:
@@ -110,4 +110,17 @@ other 6,656 on 7305835, as did every earlier failure. Twenty fail:
 | A weight is off by 3.5% to 42% | 1501, 2740, 5484, 5517, 5527, 9445 | 2740 and 5527 converge without faults. 5527 has no damaged disk |
 | The final audit fails | 7646 | Not examined |
 
-Take the first row and seed 5527 first: they train a wrong model silently.
+All twenty are fixed. The first row was a scale of zero in the defence (bounded-influence.md), the second and the
+last are in damaged-disks.md, and the third in late-faults.md.
+
+About 18,000 further runs on the commits between those fixes found seven more:
+
+| Seed | Cause | Changed |
+|---|---|---|
+| 10269 | After the clock went back, workers withheld incomplete audit terms until they reached the snapshot's position again, and three honest ones were quarantined | The system |
+| 11170, 12598 | Every original member's disk was damaged, and they ignored the added member that knew their rounds. Only the first was traced | The system |
+| 7682 | All disks were old copies, and the newest one gave its own position no margin | The system |
+| 11512, 5587 | The fuzzer judged a fall by what was known when a client first saw the round, not when the worker joined | The checker |
+| 1057 | A backup held a write whose sync had failed, which the history did not expect | The checker |
+
+A helper that had not written them reviewed the three changes to checkers.
