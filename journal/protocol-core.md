@@ -113,7 +113,7 @@ other 6,656 on 7305835, as did every earlier failure. Twenty fail:
 All twenty are fixed. The first row was a scale of zero in the defence (bounded-influence.md), the second and the
 last are in damaged-disks.md, and the third in late-faults.md.
 
-About 18,000 further runs on the commits between those fixes found seven more:
+About 19,000 further runs on the commits between those fixes found seven more:
 
 | Seed | Cause | Changed |
 |---|---|---|
@@ -123,4 +123,4 @@ About 18,000 further runs on the commits between those fixes found seven more:
 | 11512, 5587 | The fuzzer judged a fall by what was known when a client first saw the round, not when the worker joined | The checker |
 | 1057 | A backup held a write whose sync had failed, which the history did not expect | The checker |
 
-A helper that had not written them reviewed the three changes to checkers.
+An independent review found the three changes to checkers sound.

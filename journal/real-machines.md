@@ -20,6 +20,14 @@ the copy before releasing anything.
 
 After a power loss, `events.jsonl` can contain NUL bytes where unsynced lines were.
 
+## Power losses again (`327d502`)
+
+16 machines in four sites with a 50 ms round trip, disks capped as before. 110 losses fell in the run, mostly to
+whole sites, about 6 s apart. The checker found no violation in 94,581 pushes, and 83 restarts recovered an
+unconfirmed record. The audit was exact, and the loss 0.02% above central training's. There was one absence reset;
+its events were lost with the unsynced log lines, so I do not know how long that worker was down. The job had finished
+before my loss to all machines, and no machine was replaced, so those two cases rest on the first run.
+
 ## 900 workers (`0e904da`)
 
 A rehearsal on 24 machines came first (+0.51% against central training, no violation), and found two errors in
