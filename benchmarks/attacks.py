@@ -20,12 +20,11 @@ MODELS = ("logistic", "mlp")
 
 
 def list_trials(arguments):
-    """Half of the workers are outbound-only with the placement "dialable" and with odd seeds."""
     attacks = [attack for attack in ATTACKS if re.search(arguments.attacks, attack)]
     for count, model, seed in itertools.product(
         arguments.workers, arguments.models, arguments.seeds
     ):
-        cluster = Trial(worker_count=count, model=model, seed=seed)
+        cluster = Trial(worker_count=count, model=model, schedule=arguments.schedule, seed=seed)
         for case in HONEST_CASES if "honest" in arguments.parts else ():
             yield replace(cluster, **case)
             yield replace(cluster, **case).create_central_trial()
@@ -36,13 +35,9 @@ def list_trials(arguments):
                 attack=attack,
                 data=data,
                 placement=placement,
-                is_half_outbound=placement == "dialable" or seed % 2 == 1,
+                is_half_outbound=placement == "dialable" or arguments.half_outbound,
                 is_defended=is_defended,
             )
-
-
-def compute_excess(results, result):
-    return result.loss / results[result.trial.create_baseline()].loss - 1
 
 
 def format_worst(values):
@@ -60,23 +55,27 @@ def group_results(results, get_key):
 def print_attacks(results):
     """Each figure is the worst over honest workers, seeds, placements and data sets."""
     rows = [["workers", "attack", "runs", "on:", *MODELS, "off:", *MODELS, "verdict"]]
-    for (count, attack), group in group_results(
-        results, lambda t: t.attack in ATTACKS and (t.worker_count, t.attack)
+    for (count, attack, schedule), group in group_results(
+        results, lambda t: t.attack in ATTACKS and (t.worker_count, t.attack, t.schedule)
     ):
         defended = [result for result in group if result.trial.is_defended]
-        row = [count, attack, len(defended)]
+        row = [
+            count,
+            f"{attack}, constant rate" if schedule == "constant" else attack,
+            len(defended),
+        ]
         for is_defended in (True, False):
             row.append("")
             for model in MODELS:
                 excesses = [
-                    compute_excess(results, result)
+                    result.compute_excess(results)
                     for result in group
                     if (result.trial.is_defended, result.trial.model) == (is_defended, model)
                 ]
                 row.append(f"{max(excesses):+.1%}" if excesses else None)
         bound = 0.02 if attack in SCALING_AND_LAG else 0.05
         problems = {
-            f"above {bound:.0%}": any(compute_excess(results, r) > bound for r in defended),
+            f"above {bound:.0%}": any(r.compute_excess(results) > bound for r in defended),
             "honest worker quarantined": any(r.quarantined_honest_count for r in defended),
             "job failed": any(r.error for r in defended),
         }
@@ -107,7 +106,7 @@ def print_honest_cases(results):
                 count,
                 case,
                 len(group),
-                format_worst([compute_excess(results, result) for result in group]),
+                format_worst([result.compute_excess(results) for result in group]),
                 format_worst(rate_errors),
                 max(result.quarantined_honest_count for result in group),
                 max(result.limited_honest_count for result in group),
@@ -133,7 +132,11 @@ def main():
         "--data", nargs="+", choices=("tenfold", "hotspots"), default=("tenfold", "hotspots")
     )
     parser.add_argument("--placements", nargs="+", choices=PLACEMENTS, default=PLACEMENTS)
-    parser.add_argument("--seeds", nargs="+", type=int, default=range(3))
+    parser.add_argument(
+        "--half-outbound", action="store_true", help='implied by the placement "dialable"'
+    )
+    parser.add_argument("--schedule", choices=("quadratic", "constant"), default="quadratic")
+    parser.add_argument("--seeds", nargs="+", type=int, default=(11, 12, 13))
     parser.add_argument("--processes", type=int)
     arguments = parser.parse_args()
     run_trials(arguments.directory, list(list_trials(arguments)), arguments.processes)

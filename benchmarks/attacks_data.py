@@ -21,7 +21,8 @@ from gradmesh.runtime.allowances import Allowance, compute_allowances
 
 HOLDOUT_ROW_COUNT = 100_000
 SOURCE_POSITIVE_RATE = 0.2
-DATA_SEED = 41
+# Each trial seed has its own data. The defence was tuned on data seed 41, which is trial seed 11.
+DATA_SEED_OFFSET = 30
 # The fraud rate at each quantile of the workers. Features and key effects differ between workers
 # in every data set.
 FRAUD_RATES = {
@@ -77,16 +78,16 @@ def rotate_features(table, generator):
     return table
 
 
-def write_dataset(root, name, worker_count):
+def write_dataset(root, name, worker_count, seed):
     """The holdout is the equal-weight mixture of all workers, attackers included."""
-    directory = root / f"{name}-{worker_count}"
+    directory = root / f"{name}-{worker_count}-{seed}"
     if (directory / "job.toml").exists():
         return
     if name == GENERATED:
-        generate_dataset(directory, worker_count=worker_count, seed=DATA_SEED)
+        generate_dataset(directory, worker_count=worker_count, seed=DATA_SEED_OFFSET + seed)
         return
     (directory / "shards").mkdir(parents=True, exist_ok=True)
-    generator = np.random.default_rng(DATA_SEED)
+    generator = np.random.default_rng(DATA_SEED_OFFSET + seed)
     model = TransactionModel(worker_count, SOURCE_POSITIVE_RATE, 0, generator)
     rates = generator.permutation(FRAUD_RATES[name](np.linspace(0, 1, worker_count)))
     sizes = generator.permutation(compute_shard_sizes(name, worker_count))
@@ -104,8 +105,8 @@ def write_dataset(root, name, worker_count):
 
 
 @functools.cache
-def load_dataset(root, name, worker_count):
-    directory, config = root / f"{name}-{worker_count}", DataConfig(shards="shards/*")
+def load_dataset(root, name, worker_count, seed):
+    directory, config = root / f"{name}-{worker_count}-{seed}", DataConfig(shards="shards/*")
     paths = find_shards(config, directory)
     shards = [compute_statistics(path, config) for path in paths]
     encoding = merge_statistics(shards, config)

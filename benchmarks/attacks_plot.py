@@ -42,7 +42,7 @@ def main():
         reference = chain(baseline.curve, repeat(baseline.loss))
         excesses = [loss / other - 1 for loss, other in zip(result.curve, reference, strict=False)]
         rounds = CURVE_INTERVAL_ROUNDS * np.arange(1, len(excesses) + 1)
-        label = f"defence {state}: {result.loss / baseline.loss - 1:+.1%} at the end"
+        label = f"defence {state}: {result.compute_excess(results):+.1%} at the end"
         panels[attack].plot(rounds, 100 * np.array(excesses), label=label)
         print(f"{TITLES[attack]}, {label}")
     for attack, axes in panels.items():

@@ -1,5 +1,6 @@
 """One simulated run of the attack benchmark, and a resumable store of results."""
 
+import math
 import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
@@ -29,6 +30,8 @@ PLACEMENTS = ("random", "one_site", "largest", "dialable")
 SITE_COUNTS = {20: 2, 100: 4, 900: 6}
 CURVE_INTERVAL_ROUNDS = 20
 ATTACK_START = 0.1
+# Extensions are rounded up to a multiple of this, so that trials share their longer baselines.
+EXTENSION_STEP_ROUNDS = 300
 
 
 class Trial(Struct, frozen=True, kw_only=True):
@@ -47,7 +50,8 @@ class Trial(Struct, frozen=True, kw_only=True):
     is_defended: bool = True
     allowance: float | None = None
     rounds: int = 600
-    seed: int = 0
+    schedule: str = "quadratic"
+    seed: int = 11
     is_central: bool = False
 
     def create_baseline(self):
@@ -58,7 +62,7 @@ class Trial(Struct, frozen=True, kw_only=True):
 
     def create_central_trial(self):
         return msgspec.structs.replace(
-            self.create_baseline(), is_central=True, is_half_outbound=False, seed=0
+            self.create_baseline(), is_central=True, is_half_outbound=False
         )
 
 
@@ -76,8 +80,22 @@ class Result(Struct, frozen=True, kw_only=True):
     limited_honest_count: int = 0
     min_honest_weight: float = 1.0
     reset_count: int = 0
+    extension_rounds: int = 0
     error: str = ""
     cpu_seconds: float = 0.0
+
+    def create_baselines(self):
+        """A late reset extends the job, so a fault-free job of that length is a baseline too."""
+        baseline = self.trial.create_baseline()
+        step_count = math.ceil(self.extension_rounds / EXTENSION_STEP_ROUNDS)
+        rounds = baseline.rounds + step_count * EXTENSION_STEP_ROUNDS
+        return {baseline, msgspec.structs.replace(baseline, rounds=rounds)}
+
+    def compute_excess(self, results):
+        """Return the loss relative to the best baseline in `results`, minus 1."""
+        return (
+            self.loss / min(results[t].loss for t in self.create_baselines() & results.keys()) - 1
+        )
 
 
 def rank_by_gradient(dataset):
@@ -113,7 +131,7 @@ def parse_fault(text, workers):
 
 
 def create_training(trial, dataset):
-    training = TrainingConfig(rounds=trial.rounds, seed=trial.seed)
+    training = TrainingConfig(rounds=trial.rounds, schedule=trial.schedule, seed=trial.seed)
     samplers = [
         ShardSampler(path, dataset.encoding, training.batch_size, 1000 * trial.seed + index)
         for index, path in enumerate(dataset.shard_paths)
@@ -152,7 +170,7 @@ def find_named_workers(workers, event):
 
 @np.errstate(all="ignore")
 def run_trial(data_directory, commit, trial):
-    dataset = load_dataset(data_directory, trial.data, trial.worker_count)
+    dataset = load_dataset(data_directory, trial.data, trial.worker_count, trial.seed)
     trainer = create_trainer(ModelConfig(kind=trial.model), dataset.encoding)
     if trial.is_central:
         training, samplers = create_training(trial, dataset)
@@ -207,6 +225,7 @@ def simulate_trial(trial, commit, dataset, trainer):
         ),
         min_honest_weight=min(m.effective_weight for m in members if m.index in honest),
         reset_count=max(state.ledger.generation.number for state in states),
+        extension_rounds=max(state.progress.extension_rounds for state in states),
         error=error,
         cpu_seconds=cpu_seconds,
     )
@@ -221,11 +240,18 @@ def read_results(directory):
 
 def run_trials(directory, trials, process_count):
     """Run the trials and their baselines, except those that `directory` has results for."""
-    baselines = [trial.create_baseline() for trial in trials if not trial.is_central]
+    simulated = [trial for trial in trials if not trial.is_central]
+    baselines = [trial.create_baseline() for trial in simulated]
+    results = run_pending_trials(directory, [*baselines, *trials], process_count)
+    baselines = [baseline for t in simulated for baseline in results[t].create_baselines()]
+    return run_pending_trials(directory, baselines, process_count)
+
+
+def run_pending_trials(directory, trials, process_count):
     results = read_results(directory)
-    pending = [trial for trial in dict.fromkeys([*baselines, *trials]) if trial not in results]
-    for name, worker_count in {(trial.data, trial.worker_count) for trial in pending}:
-        write_dataset(directory / "data", name, worker_count)
+    pending = [trial for trial in dict.fromkeys(trials) if trial not in results]
+    for trial in pending:
+        write_dataset(directory / "data", trial.data, trial.worker_count, trial.seed)
     command = ["git", "-C", Path(__file__).parent, "describe", "--always", "--exclude=*"]
     commit = subprocess.check_output(command, text=True).strip()
     with ProcessPoolExecutor(process_count) as executor:
