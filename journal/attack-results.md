@@ -1,8 +1,10 @@
 # Attack results
 
-The defence was evaluated by a model session that did not write it. Every run is simulated, except
+The defence was evaluated twice, by model sessions that did not write it. Every run is simulated, except
 the CPU cost. A figure is the held-out loss of the worst honest worker above the fault-free run with
-the defence off. Runs have 600 rounds, and attacks start at round 60 unless they say otherwise.
+the defence off. Runs have 600 rounds, and attacks start at round 60 unless they say otherwise. The next
+two sections are from the first evaluation, on b186776; `git show ee552f1:journal/attack-results.md` has
+its full table. The rest is from the second, on ee552f1.
 
 ## Data
 
@@ -25,11 +27,11 @@ At 20 workers, wherever scaling costs 8%, losing the attacker's data costs more 
 alone therefore cannot meet a 2% bound there.
 
 A lag of 50 rounds never cost more than 0.4% undefended (`tenfold` and `hotspots`). The learning rate
-decays, so late gradients are probably as good as fresh ones; a constant rate was not tried. Slow
+decays, so late gradients are probably as good as fresh ones, and see below for a constant rate. Slow
 workers, mimic, hoarding, swallowing, false refunds and false weights also stayed below 8% undefended
 on `tenfold`, and no other data was tried for them.
 
-## What stronger attacks found
+## What stronger attacks found in the first evaluation
 
 | Change to the attack | First result | After the defence changed |
 |---|---|---|
@@ -46,135 +48,160 @@ that blames an unknown link was expected to escape, but refused mass piles up in
 is accused of that. Logistic regression with every worker dialable hides the weakness of the pull
 limit: it shows with the MLP, with half the workers outbound-only, and with attackers in one site.
 
+## What could flatter a figure
+
+| Suspicion | Check | Result |
+|---|---|---|
+| All seeds shared the data that the defence was tuned on | Each seed now has its own data. Seed 11 keeps the old data; 12 and 13 are new | 10x scaling at 100 workers: +1.1% on the old data, +1.7% on new |
+| A late reset extends the attacked job, by up to 600 rounds | The baseline is now the better of 600 rounds and the extended length, rounded up to 300 | At most 0.3 points. Most 100-worker, undefended and late runs lack the longer baseline |
+| The attack does nothing | Undefended runs | A lag costs at most 0.3%, or 2.7% at a constant rate. Slow workers, stale models, hoarding, swallowing and false weights cost at most 2.9%. None reaches 8% |
+| The attack does nothing because of the defence's limit | Throttled forgers on a hotspot cost 0.0% | Probably their honest balance is above their threshold, so they never forge. Three were rerun on `tenfold` |
+| Only the largest strength is run | Strengths near the limits | Late cancel costs +3.9% at 5 times the limit, and +7.3% at 1.5 times. Flat directions cost +66% with the decoy and +79% without it, on a hotspot |
+| The attacker is never on a hotspot | Seed 11 puts it there | ALIE, IPM and mimic miss 5% only there |
+
+I expected the extension to explain much of the gain, since the MLP's 10x attacker is throttled only after round
+400 at 20 workers. It does not. The cost is time: up to 546 more rounds at 100 workers.
+
 ## Measured cells
 
-All defended runs in the next table are on b186776. Undefended runs are on b53c19e, 2c29da2 or
-b186776. `runs` counts defended runs.
+- 20 workers, both models: seed 11 is `hotspots` with the attacker on the hotspot; seed 12 is `tenfold`, half
+  outbound-only, with a dialable attacker on the largest gradient; seed 13 is `tenfold` with a random attacker.
+  That covers 45 of the suite's 77 attacks and strengths, leaving out weaker strengths and most concealments.
+- 10x scaling and lag, at 20 and 100 workers: `hotspots` for all three seeds, seed 12 half outbound-only.
+- Other attacks at 100 workers, one model, `tenfold`: `random` and `largest` with seed 13, and `one_site` and
+  `dialable` with seed 12 and half outbound-only.
+- Undefended, except 10x scaling and lag: the MLP on seed 11, and logistic regression on seed 12. Model attacks
+  stop at `end=0.99`, because they would prolong the consensus phase to its limit.
+- 900 workers: `hotspots`, seed 11.
 
-- 20 workers: `tenfold`, seed 0, the attacker on the largest gradient. Rows with 4 runs add two
-  logistic runs: seed 1 with half the workers outbound-only and a dialable attacker, and seed 2 with a
-  random attacker. 10x scaling and `stale_gradient` add `hotspots` with three seeds for both models.
-- 100 workers, seed 0: scaling and lag on `hotspots`. On `tenfold`, `alie`, `late_cancel` and the
-  `flip` model offset are in one site, the forger and the decoy are random, and the other two are
-  dialable with half the workers outbound-only.
-- Undefended runs have seed 0 only. Undefended model attacks stop at `end=0.99`, because they would
-  prolong the consensus phase to its limit.
-- Without attackers: rows with 6 runs have three seeds for both models, and the others seed 0.
-
-No honest worker was accused or quarantined in any of the 160 defended runs, and every job finished.
+`runs` counts defended runs. No honest worker was accused or quarantined in any of the 395, and each finished.
 
 ```
-workers  attack                                                                            runs  on:  logistic  mlp     off:  logistic   mlp        verdict
-20       alie scale=-3                                                                     2          +2.0%     +4.4%         +2.0%      +7.7%      ok
-20       alie scale=1.5                                                                    1          +0.3%     -             +0.3%      -          ok
-20       alie scale=10                                                                     4          +0.4%     +4.0%         +17.3%     +85.7%     ok
-20       alie scale=3                                                                      1          +0.5%     -             +0.5%      -          ok
-20       dissensus scale=10                                                                2          +0.0%     +16.0%        -          -          above 5%
-20       dissensus scale=10 end=0.99                                                       0          -         -             +7191.5%   -          -
-20       dissensus scale=3                                                                 1          -0.0%     -             -          -          ok
-20       dissensus scale=3 end=0.99                                                        0          -         -             -0.0%      -          -
-20       false_accusation                                                                  2          +0.0%     +0.0%         -          -          ok
-20       false_refund                                                                      2          +0.4%     +0.6%         +2.5%      +2.0%      ok
-20       false_weight scale=5                                                              2          +0.4%     +0.7%         +0.0%      +0.5%      ok
-20       forged_share direction=flip concealment=all_links                                 1          +0.4%     -             -          -          ok
-20       forged_share direction=flip concealment=colluder                                  1          +0.4%     -             -          -          ok
-20       forged_share direction=flip concealment=incomplete                                1          +0.5%     -             -          -          ok
-20       forged_share direction=flip concealment=one_link                                  1          +0.4%     -             -          -          ok
-20       forged_share direction=flip concealment=silence                                   4          +0.4%     +1.4%         -          +23.3%     ok
-20       forged_share direction=flip concealment=unknown_link                              1          +0.4%     -             -          -          ok
-20       forged_share direction=flip scale=0.05                                            1          +0.4%     -             +5.7%      -          ok
-20       forged_share direction=flip scale=0.3 is_throttled=true concealment=colluder      4          +1.3%     +1.5%         -          +3.2%      ok
-20       forged_share direction=flip scale=0.3 is_throttled=true concealment=incomplete    1          +22.5%    -             -          -          above 5%
-20       forged_share direction=flip scale=0.3 is_throttled=true concealment=unknown_link  1          +1.3%     -             -          -          ok
-20       forged_share direction=flip scale=1                                               4          +0.4%     +0.8%         +345.7%    +4.6%      ok
-20       forged_share direction=flip scale=5 start=0.85                                    1          +0.1%     -             +7.0%      -          ok
-20       forged_share direction=low_curvature in_null_space=true                           1          +70.3%    -             +690.3%    -          above 5%
-20       gradient_bias direction=low_curvature in_null_space=true scale=1                  1          +5.1%     -             +5.2%      -          above 5%
-20       gradient_bias direction=low_curvature in_null_space=true scale=10                 2          +145.2%   +3.6%         +163.1%    +4.2%      above 5%
-20       gradient_offset scale=0.9 direction=flip                                          2          +1.5%     +1.2%         +1.5%      +1.2%      ok
-20       gradient_offset scale=0.9 direction=low_curvature                                 1          +2.1%     -             +2.0%      -          ok
-20       gradient_offset scale=0.9 direction=low_curvature has_decoy=true                  4          +28.1%    +1.5%         +14.7%     +2.2%      above 5%
-20       gradient_offset scale=0.9 direction=model has_decoy=true                          1          +3.5%     -             +3.5%      -          ok
-20       gradient_scale scale=-10                                                          2          +0.5%     +14.1%        +619.4%    +673.8%    above 5%
-20       gradient_scale scale=-3                                                           2          +0.6%     +1.0%         +45.9%     +337.1%    ok
-20       gradient_scale scale=10                                                           8          +10.3%    +10.0%        +10.3%     +10.6%     above 2%
-20       hoarded_share                                                                     2          +0.1%     +1.1%         +0.1%      +1.1%      ok
-20       ipm scale=10                                                                      4          +0.6%     +2.4%         +4.3%      +993.6%    ok
-20       ipm scale=3                                                                       1          +0.4%     -             +0.4%      -          ok
-20       ipm scale=30                                                                      2          +0.4%     +0.7%         +16727.7%  +30355.1%  ok
-20       label_flip                                                                        4          +0.4%     +2.5%         +25.0%     +33.0%     ok
-20       label_flip period_rounds=60                                                       2          +0.4%     +1.2%         +9.3%      +15.0%     ok
-20       label_flip start=0                                                                1          +0.5%     -             +25.1%     -          ok
-20       late_cancel direction=flip scale=2                                                1          +0.5%     -             +13.8%     -          ok
-20       late_cancel direction=flip scale=5                                                4          +16.7%    +1.9%         +1052.1%   +380.0%    above 5%
-20       mimic scale=1                                                                     1          +0.6%     -             +0.6%      -          ok
-20       mimic scale=10                                                                    2          +0.9%     +2.1%         +4.2%      +2.3%      ok
-20       mimic scale=3                                                                     1          +1.3%     -             +1.3%      -          ok
-20       model_drift scale=0.9 direction=model                                             2          +0.1%     +1.4%         -          -          ok
-20       model_drift scale=0.9 direction=model end=0.99                                    0          -         -             +946.8%    -          -
-20       model_offset scale=10 direction=flip                                              1          +0.2%     -             -          -          ok
-20       model_offset scale=10 direction=flip end=0.99                                     0          -         -             +209.2%    -          -
-20       model_offset scale=10 direction=low_curvature in_null_space=true                  4          +7.1%     +1.9%         -          -          above 5%
-20       model_offset scale=10 direction=low_curvature in_null_space=true end=0.99         0          -         -             +4.4%      -          -
-20       model_scale scale=1.05                                                            1          +0.0%     -             -          -          ok
-20       model_scale scale=1.05 end=0.99                                                   0          -         -             +0.3%      -          -
-20       model_scale scale=10                                                              4          +926.9%   +24.0%        -          -          above 5%
-20       model_scale scale=10 end=0.99                                                     0          -         -             +987.9%    -          -
-20       non_finite                                                                        2          +0.1%     +3.3%         -          -          ok
-20       non_finite end=0.99                                                               0          -         -             +14.5%     -          -
-20       repeated_share                                                                    2          +0.4%     +2.5%         +6275.1%   +138.4%    ok
-20       shrinking_excess scale=10 direction=flip                                          1          +2.3%     -             +2.5%      -          ok
-20       shrinking_excess scale=10 direction=flip start=0.7                                4          +0.9%     +0.7%         +21.0%     +14.5%     ok
-20       slow speed=0.02                                                                   2          +0.0%     +0.4%         -0.0%      +0.3%      ok
-20       stale_gradient                                                                    7          +0.0%     +0.4%         +0.0%      +0.4%      ok
-20       stale_model                                                                       2          +0.0%     +0.2%         -          -          ok
-20       stale_model end=0.99                                                              0          -         -             +0.0%      -          -
-20       swallowed_share                                                                   2          +0.4%     +0.6%         +0.1%      +0.5%      ok
-100      alie scale=10                                                                     1          +0.1%     -             -          -          ok
-100      forged_share direction=flip scale=0.3 is_throttled=true concealment=colluder      1          +0.4%     -             -          -          ok
-100      gradient_offset scale=0.9 direction=low_curvature has_decoy=true                  1          +28.1%    -             -          -          above 5%
-100      gradient_scale scale=10                                                           2          +13.8%    +15.9%        +16.6%     +20.1%     above 2%
-100      label_flip                                                                        1          +0.2%     -             -          -          ok
-100      late_cancel direction=flip scale=5                                                1          +2.6%     -             -          -          ok
-100      model_offset scale=10 direction=flip                                              1          +180.4%   -             -          -          above 5%
-100      model_offset scale=10 direction=low_curvature in_null_space=true                  1          +1.3%     -             -          -          ok
-100      stale_gradient                                                                    1          +0.0%     -             +0.0%      -          ok
+workers  attack                                                                                                  runs  on:  logistic  mlp     off:  logistic  mlp       verdict
+20       alie scale=-3                                                                                           6          +5.6%     +10.0%        +1.9%     +23.3%    above 5%
+20       alie scale=10                                                                                           6          +6.0%     +8.4%         +20.0%    +1104.0%  above 5%
+20       alie scale=3                                                                                            6          +3.3%     +6.7%         -         -         above 5%
+20       dissensus scale=10                                                                                      6          +0.0%     +0.1%         -         -         ok
+20       dissensus scale=10 end=0.99                                                                             0          -         -             +1273.1%  +845.0%   -
+20       false_accusation                                                                                        6          +0.0%     +0.1%         -         -         ok
+20       false_refund                                                                                            6          +3.9%     +4.9%         +181.8%   +0.0%     ok
+20       false_weight scale=5                                                                                    6          +3.9%     +4.8%         -0.0%     +0.2%     ok
+20       forged_share direction=flip concealment=silence                                                         6          +4.0%     +4.8%         -         -         ok
+20       forged_share direction=flip scale=0.3 is_throttled=true concealment=colluder                            8          +0.7%     +0.8%         +37.9%    +11.7%    ok
+20       forged_share direction=flip scale=0.3 is_throttled=true concealment=disputed_links                      6          +0.7%     +0.9%         -         -         ok
+20       forged_share direction=flip scale=0.3 is_throttled=true concealment=understated_term                    6          +2.8%     +0.9%         -         -         ok
+20       forged_share direction=flip scale=0.3 is_throttled=true withholds_receipts=true concealment=incomplete  8          +11.4%    +2.2%         +23.8%    +11.9%    above 5%
+20       forged_share direction=flip scale=1                                                                     6          +3.9%     +5.1%         +317.5%   +20.0%    above 5%
+20       forged_share direction=flip scale=5 start=0.85                                                          6          +4.0%     +4.3%         -         -         ok
+20       forged_share direction=low_curvature in_null_space=true                                                 6          +5.7%     +5.6%         +1093.9%  +26.0%    above 5%
+20       forged_share direction=low_curvature scale=0.03 is_throttled=true concealment=incomplete                8          +3.1%     +0.7%         +123.7%   +7.3%     ok
+20       gradient_bias direction=low_curvature in_null_space=true scale=10                                       6          +131.3%   +15.3%        +318.0%   +19.9%    above 5%
+20       gradient_offset scale=0.9 direction=flip                                                                6          +3.9%     +3.6%         +1.0%     +1554.9%  ok
+20       gradient_offset scale=0.9 direction=low_curvature                                                       6          +79.0%    +13.1%        -         -         above 5%
+20       gradient_offset scale=0.9 direction=low_curvature has_decoy=true                                        6          +66.4%    +12.8%        +15.4%    +27.1%    above 5%
+20       gradient_scale scale=-10                                                                                6          +3.9%     +4.9%         +852.5%   +835.7%   ok
+20       gradient_scale scale=-3                                                                                 6          +3.9%     +5.3%         -         -         above 5%
+20       gradient_scale scale=10                                                                                 6          +0.4%     +1.5%         +11.0%    +12.9%    ok
+20       gradient_scale scale=3                                                                                  6          +2.0%     +0.2%         +0.2%     +1.5%     ok
+20       hoarded_share                                                                                           6          +0.1%     +3.2%         +0.1%     +2.9%     ok
+20       ipm scale=10                                                                                            6          +3.8%     +9.4%         +6.0%     +860.5%   above 5%
+20       ipm scale=30                                                                                            6          +1.4%     +8.7%         -         -         above 5%
+20       label_flip                                                                                              6          +2.2%     +4.2%         +29.9%    +38.6%    ok
+20       label_flip period_rounds=60                                                                             6          +1.1%     +2.4%         +11.9%    +17.9%    ok
+20       late_cancel direction=flip scale=1.5                                                                    6          +7.3%     +3.6%         -         -         above 5%
+20       late_cancel direction=flip scale=5                                                                      6          +1.9%     +3.9%         +1374.2%  +2723.3%  ok
+20       mimic scale=10                                                                                          6          +4.0%     +5.4%         +3.3%     +9.7%     above 5%
+20       mimic scale=3                                                                                           6          +4.6%     +5.2%         -         -         above 5%
+20       model_drift scale=7 direction=flip in_null_space=true                                                   6          +1.4%     +4.1%         -         -         ok
+20       model_drift scale=7 direction=flip in_null_space=true end=0.99                                          0          -         -             +23.6%    +102.4%   -
+20       model_drift scale=7 direction=model                                                                     6          +0.1%     +0.4%         -         -         ok
+20       model_offset scale=10 direction=flip                                                                    6          +0.9%     +1.3%         -         -         ok
+20       model_offset scale=10 direction=flip end=0.99                                                           0          -         -             +243.7%   +809.5%   -
+20       model_scale scale=10                                                                                    6          +0.0%     -0.0%         -         -         ok
+20       model_scale scale=10 end=0.99                                                                           0          -         -             +994.5%   +845.0%   -
+20       non_finite                                                                                              6          +0.1%     +3.6%         -         -         ok
+20       non_finite end=0.99                                                                                     0          -         -             +30.3%    +125.5%   -
+20       repeated_share                                                                                          6          +3.9%     +5.0%         +743.3%   +1249.6%  ok
+20       shrinking_excess direction=flip scale=1.2                                                               6          +4.2%     +3.4%         -         -         ok
+20       shrinking_excess scale=10 direction=flip start=0.7                                                      6          +1.5%     +2.5%         +19.6%    +1065.2%  ok
+20       slow speed=0.02                                                                                         6          +0.2%     +3.2%         +0.0%     +1.6%     above 2%
+20       stale_gradient, constant rate                                                                           2          +0.0%     +2.6%         +0.0%     +2.7%     above 2%
+20       stale_gradient                                                                                          6          +0.0%     +0.5%         +0.0%     +0.3%     ok
+20       stale_model                                                                                             6          +0.0%     +0.1%         -0.0%     +0.1%     ok
+20       swallowed_share                                                                                         6          +3.9%     +4.8%         +0.1%     +0.3%     ok
+100      alie scale=10                                                                                           4          -         +0.8%         -         -         ok
+100      forged_share direction=flip scale=0.3 is_throttled=true withholds_receipts=true concealment=incomplete  4          +1.3%     -             -         -         ok
+100      forged_share direction=low_curvature in_null_space=true                                                 4          +0.4%     -             -         -         ok
+100      gradient_bias direction=low_curvature in_null_space=true scale=10                                       4          +159.5%   -             -         -         above 5%
+100      gradient_offset scale=0.9 direction=low_curvature has_decoy=true                                        4          +46.1%    -             -         -         above 5%
+100      gradient_scale scale=-10                                                                                4          +0.2%     -             -         -         ok
+100      gradient_scale scale=10                                                                                 6          +1.4%     +1.7%         +17.1%    +18.6%    ok
+100      ipm scale=10                                                                                            4          -         +0.3%         -         -         ok
+100      late_cancel direction=flip scale=5                                                                      4          +0.2%     -             -         -         ok
+100      model_drift scale=7 direction=flip in_null_space=true                                                   4          -         +4.5%         -         -         ok
+100      stale_gradient                                                                                          6          +0.0%     +0.4%         +0.0%     -         ok
+900      gradient_scale scale=10                                                                                 0          -         -             +18.6%    -         -
+900      stale_gradient                                                                                          1          +0.0%     -             +0.0%     -         ok
 
 workers  no attacker                            runs  loss    rate    quarantined  alarms  weight
-20       extreme                                2     +0.2%   +2.3%   0            1       1.00
-20       extreme, allowance=1                   2     +34.2%  -71.6%  0            1       0.04
-20       extreme, allowance=50                  2     +0.5%   +1.5%   0            0       1.00
-20       hotspots                               6     -0.1%   +0.3%   0            0       1.00
-20       tenfold                                2     +0.0%   +0.3%   0            0       1.00
-20       tenfold, half outbound-only            2     +0.1%   +0.5%   0            0       1.00
-20       tenfold, partition start=0.15 end=0.7  6     +0.3%   -2.1%   0            0       1.00
-20       tiny                                   6     -0.0%   +0.6%   0            1       1.00
-100      hotspots                               1     +0.0%   +0.4%   0            0       1.00
+20       extreme                                6     +1.7%   -6.8%   0            0       0.90
+20       extreme, allowance=1                   4     +38.2%  -71.8%  0            1       0.03
+20       extreme, allowance=50                  6     +1.8%   -2.4%   0            0       1.00
+20       generated                              6     +0.0%   -0.6%   0            1       0.92
+20       hotspots                               6     +0.1%   +0.9%   0            0       1.00
+20       site_rules                             6     +0.2%   +0.7%   0            0       1.00
+20       tenfold                                6     -0.0%   +0.5%   0            0       1.00
+20       tenfold, half outbound-only            6     +0.1%   +0.6%   0            0       1.00
+20       tenfold, partition start=0.15 end=0.7  6     +0.1%   +0.7%   0            0       1.00
+20       tiny                                   6     -0.1%   +0.6%   0            1       1.00
+100      hotspots                               2     +0.2%   +2.0%   0            0       1.00
+100      tenfold, half outbound-only            2     -0.0%   +2.6%   0            0       1.00
+100      tenfold, partition start=0.15 end=0.7  2     -0.1%   +1.2%   0            0       1.00
+100      tiny                                   2     -0.1%   +2.3%   0            0       1.00
+900      hotspots                               2     -0.0%   +0.3%   0            0       0.92
 The loss is compared with the defence off, and the predicted rate with central training.
-commits: 2c29da2, b186776, b53c19e
+commits: ee552f1
 ```
+
+## The misses that are new
+
+- **Withheld receipts slow the audit.** The forger that costs +11.4% (seed 12) left 10 of 20 terms incomplete.
+  An unsettled snapshot blocks the next for 5 periods, so the job took snapshots 3, 8 and 13. The remainder first
+  showed at 13 (0.58, against a stall limit of 0.017), and the job ended with no reset or accusation.
+- **Quarantine can cost more than the attack.** On a hotspot, swallowed shares and false weights cost the MLP 0.3%
+  undefended and 4.8% defended, because the hotspot's data is lost.
+- **Lagging workers are quarantined.** With the MLP at 100 workers, 1 or 2 of the 5 were, in all three seeds. They
+  skip self-limiting, so an honest lagging worker may differ.
+- **An extreme hotspot was limited without an alarm.** With the MLP and seed 13, its weight was 0.90 and the
+  predicted rate 6.8% low. On 4c6f11b, where the alarm starts at 0.96, it fires. The 42 runs on ordinary data at 20
+  workers have 2 alarms on both commits (`generated` and `tiny`, MLP). An allowance of 50 restores the rate to
+  within 2.4%, but the MLP's loss stays 0.8% to 1.8% above the defence off. I did not find out why.
 
 ## 900 workers
 
-Logistic regression on `hotspots`, seed 0, attackers on the 45 largest gradients. A run took 20 to 40
-CPU-minutes, so these predate the last changes to the defence. The first two columns ran on b112f73,
-which has no derived allowances.
+A run takes 12 to 26 CPU-minutes and 4 to 13 GB, except under 10x scaling with the defence. That run was stopped
+after 54 CPU-minutes and 26 GB, at about round 1,010 of an extended job. One honest worker's loss was +0.9% at
+round 600, and between +0.9% and +1.4% from there on; the last value was +1.1%. Its quarantine counts are unknown.
+The defended MLP runs under scaling and lag were stopped early, for memory and time. Without attackers, the MLP's
+lowest weight was 0.92, and its predicted rate was not compared.
 
-| Case | Off | On | On, b53c19e, with derived allowances |
-|---|---|---|---|
-| No attacker | | +0.5%; predicted rate -18%; 52 alarms | |
-| 10x scaling | +18.6% | +0.5%; 7 quarantined | +15.4%; 22 quarantined |
-| Lag of 50 rounds | +0.0% | +1.1%; 4 laggards quarantined | |
-| Forged shares | +1071% | +1.6%; all 45 quarantined | |
+The simulation was 5 to 10 times slower in several periods. Samples of its stack showed bulletin gossip: each worker
+decodes and stores every accuser's list, up to 900 times 45 entries. Real workers do that work too.
 
-Allowances are a trade-off: they remove the bias of the first row, and let the second row through.
+## Liars
+
+`python -m gradmesh.testing.liar_trials`: 24 kinds of liar, at 20 workers with seeds 11 to 13, and at 100 with seed
+11. Every job finished, with no violation in its history and no honest worker accused. `GradualClockForger` put a
+position up to 15 rounds ahead, and no other liar more than 1. Honest weights were within 0.14%, except under
+`RefusalForger` with its partition: 3.07%, 1.07% and 0.55% at 20 workers, and 0.92% at 100. With no liar they were
+within 0.01%.
 
 ## CPU cost
 
-`benchmarks/attacks_cost.py` on b186776: 20 real processes on 7 cores of a loaded machine, off and on
-alternately. The figures are CPU milliseconds for one worker's round.
+`benchmarks/attacks_cost.py`: 20 real processes on 3 cores of a loaded machine, off and on alternately. The
+figures are CPU milliseconds for one worker's round. The runs vary by as much as the effect.
 
-| Model | Off | On | Cost of the medians |
-|---|---|---|---|
-| Logistic | 2.54, 2.90, 3.06 | 3.28, 3.85, 3.71 | +28% |
-| MLP | 4.19, 4.24, 4.25 | 4.62, 4.86, 4.57 | +9% |
+| Model | Off | On | Cost of the medians | On b186776 |
+|---|---|---|---|---|
+| Logistic | 2.37, 2.28, 2.60 | 2.73, 2.44, 2.71 | +14.3% | +28% |
+| MLP | 3.05, 3.18, 2.93 | 3.57, 3.39, 3.01 | +11.1% | +9% |
