@@ -79,6 +79,10 @@ and it goes back only beyond 66.
 Two guesses were wrong: the consensus phase's pull budget is cleared by the next training round, and a forged
 notice cannot raise a durability finding, because relays verify its signature.
 
+A PyTorch test found the last gap on a loaded machine. In a 200-round job, a restarted worker missed 155 rounds, which
+is fewer than `absence_rounds`, so it caused neither a reset nor an extension, and the loss missed the test's limit. A
+fifth of the job now counts as a long absence too. The fuzzer's `absence_rounds` is lower than that, so it could not see this.
+
 ## Restarts counted as absences
 
 With rounds of 2 ms, a restart on a loaded machine misses 200 rounds and the 2 s liveness timeout, and caused

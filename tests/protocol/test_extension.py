@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gradmesh.protocol.actions import Send
 from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.settings import InfluenceConfig
+from gradmesh.protocol.settings import GenerationConfig, InfluenceConfig
 from gradmesh.testing.faults import DiskCorruption, DiskLoss, Kill, Partition
 from gradmesh.testing.quadratic import create_topology
 from tests.protocol.cluster import (
@@ -48,6 +48,14 @@ def test_late_fault_leaves_unequal_weights_without_an_extension(fault):
 )
 def test_early_reset_and_late_restart_do_not_extend_the_job(fault):
     assert get_extensions(run_cluster(fault)) == {0}
+
+
+def test_worker_that_misses_most_of_a_short_job_gets_its_weight():
+    settings = create_settings(200, generations=GenerationConfig())
+    cluster = run_cluster(
+        Kill(workers=(1,), start=0.05, end=0.9), settings=settings, topology=create_topology([3])
+    )
+    assert measure_weight_error(cluster) < WEIGHT_TOLERANCE
 
 
 def test_schedule_goes_back_by_the_extension_and_ends_at_its_last_round():

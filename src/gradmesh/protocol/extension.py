@@ -11,7 +11,7 @@ import math
 import numpy as np
 
 from gradmesh.protocol.context import WorkerContext
-from gradmesh.protocol.generations import is_repeated_cause
+from gradmesh.protocol.generations import is_long_absence, is_repeated_cause
 from gradmesh.protocol.heartbeats import Phase
 from gradmesh.protocol.messages import Generation
 from gradmesh.protocol.settings import ProtocolSettings
@@ -52,7 +52,7 @@ class JobExtender:
 
     def note_missed_rounds(self, missed_rounds: int) -> None:
         """Take note that this worker has replaced a model that was `missed_rounds` old."""
-        self._is_disturbed |= missed_rounds > self._context.settings.generations.absence_rounds
+        self._is_disturbed |= is_long_absence(self._context.settings, missed_rounds)
 
     def extend_if_disturbed(self, now: float) -> None:
         """Leave the settling rounds after a reset that has happened or is due, or a return."""

@@ -79,6 +79,12 @@ def count_recent_resets(settings: ProtocolSettings, state: WorkerState) -> int:
     return state.ledger.generation.number - forgotten
 
 
+def is_long_absence(settings: ProtocolSettings, missed_rounds: int) -> bool:
+    """Return whether a worker's weight suffers from `missed_rounds`, also in a short job."""
+    limit = min(settings.generations.absence_rounds, _MAX_RESTART_FRACTION * settings.rounds)
+    return missed_rounds > limit
+
+
 def is_repeated_cause(settings: ProtocolSettings, state: WorkerState, worker: int | None) -> bool:
     """Return whether `worker` has caused more than two recent resets."""
     own_backoff = 1 << _count_lost_disks(state) if worker == state.ledger.index else 1
