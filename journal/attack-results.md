@@ -1,6 +1,6 @@
 # Attack results
 
-The defence was evaluated twice, by model sessions that did not write it. Every run is simulated, except
+The defence was evaluated twice, by models that did not write it. Every run is simulated, except
 the CPU cost. A figure is the held-out loss of the worst honest worker above the fault-free run with
 the defence off. Runs have 600 rounds, and attacks start at round 60 unless they say otherwise. The next
 two sections are from the first evaluation, on b186776; `git show ee552f1:journal/attack-results.md` has

@@ -65,9 +65,9 @@ messages were the ticks' requests, and the acknowledgements of replies that a ti
 |---|---|---|
 | Before (ffe14f5) | 517, 547, 586 | 1,582, 1,502, 1,387 |
 | Up to 5f0592c | 602, 647, 626 | 1,281, 1,178, 1,213 |
-| Before, in a second session | 467, 610, 624 | 1,745, 1,345, 1,311 |
+| Before, in a second series | 467, 610, 624 | 1,745, 1,345, 1,311 |
 | All changes | 686, 702, 581 | 1,147, 1,122, 1,348 |
-| Before, in a third session | 510, 535, 620 | 1,599, 1,511, 1,317 |
+| Before, in a third series | 510, 535, 620 | 1,599, 1,511, 1,317 |
 | All changes (ee552f1) | 627, 639, 564 | 1,256, 1,219, 1,375 |
 | DDP in the same runs, ring all-reduce | 128, 126, 128 | |
 | DDP with the peer comparison's gather and scatter | 470, 446, 476 | |
@@ -77,7 +77,7 @@ messages were the ticks' requests, and the acknowledgements of replies that a ti
 The sync costs about 0.35 ms of CPU and 0.3 ms of waiting, so 1,200 rounds a second would need a
 free disk. A thread hides the wait and spends the gain on handovers.
 
-The medians gained 12% to 17% in rate and saved 15% to 19% of the CPU time, and in two sessions the
+The medians gained 12% to 17% in rate and saved 15% to 19% of the CPU time, and in two series the
 ranges overlap. The ratio to DDP is 4.9 against its default, but only 1.3 against its best setting.
 
 `benchmarks/thousand_workers.py`, one run each. Cells are 100 workers / 1,000 workers. The commits
