@@ -123,4 +123,5 @@ About 19,000 further runs on the commits between those fixes found seven more:
 | 11512, 5587 | The fuzzer judged a fall by what was known when a client first saw the round, not when the worker joined | The checker |
 | 1057 | A backup held a write whose sync had failed, which the history did not expect | The checker |
 
-An independent review found the three changes to checkers sound.
+An independent review found the three changes to checkers sound. Seeds 0 to 9,999 then all passed on 5f62f24, in
+about 11 core-hours.
