@@ -160,3 +160,14 @@ Measured on commit `d07d41d`; docs/scaling.md has the table. Nothing was optimiz
   (82 against 25 us).
 - A worker in a job of six already has 25.1 MiB of private memory. Arrow's system allocator gave 22.3,
   one malloc arena 24.4, and both 21.7. That is not enough to bring 37.5 MiB under 24.5.
+
+## With the rebuilt defence (`dd033e3`)
+
+One seed each. `open` kept 0.66, 0.63 and 0.62 n at 100, 300 and 900 workers. The chain fell from 0.82, 0.80 and
+0.78 n to 0.67, 0.71 and **0.34** n, and its noise estimate at 900 was 2.8 n, which is impossible. The star at 900
+gave no usable trace, and the benchmark raised an `AttributeError`. With `influence.enabled = false`, chain and star
+are back at 0.82 n (100) and 0.79 n (300), so the defence is the cause at those sizes; 900 was not run that way.
+
+Not diagnosed. The first suspect is the limit on pulls, which now follows a worker's own steps: a relay divides its
+steps by the number of workers behind it, so its limit is smallest exactly where models must pass through. The second
+is this benchmark's noise, which is switched on and off. Run a real model and the weight test on a chain of 900 first.

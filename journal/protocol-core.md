@@ -124,4 +124,4 @@ About 19,000 further runs on the commits between those fixes found seven more:
 | 1057 | A backup held a write whose sync had failed, which the history did not expect | The checker |
 
 An independent review found the three changes to checkers sound. Seeds 0 to 9,999 then all passed on 5f62f24, in
-about 11 core-hours.
+9 core-hours.
