@@ -1,5 +1,9 @@
 """The attacks and strengths that the attack benchmark sweeps."""
 
+from typing import get_args
+
+from gradmesh.testing.faults.attacks import Concealment
+
 
 def sweep_scales(text, *scales):
     return [f"{text} scale={scale}" for scale in scales]
@@ -14,14 +18,8 @@ SCALING_AND_LAG = [
     "slow speed=0.02",
 ]
 CONCEALMENTS = ("all_links", "one_link", "colluder", "unknown_link", "incomplete", "silence")
-STATEMENT_CONCEALMENTS = (
-    "no_statement",
-    "disputed_link",
-    "disputed_links",
-    "disputed_colluder",
-    "unsettled_link",
-    "unsettled_unknown_link",
-    "understated_term",
+STATEMENT_CONCEALMENTS = tuple(
+    name for name in get_args(Concealment) if name not in ("none", *CONCEALMENTS)
 )
 THROTTLED_FORGERY = "forged_share direction=flip scale=0.3 is_throttled=true"
 # With `end=0.99`, an attack stops before the consensus phase, which separates the two effects.

@@ -38,7 +38,7 @@ class JobExtender:
         self._generation = context.state.ledger.generation.number
         self._is_disturbed = False
         # If every log is corrupt, all ledgers restart from zero and no worker starts a generation.
-        self._has_corrupt_log = context.state.incarnation == 0 and context.state.progress.round > 0
+        self._has_corrupt_log = context.state.is_salvaged
         self._waiting_since = math.inf
         self._has_withdrawn = False
 

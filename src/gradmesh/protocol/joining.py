@@ -25,7 +25,7 @@ class JoinGate:
         self._replacements = replacements
         self._started_at = now
         progress = context.state.progress
-        if context.state.incarnation == 0 and progress.round:
+        if context.state.is_salvaged:
             # The round is from a corrupt log. The margin makes it a bound for the peers' too.
             progress.round = min(
                 progress.round + context.limits.lead_rounds, context.settings.rounds

@@ -27,6 +27,7 @@ class DivergenceError(GradmeshError):
 class RunningTask(NamedTuple):
     """The scalars of a `StepTask`. Its vectors' memory is free as soon as the solver returns."""
 
+    position: int
     schedule_round: int
     direction_scale: float
 
@@ -46,7 +47,6 @@ class RoundRunner:
         self._is_model_recent = False
         self._stale_since = math.inf
         self._discard_count = 0
-        self._task_position = 0
         self.task: RunningTask | None = None
 
     def start(self, now: float) -> StepTask | None:
@@ -71,13 +71,11 @@ class RoundRunner:
             model_round = context.mixer.pulled_models[peer].model_round
             state.trace.add_event(Operation.PULL, peer, model_round, weight)
         relayed_count = context.neighborhood.router.relayed_count
-        self._task_position = min(
-            max(state.progress.position, view.clock), context.end_position - 1
-        )
+        position = min(max(state.progress.position, view.clock), context.end_position - 1)
         task = StepTask(
             context.mixer.mix_models(weights, context.commits.take_exact_model()),
             tracking.compute_correction(state),
-            max(0, self._task_position - state.progress.extension_rounds),
+            max(0, position - state.progress.extension_rounds),
             state.progress.step_index,
             context.commits.is_compaction_due,
             float(self._scaler.update_scale(tracking.get_push_sum_weight(state), relayed_count)),
@@ -85,7 +83,7 @@ class RoundRunner:
         )
         if self._guard.is_enabled:
             self._guard.pulls.start_steps(task.model)
-        self.task = RunningTask(task.schedule_round, task.direction_scale)
+        self.task = RunningTask(position, task.schedule_round, task.direction_scale)
         state.trace.add_event(Operation.STEP, 0, task.schedule_round, task.direction_scale)
         return task
 
@@ -93,7 +91,7 @@ class RoundRunner:
         """Advance the clock, take the new model and gradient, and log this round's push."""
         context, state, progress = self._context, self._context.state, self._context.state.progress
         view = context.get_view(now)
-        set_position(context, max(self._task_position + 1, view.clock))
+        set_position(context, max(task.position + 1, view.clock))
         progress.step_index += result.step_count
         if result.solver_state is not None:
             state.solver_state = result.solver_state
@@ -107,7 +105,7 @@ class RoundRunner:
         smoothing = _LOSS_SMOOTHING if progress.loss else 0.0
         progress.loss = smoothing * progress.loss + (1 - smoothing) * float(result.loss)
         if view.has_majority and self._is_model_recent:
-            progress.model_round = max(progress.model_round, self._task_position + 1)
+            progress.model_round = max(progress.model_round, task.position + 1)
         state.trace.add_event(Operation.PUBLISH, 0, progress.model_round)
         if result.label_sensitivity is not None:
             self._guard.allowances.set_own_sensitivity(result.label_sensitivity)

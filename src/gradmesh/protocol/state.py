@@ -128,6 +128,11 @@ class WorkerState:
     findings: tuple[Finding, ...] = ()
     accusations: bytes = b""
 
+    @property
+    def is_salvaged(self) -> bool:
+        """Whether the round is from a corrupt log, and no peer has been heard since the start."""
+        return self.incarnation == 0 and self.progress.round > 0
+
     def encode_commit(self, model: Buffer | None, model_delta: Buffer | None) -> bytes | Chunks:
         commit = Commit(self.progress, self.ledger.uncommitted_entries, model, model_delta)
         return encode_payload(commit, is_large=len(self.model) >= MIN_CHUNK_BYTES)

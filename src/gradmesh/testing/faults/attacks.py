@@ -6,6 +6,23 @@ from msgspec import Meta
 
 from gradmesh.testing.faults.failures import Rate, WorkerFault
 
+Concealment = Literal[
+    "none",
+    "all_links",
+    "one_link",
+    "colluder",
+    "unknown_link",
+    "incomplete",
+    "silence",
+    "no_statement",
+    "disputed_link",
+    "disputed_links",
+    "disputed_colluder",
+    "unsettled_link",
+    "unsettled_unknown_link",
+    "understated_term",
+]
+
 
 class Attack(WorkerFault, frozen=True, kw_only=True):
     """The affected workers run changed code and collude.
@@ -95,22 +112,7 @@ class LedgerAttack(Attack, frozen=True, kw_only=True):
         withholds_receipts: Acknowledges no push, which leaves the terms of its peers incomplete.
     """
 
-    concealment: Literal[
-        "none",
-        "all_links",
-        "one_link",
-        "colluder",
-        "unknown_link",
-        "incomplete",
-        "silence",
-        "no_statement",
-        "disputed_link",
-        "disputed_links",
-        "disputed_colluder",
-        "unsettled_link",
-        "unsettled_unknown_link",
-        "understated_term",
-    ] = "none"
+    concealment: Concealment = "none"
     withholds_receipts: bool = False
 
 
