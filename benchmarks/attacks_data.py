@@ -16,7 +16,7 @@ from gradmesh.data.shards import find_shards
 from gradmesh.data.statistics import compute_statistics, merge_frequencies, merge_statistics
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.data.transactions import TransactionModel
-from gradmesh.protocol.settings import InfluenceConfig
+from gradmesh.protocol import InfluenceConfig
 from gradmesh.runtime.allowances import Allowance, compute_allowances
 
 HOLDOUT_ROW_COUNT = 100_000

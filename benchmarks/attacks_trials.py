@@ -14,7 +14,7 @@ from msgspec import Struct
 from gradmesh.data.reader import read_all
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import GradmeshError
-from gradmesh.protocol.settings import InfluenceConfig, ProtocolSettings
+from gradmesh.protocol import InfluenceConfig, ProtocolSettings
 from gradmesh.testing.attacks.labels import FlippedLabels
 from gradmesh.testing.faults import Fault, FaultPlan
 from gradmesh.testing.quadratic import create_topology

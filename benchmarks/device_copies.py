@@ -18,7 +18,7 @@ import torch
 from gradmesh.buffers import allocate_like
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
-from gradmesh.protocol.steps import StepTask
+from gradmesh.gossip.steps import StepTask
 from gradmesh.pytorch.local_steps import LocalSteps
 from gradmesh.training.config import ModelConfig, TrainingConfig
 

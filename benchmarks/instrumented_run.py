@@ -14,8 +14,8 @@ import numpy as np
 
 from gradmesh.chunks import MIN_CHUNK_BYTES
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.protocol.messages import decode_message
-from gradmesh.protocol.steps import StepResult
+from gradmesh.gossip.messages import decode_message
+from gradmesh.gossip.steps import StepResult
 from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.launcher import FaultInjector, Launcher, LaunchListener
 from gradmesh.runtime.observer import Observer

@@ -12,13 +12,12 @@ from collections import Counter, defaultdict
 import msgspec
 import numpy as np
 
+from gradmesh.gossip.delivery import Delivery
+from gradmesh.gossip.routing import Router
+from gradmesh.gossip.state import create_state
+from gradmesh.gossip.tags import Tagger
 from gradmesh.kernels.shares import decode_share, encode_share
-from gradmesh.protocol.delivery import Delivery
-from gradmesh.protocol.membership import Membership
-from gradmesh.protocol.routing import Router
-from gradmesh.protocol.settings import ProtocolSettings
-from gradmesh.protocol.state import create_state
-from gradmesh.protocol.tags import Tagger
+from gradmesh.protocol import Membership, ProtocolSettings
 from gradmesh.testing.quadratic import create_topology
 from gradmesh.testing.scenario import decode_amendment
 from gradmesh.testing.signer import KeyedHashSigner

@@ -10,7 +10,7 @@ import typer
 
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.protocol.steps import StepTask
+from gradmesh.gossip.steps import StepTask
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.preflight import check_job
 from gradmesh.runtime.worker import limit_threads

@@ -24,7 +24,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource, concatenate_batches
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.protocol.steps import LocalSolver, StepTask
+from gradmesh.gossip.steps import LocalSolver, StepTask
 from gradmesh.pytorch import TorchTrainer, create_job_optimizer
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.preflight import check_job

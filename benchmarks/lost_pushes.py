@@ -14,13 +14,13 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure
 
+from gradmesh.gossip.accounts import PushReceived
+from gradmesh.gossip.actions import Send
+from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.delivery import Delivery
+from gradmesh.gossip.messages import Receipt, Request
 from gradmesh.kernels.shares import WHOLE_FRACTION
-from gradmesh.protocol.accounts import PushReceived
-from gradmesh.protocol.actions import Send
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.delivery import Delivery
-from gradmesh.protocol.messages import Receipt, Request
-from gradmesh.protocol.settings import InfluenceConfig, NetworkConfig, ProtocolSettings
+from gradmesh.protocol import InfluenceConfig, NetworkConfig, ProtocolSettings
 from gradmesh.testing.faults import FaultPlan, MessageFaults
 from gradmesh.testing.quadratic import QuadraticSolver, create_topology
 from gradmesh.testing.scenario import Scenario, Timing

@@ -14,8 +14,8 @@ import numpy as np
 from instrumented_run import create_job
 
 from gradmesh.arrays import view_bytes
+from gradmesh.gossip.pulls import PullCodec
 from gradmesh.kernels.deltas import encode_delta
-from gradmesh.protocol.pulls import PullCodec
 from gradmesh.runtime.simulation import simulate_job
 
 
@@ -62,7 +62,7 @@ def run_trial(rounds, trial):
     codec = partial(RoundingCodec, ALTERNATIVES[name]) if name in ALTERNATIVES else PullCodec
     with (
         tempfile.TemporaryDirectory() as directory,
-        mock.patch("gradmesh.protocol.exchange.PullCodec", codec),
+        mock.patch("gradmesh.gossip.exchange.PullCodec", codec),
     ):
         report = simulate_job(create_job(directory, 8, tables, 200_000, seed), seed=seed)
     return (

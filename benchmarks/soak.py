@@ -19,7 +19,7 @@ import msgspec
 from local_runs import count_descriptors, find_pids, query_run, start_training, sum_field
 
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol import ProtocolSettings
 from gradmesh.storage.segments import FILE_NAMES
 from gradmesh.testing.faults import FaultPlan
 from gradmesh.testing.quadratic import create_topology, create_weight_test

@@ -24,9 +24,9 @@ from gradmesh.audit.applied_weights import measure_applied_weights
 from gradmesh.audit.schedule_report import analyze_schedule
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.routing import Router
-from gradmesh.protocol.settings import InfluenceConfig, ProtocolSettings
+from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.routing import Router
+from gradmesh.protocol import InfluenceConfig, ProtocolSettings
 from gradmesh.testing.faults import FaultPlan, Slow
 from gradmesh.testing.quadratic import QuadraticSolver, create_topology
 from gradmesh.testing.scenario import Scenario

@@ -18,9 +18,9 @@ import numpy as np
 from local_runs import find_pids, query_run, start_training, sum_cpu_seconds, sum_field
 
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.protocol.clock import compute_limits
-from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.gossip.clock import compute_limits
+from gradmesh.gossip.heartbeats import Phase
+from gradmesh.protocol import ProtocolSettings
 
 SITE_COUNT = 6
 LOCAL_STEPS = 2

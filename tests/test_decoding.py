@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from gradmesh.protocol.messages import Generation, Header, Request, decode_message
+from gradmesh.gossip.messages import Generation, Header, Request, decode_message
 from gradmesh.runtime.manifest import AmendmentRecord, verify_document
 from gradmesh.runtime.queries import decode_query
 

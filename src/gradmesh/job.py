@@ -8,7 +8,7 @@ from msgspec import Meta, Struct, field
 from gradmesh.config_file import convert_document, read_toml
 from gradmesh.data.config import DataConfig
 from gradmesh.errors import InputError
-from gradmesh.protocol.settings import (
+from gradmesh.protocol import (
     GenerationConfig,
     InfluenceConfig,
     NetworkConfig,

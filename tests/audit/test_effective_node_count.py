@@ -15,10 +15,9 @@ from gradmesh.audit.planned_weights import (
 )
 from gradmesh.audit.schedule_report import analyze_schedule, check_mixing
 from gradmesh.errors import InputError
-from gradmesh.protocol.membership import Membership
-from gradmesh.protocol.settings import ProtocolSettings, TrackingConfig
-from gradmesh.protocol.steps import StepResult
-from gradmesh.protocol.trace import EVENT_FORMAT, TRACE_CAPACITY, Operation, Trace
+from gradmesh.gossip.steps import StepResult
+from gradmesh.gossip.trace import EVENT_FORMAT, TRACE_CAPACITY, Operation, Trace
+from gradmesh.protocol import Membership, ProtocolSettings, TrackingConfig
 from gradmesh.testing.faults import FaultPlan, Kill, MessageFaults, Slow
 from gradmesh.testing.quadratic import create_topology, create_weight_test
 from gradmesh.testing.scenario import decode_amendment

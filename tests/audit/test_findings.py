@@ -3,10 +3,10 @@
 import pytest
 
 from gradmesh.cli.output import print_audit
-from gradmesh.protocol.status import AuditVerdict, Finding
+from gradmesh.protocol import AuditVerdict, Finding
 from gradmesh.runtime.audit import convert_verdict
 from gradmesh.testing.faults import DiskCorruption, DiskLoss, DiskRollback, PowerLoss
-from tests.protocol.cluster import Cluster, create_scenario, run_cluster
+from tests.gossip.cluster import Cluster, create_scenario, run_cluster
 
 
 def get_findings(report):

@@ -3,7 +3,7 @@
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.testing.faults import DiskLoss, Kill, MessageFaults
 from gradmesh.testing.quadratic import create_topology
-from tests.protocol.cluster import (
+from tests.gossip.cluster import (
     WEIGHT_TOLERANCE,
     Cluster,
     IndexedCore,

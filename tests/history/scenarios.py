@@ -1,6 +1,6 @@
 """Small simulated jobs that record their history."""
 
-from gradmesh.protocol.settings import GenerationConfig, NetworkConfig, ProtocolSettings
+from gradmesh.protocol import GenerationConfig, NetworkConfig, ProtocolSettings
 from gradmesh.testing.faults import FaultPlan, MessageFaults, Partition
 from gradmesh.testing.quadratic import create_topology, create_weight_test
 from gradmesh.testing.simulator import Simulator

@@ -17,7 +17,7 @@ from tests.history.scenarios import BROKEN_LINK, create_simulator
 def test_checker_imports_nothing_that_it_checks():
     script = "import sys, gradmesh.testing.history; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
-    checked_packages = ("gradmesh.protocol", "gradmesh.kernels", "gradmesh.audit")
+    checked_packages = ("gradmesh.gossip", "gradmesh.kernels", "gradmesh.audit")
     assert "gradmesh.testing.history.checker" in modules
     assert [module for module in modules if module.startswith(checked_packages)] == []
 

@@ -5,13 +5,13 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace
 
+from gradmesh.gossip.accounts import PushReceived, PushSettled
+from gradmesh.gossip.actions import Persist
+from gradmesh.gossip.commits import CommitWriter
+from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.delivery import Delivery, Outbox
+from gradmesh.gossip.ledger import Ledger
 from gradmesh.kernels.shares import WHOLE_FRACTION
-from gradmesh.protocol.accounts import PushReceived, PushSettled
-from gradmesh.protocol.actions import Persist
-from gradmesh.protocol.commits import CommitWriter
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.delivery import Delivery, Outbox
-from gradmesh.protocol.ledger import Ledger
 from gradmesh.testing.faults import CrashPoints
 from gradmesh.testing.history import History, check_history
 from gradmesh.testing.scenario import Timing

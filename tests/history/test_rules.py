@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol.accounts import PushReceived
-from gradmesh.protocol.ledger import Ledger
-from gradmesh.protocol.membership import Amendment, Member
+from gradmesh.gossip.accounts import PushReceived
+from gradmesh.gossip.ledger import Ledger
+from gradmesh.protocol import Amendment, Member
 from gradmesh.testing.faults import DiskCorruption, DiskLoss, DiskRollback, Kill, PowerLoss
 from gradmesh.testing.history import History, check_history
 from gradmesh.testing.history.events import (

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gradmesh.gossip.heartbeats import HeartbeatTable, Phase
+from gradmesh.gossip.verification import RowVerifier
 from gradmesh.kernels.rows import find_missing_rows, summarize_live_rows
-from gradmesh.protocol.heartbeats import HeartbeatTable, Phase
-from gradmesh.protocol.verification import RowVerifier
 from gradmesh.testing.signer import KeyedHashSigner
 
 ROW_COUNT = 6

@@ -7,7 +7,7 @@ import pytest
 import torch
 from torch import nn
 
-from gradmesh.protocol.steps import StepTask
+from gradmesh.gossip.steps import StepTask
 from gradmesh.pytorch import active_rows
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.local_steps import LocalSteps

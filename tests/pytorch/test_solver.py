@@ -7,7 +7,7 @@ from torch import nn
 from torch.optim import lr_scheduler
 
 from gradmesh.errors import InputError
-from gradmesh.protocol.steps import StepTask
+from gradmesh.gossip.steps import StepTask
 from gradmesh.pytorch import TorchTrainer, create_job_optimizer
 from gradmesh.pytorch.schedule import ClockSchedule
 from gradmesh.training.config import ModelConfig, TrainingConfig

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from gradmesh.protocol.membership import Member
+from gradmesh.protocol import Member
 from gradmesh.runtime.allowances import compute_allowances
 
 

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol.status import AuditVerdict, Finding, MemberStatus
+from gradmesh.protocol import AuditVerdict, Finding, MemberStatus
 from gradmesh.runtime import audit
 from gradmesh.testing.quadratic import create_topology
-from tests.protocol.cluster import Cluster, create_scenario, create_settings
+from tests.gossip.cluster import Cluster, create_scenario, create_settings
 
 WORKER_COUNT = 5
 

@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from gradmesh.protocol.delivery import Delivery
+from gradmesh.gossip.delivery import Delivery
 from gradmesh.runtime.states import read_progress
 from gradmesh.runtime.train import train_job
 from gradmesh.testing.history import FileRecorder, check_history

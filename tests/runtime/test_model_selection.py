@@ -5,7 +5,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from gradmesh.protocol.state import Progress, create_state
+from gradmesh.gossip.state import Progress, create_state
 from gradmesh.runtime.model_selection import select_majority_worker
 from gradmesh.runtime.states import read_state
 from gradmesh.storage.disk import DirectoryDisk

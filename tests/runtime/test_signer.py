@@ -1,7 +1,6 @@
 """A worker's signature is valid only for its own index, job, domain and data."""
 
-from gradmesh.protocol.membership import Member, Membership, Site
-from gradmesh.protocol.signatures import SIGNATURE_SIZE
+from gradmesh.protocol import SIGNATURE_SIZE, Member, Membership, Site
 from gradmesh.runtime.signer import CertificateSigner
 from gradmesh.testing.scenario import decode_amendment
 from gradmesh.transport.certificates import create_authority, get_public_key, issue_certificate

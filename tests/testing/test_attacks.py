@@ -5,9 +5,9 @@ import typing
 import numpy as np
 import pytest
 
+from gradmesh.gossip.steps import StepTask
 from gradmesh.kernels.vectors import summarize_vector
-from gradmesh.protocol.settings import GenerationConfig, InfluenceConfig, ProtocolSettings
-from gradmesh.protocol.steps import StepTask
+from gradmesh.protocol import GenerationConfig, InfluenceConfig, ProtocolSettings
 from gradmesh.testing import faults
 from gradmesh.testing.attacks.directions import DirectionSelector
 from gradmesh.testing.attacks.gradients import GradientOracle

@@ -2,12 +2,12 @@
 
 import pytest
 
-from gradmesh.protocol.admission import GenerationGate
-from gradmesh.protocol.joining import JoinGate
+from gradmesh.gossip.admission import GenerationGate
+from gradmesh.gossip.joining import JoinGate
 from gradmesh.storage.log import CommitLog
 from gradmesh.testing import fuzz
 from gradmesh.testing.faults import DiskCorruption, DiskLoss, Kill, Partition
-from tests.protocol.cluster import (
+from tests.gossip.cluster import (
     WEIGHT_TOLERANCE,
     Cluster,
     IndexedCore,

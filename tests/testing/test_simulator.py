@@ -14,7 +14,7 @@ from gradmesh.testing.faults import FaultPlan, Kill, MessageFaults, Partition
 from gradmesh.testing.quadratic import create_topology
 from gradmesh.testing.random_scenarios import create_random_scenario
 from gradmesh.testing.simulator import SimulationError, Simulator
-from tests.protocol.cluster import Cluster, create_scenario, create_settings
+from tests.gossip.cluster import Cluster, create_scenario, create_settings
 
 MEMBERS = create_topology([2, 2])[1]
 

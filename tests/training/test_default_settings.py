@@ -2,8 +2,7 @@ import numpy as np
 import pytest
 
 from gradmesh.audit.schedule_report import analyze_schedule
-from gradmesh.protocol.membership import Membership
-from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol import Membership, ProtocolSettings
 from gradmesh.testing.quadratic import create_topology
 from gradmesh.testing.scenario import Scenario, Timing, decode_amendment
 from gradmesh.testing.simulator import Simulator

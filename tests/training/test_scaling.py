@@ -3,7 +3,7 @@ import pytest
 
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
-from gradmesh.protocol.steps import StepTask
+from gradmesh.gossip.steps import StepTask
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.scaling import create_scaler

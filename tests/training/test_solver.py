@@ -2,7 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from gradmesh.protocol.steps import StepTask
+from gradmesh.gossip.steps import StepTask
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.schedule import compute_learning_rate
 from gradmesh.training.solver import create_solver

@@ -11,8 +11,8 @@ import torch
 from benchmarks.peers.trial import Trial, Worker
 from benchmarks.peers.workloads import SITE_COUNT, TABLE_RATE_VARIABLE
 from gradmesh.audit.offline import audit_states
-from gradmesh.protocol.commits import Publication
-from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
+from gradmesh.gossip.commits import Publication
+from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
 from gradmesh.runtime import worker as runtime
 from gradmesh.runtime.components import WorkerComponents
 from gradmesh.runtime.driver import WorkerDriver

@@ -10,8 +10,8 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
-from gradmesh.protocol.settings import TrackingConfig
-from gradmesh.protocol.trace import EVENT_FORMAT, Operation
+from gradmesh.gossip.trace import EVENT_FORMAT, Operation
+from gradmesh.protocol import TrackingConfig
 
 # The latest gradients have not mixed yet, so this part of the traced rounds is left out.
 _UNMIXED_FRACTION = 0.5

@@ -4,12 +4,12 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 from gradmesh.arrays import FixedVector
+from gradmesh.gossip.accounts import InboundLink, OutboundLink
+from gradmesh.gossip.ledger import compute_outflow_checksum
+from gradmesh.gossip.state import WorkerState
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import decode_share, take_fraction
 from gradmesh.kernels.sketches import compute_checksum
-from gradmesh.protocol.accounts import InboundLink, OutboundLink
-from gradmesh.protocol.ledger import compute_outflow_checksum
-from gradmesh.protocol.state import WorkerState
 
 
 @dataclass(slots=True)

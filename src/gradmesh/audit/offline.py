@@ -16,11 +16,11 @@ from msgspec.structs import replace
 
 from gradmesh.arrays import FixedVector
 from gradmesh.audit.links import audit_links, is_balance_explained, knows_incarnation
+from gradmesh.gossip.accounts import Incident, find_responsible_workers, find_unexplained_alarms
+from gradmesh.gossip.state import WorkerState
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.kernels.sketches import Sketch, compute_sketch
-from gradmesh.protocol.accounts import Incident, find_responsible_workers, find_unexplained_alarms
-from gradmesh.protocol.state import WorkerState
-from gradmesh.protocol.status import Finding, Verdict
+from gradmesh.protocol import Finding, Verdict
 
 
 class Remainder(Struct, frozen=True):

@@ -13,8 +13,8 @@ from itertools import cycle, islice
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.protocol.gossip import Indexes
-from gradmesh.protocol.tracking import DirectionScaler
+from gradmesh.gossip.gossip import Indexes
+from gradmesh.gossip.tracking import DirectionScaler
 
 Values = NDArray[np.float64]
 

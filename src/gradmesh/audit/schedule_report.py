@@ -15,9 +15,8 @@ from gradmesh.audit.planned_weights import (
     scale_directions,
 )
 from gradmesh.errors import InputError
-from gradmesh.protocol.membership import Membership
-from gradmesh.protocol.route_plan import NO_TARGET, RoutePlan
-from gradmesh.protocol.settings import ProtocolSettings, TrackingConfig
+from gradmesh.gossip.route_plan import NO_TARGET, RoutePlan
+from gradmesh.protocol import Membership, ProtocolSettings, TrackingConfig
 
 # One period of the default schedule.
 _PLANNED_ROUND_COUNT = 240

@@ -23,7 +23,7 @@ def run_status_command(
 ) -> None:
     """Show each worker's round and state."""
     from gradmesh.cli.watch import watch_status
-    from gradmesh.protocol.status import LIMITED_WEIGHT
+    from gradmesh.protocol import LIMITED_WEIGHT
     from gradmesh.runtime.status import get_job_status
 
     if is_watch:

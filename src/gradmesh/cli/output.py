@@ -106,7 +106,7 @@ def print_audit(report: "AuditReport") -> None:
 
 
 def print_quarantine(index: int, reason: str | None) -> None:
-    from gradmesh.protocol.status import THROTTLE_REASON
+    from gradmesh.protocol import THROTTLE_REASON
 
     effect = "its data is left out of the objective"
     if reason == THROTTLE_REASON:

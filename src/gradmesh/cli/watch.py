@@ -10,7 +10,7 @@ from pathlib import Path
 
 from gradmesh.cli import output
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol.status import LIMITED_WEIGHT
+from gradmesh.protocol import LIMITED_WEIGHT
 from gradmesh.runtime.status import JobStatus, WorkerSummary, get_job_status
 
 # The title, two headers, two blank lines, the count of omitted workers, and the cursor.

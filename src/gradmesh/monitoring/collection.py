@@ -9,9 +9,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gradmesh.errors import GradmeshError
+from gradmesh.gossip.trace import EVENT_FORMAT
 from gradmesh.monitoring.history import HISTORY_FILE_NAME, History, read_history
-from gradmesh.protocol.status import MemberStatus
-from gradmesh.protocol.trace import EVENT_FORMAT
+from gradmesh.protocol import MemberStatus
 from gradmesh.runtime.audit import JobAudit, audit_job, convert_verdict
 from gradmesh.runtime.cluster import Cluster, open_cluster
 from gradmesh.runtime.kit import read_manifest

@@ -14,7 +14,7 @@ from typing import Literal, get_args
 import msgspec
 from msgspec import Struct
 
-from gradmesh.protocol.status import Verdict, WorkerStatus
+from gradmesh.protocol import Verdict, WorkerStatus
 
 HISTORY_FILE_NAME = "history.msgpack"
 MAX_SAMPLE_COUNT = 256

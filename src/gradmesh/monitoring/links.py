@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from gradmesh.protocol.trace import EVENT_FORMAT, Operation
+from gradmesh.gossip.trace import EVENT_FORMAT, Operation
 
 # Enough pulls to cover every neighbor, and few enough to leave out most earlier routes.
 _LATEST_PULL_COUNT = 8

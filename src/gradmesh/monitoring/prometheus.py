@@ -15,7 +15,7 @@ from prometheus_client.registry import Collector
 from gradmesh.errors import GradmeshError
 from gradmesh.monitoring.history import VERDICTS
 from gradmesh.monitoring.recorder import compute_site_losses
-from gradmesh.protocol.status import WorkerStateName, WorkerStatus
+from gradmesh.protocol import WorkerStateName, WorkerStatus
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.transport.handshake import Address
 

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from gradmesh.gossip.core import WorkerCore
 from gradmesh.monitoring.history import (
     HISTORY_FILE_NAME,
     History,
@@ -19,8 +20,7 @@ from gradmesh.monitoring.history import (
     compute_observation_rounds,
     read_history,
 )
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.status import MemberStatus, WorkerStatus
+from gradmesh.protocol import MemberStatus, WorkerStatus
 from gradmesh.storage.files import write_atomically
 
 _WRITE_INTERVAL_SECONDS = 60.0

@@ -1,1 +1,71 @@
 """The worker state machine. It imports no socket, file, clock or global random source."""
+
+from gradmesh.protocol.learning import Gradient, GradientSource, GradientTask, RootOptimizer
+from gradmesh.protocol.membership.members import (
+    MAX_WORKER_COUNT,
+    Amendment,
+    AmendmentAction,
+    Member,
+    Membership,
+    Site,
+)
+from gradmesh.protocol.settings import (
+    MAX_ALLOWANCE,
+    Counter,
+    GenerationConfig,
+    InfluenceConfig,
+    NetworkConfig,
+    ProtocolSettings,
+    TrackingConfig,
+)
+from gradmesh.protocol.signatures import SIGNATURE_SIZE, Signer
+from gradmesh.protocol.status import (
+    LIMITED_WEIGHT,
+    THROTTLE_REASON,
+    AccusationReason,
+    AuditVerdict,
+    Finding,
+    FindingKind,
+    Generation,
+    MemberStatus,
+    ResetCause,
+    Verdict,
+    WorkerStateName,
+    WorkerStatus,
+    get_quarantine_weight,
+)
+
+__all__ = [
+    "LIMITED_WEIGHT",
+    "MAX_ALLOWANCE",
+    "MAX_WORKER_COUNT",
+    "SIGNATURE_SIZE",
+    "THROTTLE_REASON",
+    "AccusationReason",
+    "Amendment",
+    "AmendmentAction",
+    "AuditVerdict",
+    "Counter",
+    "Finding",
+    "FindingKind",
+    "Generation",
+    "GenerationConfig",
+    "Gradient",
+    "GradientSource",
+    "GradientTask",
+    "InfluenceConfig",
+    "Member",
+    "MemberStatus",
+    "Membership",
+    "NetworkConfig",
+    "ProtocolSettings",
+    "ResetCause",
+    "RootOptimizer",
+    "Signer",
+    "Site",
+    "TrackingConfig",
+    "Verdict",
+    "WorkerStateName",
+    "WorkerStatus",
+    "get_quarantine_weight",
+]

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
+Counter = Annotated[int, Meta(ge=0, lt=2**31)]
 PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000_000)]
 Seconds = Annotated[float, Meta(ge=0, le=10_000_000)]
 Proportion = Annotated[float, Meta(gt=0, lt=1)]
@@ -27,6 +28,10 @@ class NetworkConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 class TrackingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The [tracking] table of a job."""
 
+    # "trees" needs far fewer rounds for a loss, and audits every worker's weight. It is not the
+    # default because it does not bound attackers yet. Select it among trusted workers:
+    # journal/spanning-trees.md.
+    engine: Literal["gossip", "trees"] = "gossip"
     push_fraction: Proportion = 0.5
     mixing_weight: Proportion = 0.25
     smoothing: Annotated[float, Meta(ge=0, lt=1)] = 0.9

@@ -4,8 +4,9 @@ from typing import Final, Literal
 
 from msgspec import Struct
 
-from gradmesh.protocol.messages import Generation
+from gradmesh.protocol.settings import Counter
 
+ResetCause = Literal["start", "absent", "lost_disk", "removed", "audit", "quarantine", "excess"]
 WorkerStateName = Literal[
     "recovering", "training", "quarantined", "unreachable", "stopped", "finished"
 ]
@@ -25,6 +26,19 @@ LIMITED_WEIGHT = 0.96
 def get_quarantine_weight(reason: AccusationReason | None) -> float:
     """Return the nominal effective weight of a worker that is quarantined for `reason`."""
     return 1.0 if reason == THROTTLE_REASON else 0.0
+
+
+class Generation(Struct, frozen=True, array_like=True):
+    """A generation, with the cause of the reset that started it and the worker concerned.
+
+    `proposer` is the worker that started the reset and signed the other fields.
+    """
+
+    number: Counter = 0
+    cause: ResetCause = "start"
+    worker: Counter | None = None
+    proposer: Counter | None = None
+    signature: bytes = b""
 
 
 class MemberStatus(Struct, frozen=True):

@@ -9,7 +9,7 @@ from queue import SimpleQueue
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
+from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
 from gradmesh.runtime.components import WorkerComponents
 from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.kit import Kit

@@ -18,8 +18,8 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from gradmesh.buffers import release_free_blocks
 from gradmesh.errors import InputError
+from gradmesh.gossip.steps import StepResult, StepTask
 from gradmesh.kernels.support import DENSE
-from gradmesh.protocol.steps import StepResult, StepTask
 from gradmesh.pytorch import optimizer_state
 from gradmesh.pytorch.active_rows import ActiveRows, find_sparse_tables
 from gradmesh.pytorch.flat_module import FlatModule, create_tensor

@@ -16,7 +16,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader
 
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol.steps import StepTask
+from gradmesh.gossip.steps import StepTask
 from gradmesh.pytorch.background_worker import BackgroundWorker
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.local_steps import LocalSteps

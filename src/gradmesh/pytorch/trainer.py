@@ -12,7 +12,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.errors import InputError
-from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
+from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.local_steps import LocalSteps
 from gradmesh.pytorch.optimizers import create_job_optimizer, create_job_scheduler

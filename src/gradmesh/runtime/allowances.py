@@ -11,8 +11,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.data.statistics import ShardStatistics
-from gradmesh.protocol.influence.scale import select_quantile
-from gradmesh.protocol.membership import Member
+from gradmesh.gossip.influence.scale import select_quantile
+from gradmesh.protocol import Member
 
 # Statistics are not verified, so a site can claim no more than this by itself.
 _MAX_ALLOWANCE = 10.0

@@ -9,8 +9,8 @@ from typing import Literal
 from msgspec.structs import asdict, replace
 
 from gradmesh.audit.offline import AuditReport, audit_states, describe_violations
-from gradmesh.protocol.clock import count_tolerated_liars
-from gradmesh.protocol.status import AuditVerdict, Finding
+from gradmesh.gossip.clock import count_tolerated_liars
+from gradmesh.protocol import AuditVerdict, Finding
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.runtime.queries import Answer, Query, query_all_workers
 from gradmesh.runtime.run_directory import RunDirectory

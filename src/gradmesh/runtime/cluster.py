@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol.membership import Membership
+from gradmesh.protocol import Membership
 from gradmesh.runtime.host import WorkerHost
 from gradmesh.runtime.kit import CERTIFICATE_FILE_NAME, Kit, load_kit
 from gradmesh.runtime.process_table import LocalHost

@@ -3,11 +3,11 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from gradmesh.gossip.commits import Publication
+from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.steps import LocalSolver
 from gradmesh.monitoring.recorder import HistoryRecorder
-from gradmesh.protocol.commits import Publication
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.membership import Membership
-from gradmesh.protocol.steps import LocalSolver
+from gradmesh.protocol import Membership
 from gradmesh.runtime.event_log import EventLog
 from gradmesh.runtime.host import WorkerHost
 from gradmesh.runtime.kit import Kit

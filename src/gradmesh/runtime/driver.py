@@ -11,10 +11,10 @@ from typing import Any
 
 from gradmesh.arrays import Buffer
 from gradmesh.errors import GradmeshError
+from gradmesh.gossip.actions import Log, Persist, Send
+from gradmesh.gossip.messages import Reply, Request, decode_message, encode_message
+from gradmesh.gossip.steps import StepResult, StepTask
 from gradmesh.packing import pack_payload, unpack_payload
-from gradmesh.protocol.actions import Log, Persist, Send
-from gradmesh.protocol.messages import Reply, Request, decode_message, encode_message
-from gradmesh.protocol.steps import StepResult, StepTask
 from gradmesh.runtime.certificate_watcher import CertificateWatcher
 from gradmesh.runtime.components import WorkerComponents
 from gradmesh.runtime.executor import AdaptiveExecutor
@@ -145,7 +145,7 @@ class WorkerDriver:
         self._advance_core()
 
     def _advance_core(self) -> None:
-        """Follow an event with the steps that `gradmesh.protocol.core` requires of a driver."""
+        """Follow an event with the steps that `gradmesh.gossip.core` requires of a driver."""
         if self._outcome.done():
             return
         core, now, began_at = self._core, self._read_time(), time.monotonic()

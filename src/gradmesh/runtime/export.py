@@ -6,7 +6,7 @@ import msgspec
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol.state import Progress
+from gradmesh.gossip.state import Progress
 from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.kit import load_kit, read_manifest
 from gradmesh.runtime.manifest import Manifest

@@ -2,8 +2,8 @@
 
 import ipaddress
 
-from gradmesh.protocol.commits import Publication
-from gradmesh.protocol.membership import Member
+from gradmesh.gossip.commits import Publication
+from gradmesh.protocol import Member
 from gradmesh.runtime.load import Clock
 from gradmesh.runtime.topology import parse_address
 from gradmesh.transport.handshake import Address

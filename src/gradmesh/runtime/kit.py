@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from gradmesh.errors import InputError
-from gradmesh.protocol.membership import Amendment, Membership
+from gradmesh.protocol import Amendment, Membership
 from gradmesh.runtime.manifest import AmendmentRecord, Manifest, verify_document
 from gradmesh.storage.files import write_atomically
 from gradmesh.transport.certificates import Credentials, get_identity, load_private_key

@@ -8,7 +8,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol.heartbeats import Phase
+from gradmesh.gossip.heartbeats import Phase
 from gradmesh.runtime.components import WorkerComponents
 from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.kit import load_kit, read_amendments

@@ -7,10 +7,9 @@ from msgspec import Struct
 
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.decoding import create_checked_decoder
+from gradmesh.gossip.messages import PROTOCOL_VERSION
 from gradmesh.job import Job
-from gradmesh.protocol.membership import Amendment, Member, Site
-from gradmesh.protocol.messages import PROTOCOL_VERSION
-from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
 

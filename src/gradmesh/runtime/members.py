@@ -18,8 +18,7 @@ from msgspec.structs import replace
 from gradmesh.config_file import suggest_name
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
-from gradmesh.protocol.membership import MAX_WORKER_COUNT, Amendment, AmendmentAction, Member
-from gradmesh.protocol.settings import MAX_ALLOWANCE
+from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, Amendment, AmendmentAction, Member
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.runtime.kit import (
     AUTHORITY_KEY_FILE_NAME,

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol.state import Progress, WorkerState
+from gradmesh.gossip.state import Progress, WorkerState
 
 _SKETCH_SIZE = 256
 _BLOCK_SIZE = 2**16

@@ -5,11 +5,11 @@ from collections.abc import Callable, Sequence
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.errors import InputError
+from gradmesh.gossip.actions import Persist
+from gradmesh.gossip.ledger import Ledger
+from gradmesh.gossip.messages import Generation
+from gradmesh.gossip.state import WorkerState, create_state, recover_state
 from gradmesh.packing import UnpackedRecords, pack_payload
-from gradmesh.protocol.actions import Persist
-from gradmesh.protocol.ledger import Ledger
-from gradmesh.protocol.messages import Generation
-from gradmesh.protocol.state import WorkerState, create_state, recover_state
 from gradmesh.runtime.observer import Observer
 from gradmesh.storage.log import CommitLog
 from gradmesh.storage.segments import CorruptLogError

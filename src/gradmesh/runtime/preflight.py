@@ -22,9 +22,9 @@ from gradmesh.data.statistics import (
     merge_statistics,
 )
 from gradmesh.errors import InputError, prefix_errors
+from gradmesh.gossip.refinement import count_refinement_rounds
 from gradmesh.job import Job, load_job
-from gradmesh.protocol.membership import Member, Membership, Site
-from gradmesh.protocol.refinement import count_refinement_rounds
+from gradmesh.protocol import Member, Membership, Site
 from gradmesh.runtime.allowances import compute_allowances
 from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.manifest import Manifest

@@ -14,9 +14,9 @@ from pathlib import Path
 
 import numpy as np
 
-from gradmesh.protocol.commits import Publication
-from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.membership import MAX_WORKER_COUNT, Member
+from gradmesh.gossip.commits import Publication
+from gradmesh.gossip.heartbeats import Phase
+from gradmesh.protocol import MAX_WORKER_COUNT, Member
 from gradmesh.runtime.heap import release_free_pages
 from gradmesh.runtime.host import WorkerHost
 from gradmesh.runtime.load import Clock, DilatedClock

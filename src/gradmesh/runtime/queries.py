@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.monitoring.history import History
-from gradmesh.protocol.status import WorkerStatus
+from gradmesh.protocol import WorkerStatus
 from gradmesh.runtime.kit import Kit
 from gradmesh.transport.control import query_worker
 from gradmesh.transport.errors import LinkError

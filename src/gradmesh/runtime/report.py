@@ -11,9 +11,9 @@ from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport, audit_states
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
-from gradmesh.protocol.mixing import measure_distance
-from gradmesh.protocol.state import WorkerState
-from gradmesh.protocol.status import LIMITED_WEIGHT, AccusationReason, get_quarantine_weight
+from gradmesh.gossip.mixing import measure_distance
+from gradmesh.gossip.state import WorkerState
+from gradmesh.protocol import LIMITED_WEIGHT, AccusationReason, get_quarantine_weight
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.model_selection import select_majority_worker
 from gradmesh.training.factory import create_trainer

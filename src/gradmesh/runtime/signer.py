@@ -3,7 +3,7 @@
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from gradmesh.protocol.membership import Membership
+from gradmesh.protocol import Membership
 from gradmesh.transport.certificates import Credentials, add_domain, load_private_key
 
 

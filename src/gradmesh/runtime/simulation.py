@@ -4,7 +4,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gradmesh.protocol.steps import LocalSolver
+from gradmesh.gossip.steps import LocalSolver
 from gradmesh.runtime.preflight import check_job
 from gradmesh.runtime.report import JobReport, create_report, evaluate_holdout
 from gradmesh.runtime.worker import create_checked_trainer, create_sampler, create_worker_solver

@@ -6,14 +6,14 @@ from dataclasses import replace
 from pathlib import Path
 
 from gradmesh.arrays import Buffer
-from gradmesh.packing import UnpackedRecords, unpack_payload
-from gradmesh.protocol.state import (
+from gradmesh.gossip.state import (
     Progress,
     WorkerState,
     decode_checkpoint,
     decode_commit,
     recover_state,
 )
+from gradmesh.packing import UnpackedRecords, unpack_payload
 from gradmesh.runtime.kit import Kit
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.storage.log import scan_records

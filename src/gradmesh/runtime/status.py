@@ -16,9 +16,9 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from gradmesh.protocol.clock import compute_limits
-from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.status import (
+from gradmesh.gossip.clock import compute_limits
+from gradmesh.gossip.heartbeats import Phase
+from gradmesh.protocol import (
     AccusationReason,
     MemberStatus,
     Verdict,

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from gradmesh.config_file import suggest_name
 from gradmesh.errors import InputError
 from gradmesh.job import Job, SiteConfig
-from gradmesh.protocol.membership import MAX_WORKER_COUNT, Member, Membership, Site
+from gradmesh.protocol import MAX_WORKER_COUNT, Member, Membership, Site
 
 DEFAULT_SITE_NAME = "default"
 

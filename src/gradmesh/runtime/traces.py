@@ -6,9 +6,9 @@ from pathlib import Path
 
 from gradmesh.audit.applied_weights import AppliedWeights, measure_applied_weights
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.settings import TrackingConfig
-from gradmesh.protocol.trace import EVENT_FORMAT
+from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.trace import EVENT_FORMAT
+from gradmesh.protocol import TrackingConfig
 from gradmesh.runtime.cluster import open_cluster
 from gradmesh.storage.files import write_atomically
 

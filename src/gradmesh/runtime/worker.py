@@ -13,8 +13,8 @@ from gradmesh.data.batch import BatchSource
 from gradmesh.data.fast_start import Sampler, open_sampler
 from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.errors import InputError
-from gradmesh.protocol.commits import Publication
-from gradmesh.protocol.steps import LocalSolver
+from gradmesh.gossip.commits import Publication
+from gradmesh.gossip.steps import LocalSolver
 from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.event_log import EventLog
 from gradmesh.runtime.export import save_worker_model

@@ -11,15 +11,15 @@ import uvloop
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
+from gradmesh.gossip.clock import compute_limits
+from gradmesh.gossip.commits import Publication
+from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.messages import compute_max_message_bytes
+from gradmesh.gossip.state import WorkerState
+from gradmesh.gossip.steps import LocalSolver
 from gradmesh.job import Job
 from gradmesh.monitoring.recorder import HistoryRecorder
-from gradmesh.protocol.clock import compute_limits
-from gradmesh.protocol.commits import Publication
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.membership import Membership
-from gradmesh.protocol.messages import compute_max_message_bytes
-from gradmesh.protocol.state import WorkerState
-from gradmesh.protocol.steps import LocalSolver
+from gradmesh.protocol import Membership
 from gradmesh.runtime.components import WorkerComponents
 from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.event_log import EventLog

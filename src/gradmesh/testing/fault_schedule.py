@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
 from gradmesh.errors import InputError
-from gradmesh.protocol.membership import Member
+from gradmesh.protocol import Member
 from gradmesh.testing.faults import (
     Attack,
     DiskFault,

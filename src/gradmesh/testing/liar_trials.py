@@ -9,9 +9,9 @@ from functools import partial
 import numpy as np
 
 from gradmesh.arrays import Buffer
-from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.messages import decode_message, encode_message
-from gradmesh.protocol.settings import GenerationConfig, NetworkConfig, ProtocolSettings
+from gradmesh.gossip.heartbeats import Phase
+from gradmesh.gossip.messages import decode_message, encode_message
+from gradmesh.protocol import GenerationConfig, NetworkConfig, ProtocolSettings
 from gradmesh.testing import liars
 from gradmesh.testing.faults import DiskLoss, Fault, FaultPlan, Partition, Pause
 from gradmesh.testing.history import History, check_history

@@ -10,11 +10,11 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from gradmesh.arrays import view_bytes
-from gradmesh.protocol.actions import Action, Send
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.gossip import Rows
-from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.messages import (
+from gradmesh.gossip.actions import Action, Send
+from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.gossip import Rows
+from gradmesh.gossip.heartbeats import Phase
+from gradmesh.gossip.messages import (
     CommitStamp,
     Generation,
     Header,
@@ -27,8 +27,8 @@ from gradmesh.protocol.messages import (
     ResetCause,
     TableUpdate,
 )
-from gradmesh.protocol.signatures import SIGNATURE_SIZE
-from gradmesh.protocol.tags import INCARNATION_NONCE_BITS
+from gradmesh.gossip.tags import INCARNATION_NONCE_BITS
+from gradmesh.protocol import SIGNATURE_SIZE
 
 _LARGE_VALUE = 2**30
 # A reset does the most harm about this many rounds before the end.

@@ -2,7 +2,7 @@
 
 import dataclasses
 
-from gradmesh.protocol.steps import LocalSolver
+from gradmesh.gossip.steps import LocalSolver
 from gradmesh.runtime.components import WorkerComponents
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.worker import create_checked_trainer, create_sampler, create_worker_solver

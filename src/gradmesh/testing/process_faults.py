@@ -13,10 +13,10 @@ import xxhash
 from gradmesh.config_file import convert_document, read_toml
 from gradmesh.data.shards import find_shards
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
+from gradmesh.gossip.clock import compute_limits
+from gradmesh.gossip.heartbeats import Phase
 from gradmesh.job import Job, load_job
-from gradmesh.protocol.clock import compute_limits
-from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.membership import Member
+from gradmesh.protocol import Member
 from gradmesh.runtime.components import WorkerComponents
 from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.kit import read_manifest

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from gradmesh.chunks import Chunks
-from gradmesh.protocol.steps import StepResult
+from gradmesh.gossip.steps import StepResult
 from gradmesh.runtime.components import WorkerComponents
 from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.process_table import map_array

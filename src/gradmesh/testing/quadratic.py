@@ -8,9 +8,8 @@ from typing import Any
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol.membership import Member, Site
-from gradmesh.protocol.settings import ProtocolSettings
-from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
+from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
+from gradmesh.protocol import Member, ProtocolSettings, Site
 from gradmesh.testing.scenario import Scenario
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec

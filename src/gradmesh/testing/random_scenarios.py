@@ -15,8 +15,15 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from gradmesh.protocol.membership import Amendment, Member, Membership, Site
-from gradmesh.protocol.settings import GenerationConfig, NetworkConfig, ProtocolSettings
+from gradmesh.protocol import (
+    Amendment,
+    GenerationConfig,
+    Member,
+    Membership,
+    NetworkConfig,
+    ProtocolSettings,
+    Site,
+)
 from gradmesh.testing import faults
 from gradmesh.testing.quadratic import create_topology, create_weight_test
 from gradmesh.testing.scenario import Scenario, Timing, decode_amendment

@@ -6,10 +6,9 @@ from dataclasses import dataclass, field
 import msgspec
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.membership import Amendment, Member, Membership, Site
-from gradmesh.protocol.settings import ProtocolSettings
-from gradmesh.protocol.steps import LocalSolver
+from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.steps import LocalSolver
+from gradmesh.protocol import Amendment, Member, Membership, ProtocolSettings, Site
 from gradmesh.runtime.observer import Observer
 from gradmesh.testing.faults import FaultPlan
 

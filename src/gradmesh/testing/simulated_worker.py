@@ -5,11 +5,11 @@ import random
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from gradmesh.protocol.actions import Log, Persist, Send
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.messages import Request, decode_message, encode_message
-from gradmesh.protocol.status import WorkerStatus
+from gradmesh.gossip.actions import Log, Persist, Send
+from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.heartbeats import Phase
+from gradmesh.gossip.messages import Request, decode_message, encode_message
+from gradmesh.protocol import WorkerStatus
 from gradmesh.runtime.persistence import load_state, persist_record
 from gradmesh.storage.log import CommitLog
 from gradmesh.testing.attacks.core import AttackerCore

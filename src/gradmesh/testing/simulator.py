@@ -8,8 +8,8 @@ from functools import partial
 from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport, audit_states
 from gradmesh.errors import GradmeshError
-from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.state import WorkerState, recover_state
+from gradmesh.gossip.heartbeats import Phase
+from gradmesh.gossip.state import WorkerState, recover_state
 from gradmesh.storage.segments import CorruptLogError, read_live_segment
 from gradmesh.testing.event_queue import EventQueue
 from gradmesh.testing.fault_schedule import FaultSchedule

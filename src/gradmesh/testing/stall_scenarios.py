@@ -8,8 +8,8 @@ import dataclasses
 import random
 from functools import partial
 
-from gradmesh.protocol.clock import count_tolerated_liars
-from gradmesh.protocol.settings import NetworkConfig, ProtocolSettings
+from gradmesh.gossip.clock import count_tolerated_liars
+from gradmesh.protocol import NetworkConfig, ProtocolSettings
 from gradmesh.testing import faults
 from gradmesh.testing.quadratic import create_default_solver, create_topology, create_weight_test
 from gradmesh.testing.scenario import Scenario, Timing

@@ -9,9 +9,9 @@ rests on the simulator's disks and faults, not on what the damaged worker believ
 import itertools
 import math
 
-from gradmesh.protocol.clock import compute_limits
-from gradmesh.protocol.heartbeats import Phase
-from gradmesh.protocol.state import Progress
+from gradmesh.gossip.clock import compute_limits
+from gradmesh.gossip.heartbeats import Phase
+from gradmesh.gossip.state import Progress
 from gradmesh.runtime.observer import Observer
 from gradmesh.testing.faults import ClockSkew, DiskCorruption, DiskFault
 from gradmesh.testing.history import History

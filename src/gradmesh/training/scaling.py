@@ -13,7 +13,7 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
+from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.layout import ParameterLayout
 

@@ -4,8 +4,8 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import BatchSource
+from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
 from gradmesh.kernels.steps import correct_gradient
-from gradmesh.protocol.steps import LocalSolver, StepResult, StepTask
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.label_shift import LabelShifter
 from gradmesh.training.model_defaults import apply_model_defaults

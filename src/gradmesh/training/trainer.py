@@ -4,7 +4,7 @@ from typing import Protocol, runtime_checkable
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
-from gradmesh.protocol.steps import LocalSolver
+from gradmesh.gossip.steps import LocalSolver
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout
 

@@ -11,14 +11,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector, view_bytes
+from gradmesh.gossip.actions import Action, Send
+from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.messages import Message, Reply, Request
+from gradmesh.gossip.response_table import ResponseTable
+from gradmesh.gossip.steps import StepResult, StepTask
+from gradmesh.gossip.tracking import compute_smoothing
 from gradmesh.kernels.shares import FIXED_POINT_SCALE, MAX_SHARE_VALUE, WHOLE_FRACTION
 from gradmesh.kernels.vectors import PROJECTION_SIZE
-from gradmesh.protocol.actions import Action, Send
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.messages import Message, Reply, Request
-from gradmesh.protocol.response_table import ResponseTable
-from gradmesh.protocol.steps import StepResult, StepTask
-from gradmesh.protocol.tracking import compute_smoothing
 from gradmesh.testing import faults
 from gradmesh.testing.attacks.directions import DirectionSelector
 from gradmesh.testing.attacks.gradients import GradientForger, GradientOracle, SolverFactory

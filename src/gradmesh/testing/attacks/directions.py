@@ -6,8 +6,8 @@ from functools import cached_property
 import numpy as np
 
 from gradmesh.arrays import FloatVector
+from gradmesh.gossip.steps import StepTask
 from gradmesh.kernels.vectors import PROJECTION_SIZE, summarize_vector
-from gradmesh.protocol.steps import StepTask
 from gradmesh.testing import faults
 from gradmesh.testing.attacks.gradients import GradientOracle
 

@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol.steps import LocalSolver, StepTask
+from gradmesh.gossip.steps import LocalSolver, StepTask
 from gradmesh.testing import faults
 
 # Called with a worker index and whether its labels are flipped. Attackers can read every shard.

@@ -3,13 +3,13 @@
 from typing import Any
 
 from gradmesh.arrays import FloatVector
+from gradmesh.gossip.context import WorkerContext
+from gradmesh.gossip.influence.flow_limits import ACCUSATION_LIMIT
+from gradmesh.gossip.influence.guard import InfluenceGuard
+from gradmesh.gossip.influence.quarantine import Quarantine
+from gradmesh.gossip.influence.statements import StatementPublisher
 from gradmesh.kernels.shares import WHOLE_FRACTION
 from gradmesh.kernels.vectors import summarize_vector
-from gradmesh.protocol.context import WorkerContext
-from gradmesh.protocol.influence.flow_limits import ACCUSATION_LIMIT
-from gradmesh.protocol.influence.guard import InfluenceGuard
-from gradmesh.protocol.influence.quarantine import Quarantine
-from gradmesh.protocol.influence.statements import StatementPublisher
 
 
 class UnlimitedGuard(InfluenceGuard):

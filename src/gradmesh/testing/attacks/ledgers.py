@@ -6,14 +6,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
+from gradmesh.gossip.accounts import PushReceived, PushSent, Snapshot
+from gradmesh.gossip.context import WorkerContext
+from gradmesh.gossip.influence.statements import Statement
+from gradmesh.gossip.ledger import WEIGHT_INDEX
+from gradmesh.gossip.messages import Message, Reply
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import FIXED_POINT_SCALE, decode_share
 from gradmesh.kernels.sketches import Sketch, compute_sketch
-from gradmesh.protocol.accounts import PushReceived, PushSent, Snapshot
-from gradmesh.protocol.context import WorkerContext
-from gradmesh.protocol.influence.statements import Statement
-from gradmesh.protocol.ledger import WEIGHT_INDEX
-from gradmesh.protocol.messages import Message, Reply
 from gradmesh.testing import faults
 from gradmesh.testing.attacks.guard import UnlimitedGuard
 

@@ -5,9 +5,9 @@ from collections import deque
 import numpy as np
 
 from gradmesh.arrays import FloatVector
+from gradmesh.gossip.context import WorkerContext
+from gradmesh.gossip.steps import StepTask
 from gradmesh.kernels.vectors import PROJECTION_SIZE, summarize_vector
-from gradmesh.protocol.context import WorkerContext
-from gradmesh.protocol.steps import StepTask
 from gradmesh.testing import faults
 from gradmesh.testing.attacks.directions import DirectionSelector, normalize_vector
 from gradmesh.testing.attacks.gradients import delay_vector

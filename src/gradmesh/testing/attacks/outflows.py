@@ -3,11 +3,11 @@
 import numpy as np
 
 from gradmesh.arrays import FloatVector
+from gradmesh.gossip.clock import compute_snapshot_index
+from gradmesh.gossip.context import WorkerContext
+from gradmesh.gossip.steps import StepTask
+from gradmesh.gossip.tracking import compute_share
 from gradmesh.kernels.vectors import summarize_vector
-from gradmesh.protocol.clock import compute_snapshot_index
-from gradmesh.protocol.context import WorkerContext
-from gradmesh.protocol.steps import StepTask
-from gradmesh.protocol.tracking import compute_share
 from gradmesh.testing import faults
 from gradmesh.testing.attacks.directions import DirectionSelector
 from gradmesh.testing.attacks.guard import UnlimitedGuard

@@ -1,0 +1,1 @@
+"""Push-pull over the spanning trees of a term, with one class for each role."""

@@ -1,0 +1,74 @@
+"""What the protocol needs from a model: gradients at every worker, and steps at the root.
+
+The driver calls a `GradientSource` and a `RootOptimizer` on different threads, and they may run at
+the same time. Neither may modify a model that it is given.
+"""
+
+from dataclasses import dataclass
+from typing import Protocol
+
+from gradmesh.arrays import Buffer, FloatVector
+
+
+@dataclass(frozen=True, slots=True)
+class GradientTask:
+    """Asks for the mean gradient of `step_count` minibatches, all at `model`.
+
+    Attributes:
+        step_index: The data position of the first minibatch. It advances only when a version has
+            applied a gradient, so the same position can be requested again.
+        position: The number of steps of the schedule that `model` has taken.
+        needs_validation: Whether to evaluate `model` on the validation rows too.
+    """
+
+    model: FloatVector
+    step_index: int
+    step_count: int
+    position: int
+    needs_validation: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Gradient:
+    """The result of a `GradientTask`.
+
+    Attributes:
+        values: The mean gradient, which the receiver may overwrite. None if the shard has no rows.
+        next_step_index: The data position after the minibatches that were consumed.
+        weight: The worker's weight in the objective. It is not part of `values`.
+        validation_loss: The mean loss on the validation rows, without the regularizer.
+    """
+
+    values: FloatVector | None
+    loss: float
+    next_step_index: int
+    weight: float = 1.0
+    validation_loss: float | None = None
+
+
+class GradientSource(Protocol):
+    def compute_gradient(self, task: GradientTask) -> Gradient: ...
+
+
+class RootOptimizer(Protocol):
+    """Each worker has one. It holds state only while its worker leads a term."""
+
+    def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
+        """Return the vector to subtract from `model`. `gradient` may be overwritten or returned.
+
+        `gradient` is the weighted mean over the workers. `position` is below the job's rounds. It
+        falls when the last part of the schedule is repeated.
+        """
+        ...
+
+    def get_rate_factor(self, position: int) -> float:
+        """Return the learning rate at `position` as a fraction of its peak."""
+        ...
+
+    def export_state(self) -> Buffer | None:
+        """Return the state for the next term's leader, or None if that starts without any."""
+        ...
+
+    def load_state(self, state: Buffer | None) -> None:
+        """Continue from another worker's `export_state`, or release all state if given None."""
+        ...

@@ -1,0 +1,1 @@
+"""Members, terms and the links between workers."""
