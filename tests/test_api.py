@@ -44,7 +44,7 @@ def test_a_job_is_trained_and_queried_under_a_running_event_loop(workspace):
 
 def test_the_manual_has_every_function_with_its_parameters():
     documented = dict(re.findall(r"^\| `(\w+)\((.*)\)` \|", MANUAL, re.MULTILINE))
-    assert {*documented, "GradmeshError", "InputError"} == set(dir(gradmesh))
+    assert {*documented, "DivergenceError", "GradmeshError", "InputError"} == set(dir(gradmesh))
     for name, parameters in documented.items():
         names = re.findall(r"(?:^|, )(\w+)", parameters)
         assert list(inspect.signature(getattr(gradmesh, name)).parameters)[: len(names)] == names

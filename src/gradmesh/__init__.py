@@ -7,9 +7,10 @@ The functions load on first use, so that importing the package, as every command
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-from gradmesh.errors import GradmeshError, InputError
+from gradmesh.errors import DivergenceError, GradmeshError, InputError
 
 __all__ = [
+    "DivergenceError",
     "GradmeshError",
     "InputError",
     "add_member",

@@ -17,6 +17,12 @@ class InputError(GradmeshError):
     exit_code = 2
 
 
+class DivergenceError(GradmeshError):
+    """Training keeps giving non-finite or out-of-range values. A restart would repeat them."""
+
+    exit_code = 4
+
+
 @contextmanager
 def prefix_errors(source: Path | str) -> Iterator[None]:
     """Put `source` before the message of an InputError."""

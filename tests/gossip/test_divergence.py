@@ -6,7 +6,7 @@ import math
 import numpy as np
 import pytest
 
-from gradmesh.gossip.rounds import DivergenceError
+from gradmesh.errors import DivergenceError
 from tests.gossip.cluster import WEIGHT_TOLERANCE, IndexedCore, measure_weight_error, run_cluster
 
 

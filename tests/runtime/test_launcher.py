@@ -62,15 +62,20 @@ def test_workers_answer_during_a_long_round(workspace):
 
 
 @pytest.mark.parametrize(
-    ("trigger", "expected", "start_count"),
-    [("crash-1", "10 times without completing a round", 10), ("diverge-1", "learning_rate", 1)],
+    ("trigger", "expected", "start_count", "exit_code"),
+    [
+        ("crash-1", "10 times without completing a round", 10, 1),
+        ("diverge-1", "learning_rate", 1, 4),
+    ],
 )
-def test_a_worker_that_cannot_train_fails_the_run(workspace, trigger, expected, start_count):
+def test_a_worker_that_cannot_train_fails_the_run(
+    workspace, trigger, expected, start_count, exit_code
+):
     workspace.create_weight_job([2] * 3, rounds=ENDLESS_ROUNDS)
     workspace.set_step_seconds(HOLD_SECONDS)
     workspace.write_file(trigger, "")
 
-    message = workspace.run(*TRAIN, exit_code=1).partition("error: ")[2]
+    message = workspace.run(*TRAIN, exit_code=exit_code).partition("error: ")[2]
 
     assert message.startswith("worker 1") and expected in message
     events = (workspace.path / "run/workers/1/events.jsonl").read_text()

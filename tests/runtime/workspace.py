@@ -106,11 +106,11 @@ class Workspace:
         return process
 
     def finish(self, process, exit_code=0):
-        """Return the standard output, or the standard error if `exit_code` is 1 or 2."""
+        """Return the standard output, or the standard error if `exit_code` is 1, 2 or 4."""
         stdout, stderr = process.communicate(timeout=TIMEOUT_SECONDS)
         assert process.returncode == exit_code, f"{stdout}\n{stderr}"
         assert "Traceback" not in (stderr or "")
-        return stderr if exit_code in (1, 2) else stdout
+        return stderr if exit_code in (1, 2, 4) else stdout
 
     def run(self, *arguments, exit_code=0):
         return self.finish(self.start(*arguments), exit_code)

@@ -51,7 +51,7 @@ def configure_process(
 ) -> None:
     """Train one model on private shards, with no central server.
 
-    Exit codes: 0 success, 1 failed run or audit, 2 bad input, 3 incomplete audit.
+    Exit codes: 0 success, 1 failed run or audit, 2 bad input, 3 incomplete audit, 4 divergence.
     """
     # OpenBLAS would start a thread for each core when NumPy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")

@@ -9,7 +9,7 @@ chain of relays unstable.
 import math
 from typing import NamedTuple
 
-from gradmesh.errors import GradmeshError
+from gradmesh.errors import DivergenceError
 from gradmesh.gossip import tracking
 from gradmesh.gossip.clock import ClusterView, compute_snapshot_index
 from gradmesh.gossip.context import WorkerContext
@@ -32,10 +32,6 @@ _MAX_ISOLATED_ROUNDS = 4
 _MAX_CONSECUTIVE_DISCARDS = 50
 _LOSS_SMOOTHING = 0.95
 _SNAPSHOT_TIMEOUT_PERIODS = 5
-
-
-class DivergenceError(GradmeshError):
-    """Local steps keep giving values that cannot be logged. A restart would not help."""
 
 
 class RunningTask(NamedTuple):

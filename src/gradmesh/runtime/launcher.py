@@ -7,7 +7,7 @@ import time
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from gradmesh.errors import GradmeshError, InputError
+from gradmesh.errors import DivergenceError, GradmeshError, InputError
 from gradmesh.gossip.heartbeats import Phase
 from gradmesh.runtime.components import WorkerComponents
 from gradmesh.runtime.driver import WorkerDriver
@@ -199,7 +199,7 @@ class Launcher:
         row = self._rows[index]
         exit_code = int(row["exit_code"])
         if row["is_fatal"]:
-            error_type = InputError if exit_code == InputError.exit_code else GradmeshError
+            error_type = InputError if exit_code == InputError.exit_code else DivergenceError
             raise error_type(f"worker {index}: {self._read_output(index)}")
         has_advanced = row["step_index"] != restart.step_index or row["phase"] > Phase.TRAINING
         restart.failure_count = 0 if has_advanced or exit_code == 0 else restart.failure_count + 1

@@ -11,8 +11,7 @@ from collections.abc import Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from gradmesh.errors import GradmeshError, InputError
-from gradmesh.gossip.rounds import DivergenceError
+from gradmesh.errors import DivergenceError, GradmeshError, InputError
 from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.fork_server import ForkServer
 from gradmesh.runtime.kit import get_worker_kit_directory, load_kit, read_amendments, read_manifest

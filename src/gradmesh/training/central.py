@@ -8,7 +8,7 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource, concatenate_batches
-from gradmesh.errors import GradmeshError
+from gradmesh.errors import DivergenceError
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.model_defaults import apply_model_defaults
 from gradmesh.training.optimizer import Optimizer
@@ -46,7 +46,7 @@ def train_centrally(
             direction += weight / len(weights) * trainer.compute_gradient(parameters, batch)[1]
         optimizer.apply_step(parameters, direction, compute_learning_rate(config, step_index))
     if not np.isfinite(parameters).all():
-        raise GradmeshError("central training diverged; lower training.learning_rate")
+        raise DivergenceError("central training diverged; lower training.learning_rate")
     return parameters
 
 
