@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 from gradmesh.config_file import convert_document, read_toml
 from gradmesh.data.config import DataConfig
@@ -16,9 +17,19 @@ from gradmesh.protocol import (
     TrackingConfig,
 )
 from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.defaults import resolve_tree_defaults
 
 # Rounds are 32-bit integers in messages.
 _MAX_ROUNDS = 1_000_000_000
+_TREE_SHARE_BITS = 16
+_GOSSIP_KEYS = {
+    "training": ("refinement_rounds",),
+    "network": ("neighbor_count", "cross_site_mbit_per_second"),
+    "tracking": ("push_fraction", "mixing_weight", "large_model_parameters", "consensus_tolerance"),
+    "generations": GenerationConfig.__struct_fields__,
+    "influence": ("quarantine_rounds",),
+}
+_TREE_KEYS = {"training": ("early_stopping", "validation_fraction")}
 
 
 class SiteConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -67,10 +78,22 @@ def load_job(path: Path) -> Job:
     is_external = isinstance(model_table, dict) and model_table.get("kind") == "external"
     defaults: dict[str, Any] = {"data": {"shards": []}} if is_external else {}
     job = convert_document(path, defaults | document, Job)
+    if job.tracking.engine == "trees":
+        job = _resolve_tree_defaults(job, document)
     for message, is_violated in _list_contradictions(job, document).items():
         if is_violated:
             raise InputError(f"{path}: {message}")
     return job
+
+
+def _resolve_tree_defaults(job: Job, document: dict[str, Any]) -> Job:
+    """The manifest stores the result, so a later change of a default alters no stored job."""
+    share_bits = document["tracking"].get("share_bits", _TREE_SHARE_BITS)
+    training = resolve_tree_defaults(job.training, document.get("training", {}))
+    if job.model.kind == "external":
+        # The user's own loop has the rows, and decides when to stop.
+        training = replace(training, early_stopping=False, validation_fraction=0.0)
+    return replace(job, training=training, tracking=replace(job.tracking, share_bits=share_bits))
 
 
 def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
@@ -83,10 +106,22 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
         'training.weight_decay has no effect; remove it, or set training.optimizer = "adamw"': (
             "weight_decay" in document.get("training", {}) and job.training.optimizer != "adamw"
         ),
+        'training.optimizer = "soap" needs tracking.engine = "trees"; set that, or use "adam"': (
+            job.training.optimizer == "soap" and job.tracking.engine != "trees"
+        ),
+        "training.early_stopping needs validation rows; raise training.validation_fraction "
+        "above 0, or set training.early_stopping = false": (
+            job.training.early_stopping is True and job.training.validation_fraction == 0
+        ),
         f"training.rounds = {job.training.rounds} is above {_MAX_ROUNDS}; lower it": (
             job.training.rounds > _MAX_ROUNDS
         ),
     }
+    engine = job.tracking.engine
+    for table, ignored_keys in (_GOSSIP_KEYS if engine == "trees" else _TREE_KEYS).items():
+        for key in ignored_keys:
+            message = f'{table}.{key} has no effect with tracking.engine = "{engine}"; remove it'
+            rules[message] = key in document.get(table, {})
     is_logistic = job.model.kind == "logistic" and job.model.factory is None
     for key in ("hidden_sizes", "embedding_size"):
         message = f'model.{key} has no effect; remove it, or set model.kind = "mlp"'

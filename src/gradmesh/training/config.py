@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
-OptimizerName = Literal["sgd", "momentum", "adam", "adamw"]
+OptimizerName = Literal["sgd", "momentum", "adam", "adamw", "soap"]
 ScheduleName = Literal["quadratic", "quartic", "linear", "cosine", "constant"]
 
 _DEFAULT_LOCAL_STEPS = 2
@@ -79,6 +79,9 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         epsilon: Added to the root of Adam's second moment.
         weight_decay: The decoupled decay of "adamw". It is not part of the objective.
         seed: Selects the initial model, the minibatch order and the routing.
+        early_stopping: Whether the validation loss ends the job, with `rounds` as the limit. With
+            trees, it defaults to whether the job file omits `rounds`. Unset, so false, with gossip.
+        validation_fraction: The fraction of each shard that is never trained on.
     """
 
     rounds: _PositiveInt = 2000
@@ -94,6 +97,8 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     epsilon: _PositiveFloat = 1e-4
     weight_decay: _NonNegativeFloat = 0.01
     seed: Annotated[int, Meta(ge=0)] = 0
+    early_stopping: bool | UnsetType = UNSET
+    validation_fraction: Annotated[float, Meta(ge=0, le=0.5)] | UnsetType = UNSET
 
     @property
     def min_local_steps(self) -> int:

@@ -19,6 +19,8 @@ from gradmesh.training.objective import (
 class LogisticTrainer:
     """A `Trainer` with one weight for each numeric feature and each hash bucket, and a bias."""
 
+    table_names = ("categorical.weight",)
+
     def __init__(self, config: ModelConfig, encoding: FeatureEncoding) -> None:
         bucket_count = encoding.bucket_count if encoding.categorical_count else 0
         self.layout = ParameterLayout(

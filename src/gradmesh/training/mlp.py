@@ -21,6 +21,8 @@ from gradmesh.training.objective import (
 class MlpTrainer:
     """A `Trainer` with one embedding table, ReLU hidden layers and a linear output."""
 
+    table_names = ("embedding.weight",)
+
     def __init__(self, config: ModelConfig, encoding: FeatureEncoding) -> None:
         bucket_count = encoding.bucket_count if encoding.categorical_count else 0
         input_size = encoding.numeric_count + encoding.categorical_count * config.embedding_size
