@@ -17,6 +17,7 @@ from gradmesh.data.files import translate_read_errors
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.segments import MIN_ROW_GROUP_COUNT
 from gradmesh.data.shards import list_files
+from gradmesh.data.validation import CountedSource
 
 # A smaller shard is ready in about a second.
 MIN_SHARD_BYTES = 128 << 20
@@ -24,11 +25,9 @@ _PLAIN_TEXT_SUFFIXES = {".csv", ".tsv", ".txt"}
 _EARLY_CACHE_NAME = "early"
 
 
-class Sampler(Protocol):
+class Sampler(CountedSource, Protocol):
     @property
     def row_count(self) -> int: ...
-
-    def read_batch(self, step_index: int) -> Batch: ...
 
     def close(self) -> None: ...
 
@@ -63,15 +62,20 @@ def open_sampler(
         early = ParquetBatches(groups, partial(create, cache_directory=directory), batch_size)
     if early is None or not early.step_count:
         return create_whole()
-    return FastStartSampler(early, create_whole, cancellation)
+    return FastStartSampler(early, batch_size, create_whole, cancellation)
 
 
 class FastStartSampler:
     """Gives the `early` batches, and later those of a sampler that another thread has created."""
 
     def __init__(
-        self, early: EarlyBatches, create_sampler: partial[ShardSampler], cancellation: Event
+        self,
+        early: EarlyBatches,
+        batch_size: int,
+        create_sampler: partial[ShardSampler],
+        cancellation: Event,
     ) -> None:
+        self.known_row_count = early.step_count * batch_size
         self._early = early
         self._create_sampler = create_sampler
         self._cancellation = cancellation

@@ -77,6 +77,10 @@ class GrowingShard:
         """The number of rows that the latest batch was drawn from."""
         return self._selection.sampler.row_count if self._selection else 0
 
+    @property
+    def known_row_count(self) -> int:
+        return self._selection.sampler.known_row_count if self._selection else 0
+
     def read_batch(self, step_index: int) -> Batch:
         self._step_index = step_index
         if self._next_selection is not None or step_index not in self._selected_steps:

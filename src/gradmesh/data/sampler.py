@@ -119,6 +119,10 @@ class ShardSampler:
         self._segments = Prefetcher(self._load_segment, is_enabled=self._segment_count > 1)
         self._windows = Prefetcher(self._load_window, is_enabled=not is_in_memory)
 
+    @property
+    def known_row_count(self) -> int:
+        return self.row_count
+
     def read_batch(self, step_index: int) -> Batch:
         """Return the minibatch for `step_index`: the whole shard if it has too few rows."""
         if self.row_count <= self._batch_size and isinstance(self._all_rows, np.ndarray):

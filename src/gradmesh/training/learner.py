@@ -1,10 +1,14 @@
 """Adapts a `Trainer` to the protocol: gradients at every worker, and steps at the root."""
 
-from typing import Protocol, runtime_checkable
+import dataclasses
+from pathlib import Path
+from typing import Protocol, cast, runtime_checkable
 
 import numpy as np
 
-from gradmesh.data.batch import BatchSource
+from gradmesh.arrays import FloatVector
+from gradmesh.data.batch import Batch, BatchSource
+from gradmesh.data.validation import CountedSource, split_shard
 from gradmesh.optimizers import create_root_optimizer
 from gradmesh.protocol.learning import Gradient, GradientSource, GradientTask, RootOptimizer
 from gradmesh.training.config import TrainingConfig
@@ -24,16 +28,31 @@ class LearnerProvider(Protocol):
     def create_optimizer(self, config: TrainingConfig) -> RootOptimizer: ...
 
 
+@runtime_checkable
+class LossProvider(Protocol):
+    """A `Trainer` whose validation loss does not include its regularizer."""
+
+    def compute_loss(self, parameters: FloatVector, batch: Batch) -> float: ...
+
+
 def create_gradient_source(
     trainer: Trainer,
     batch_source: BatchSource,
     objective_weight: float,
     training_config: TrainingConfig,
+    state_directory: Path | None = None,
 ) -> GradientSource:
-    """Create the gradient source of a worker whose term of the objective has `objective_weight`."""
-    if isinstance(trainer, LearnerProvider):
-        return trainer.create_gradient_source(batch_source, objective_weight, training_config)
-    return _MinibatchGradientSource(trainer, batch_source, objective_weight)
+    """Create the gradient source of a worker whose term of the objective has `objective_weight`.
+
+    Args:
+        batch_source: Must be a `CountedSource` if the job has a `validation_fraction`.
+        state_directory: Stores the validation rows, so that a changed shard keeps them.
+    """
+    if not (fraction := training_config.validation_fraction):
+        return _create_training_source(trainer, batch_source, objective_weight, training_config)
+    batch_source, rows = split_shard(cast(CountedSource, batch_source), fraction, state_directory)
+    source = _create_training_source(trainer, batch_source, objective_weight, training_config)
+    return _ValidatingSource(source, trainer, rows, training_config.batch_size)
 
 
 def create_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootOptimizer:
@@ -42,6 +61,39 @@ def create_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootO
         return trainer.create_optimizer(training_config)
     table_names = getattr(trainer, "table_names", ())
     return create_root_optimizer(trainer.layout, training_config, table_names)
+
+
+def _create_training_source(
+    trainer: Trainer, batch_source: BatchSource, weight: float, config: TrainingConfig
+) -> GradientSource:
+    if isinstance(trainer, LearnerProvider):
+        return trainer.create_gradient_source(batch_source, weight, config)
+    return _MinibatchGradientSource(trainer, batch_source, weight)
+
+
+class _ValidatingSource:
+    def __init__(
+        self, source: GradientSource, trainer: Trainer, rows: Batch, batch_size: int
+    ) -> None:
+        self._source = source
+        self._trainer = trainer
+        parts = [slice(i, i + batch_size) for i in range(0, len(rows.labels), batch_size)]
+        self._batches = [Batch(rows.numeric[p], rows.categorical[p], rows.labels[p]) for p in parts]
+
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        gradient = self._source.compute_gradient(task)
+        if not (task.needs_validation and self._batches):
+            return gradient
+        losses = [self._compute_loss(task.model, batch) for batch in self._batches]
+        loss = np.average(losses, weights=[len(batch.labels) for batch in self._batches])
+        return dataclasses.replace(gradient, validation_loss=float(loss))
+
+    @np.errstate(over="ignore", invalid="ignore")
+    def _compute_loss(self, model: FloatVector, batch: Batch) -> float:
+        # The log loss of `predict` would misjudge a trainer with a weighted loss.
+        if isinstance(self._trainer, LossProvider):
+            return self._trainer.compute_loss(model, batch)
+        return self._trainer.compute_gradient(model, batch)[0]
 
 
 class _MinibatchGradientSource:

@@ -48,6 +48,9 @@ class LogisticTrainer:
         bias += residuals.sum()
         return loss + penalty, gradient
 
+    def compute_loss(self, parameters: FloatVector, batch: Batch) -> float:
+        return compute_log_loss(self._compute_logits(parameters, batch), batch.labels)[0]
+
     def predict(self, parameters: FloatVector, batch: Batch) -> FloatVector:
         return compute_probabilities(self._compute_logits(parameters, batch))
 

@@ -67,6 +67,10 @@ class MlpTrainer:
         add_to_table(embedding_gradient, batch.categorical, delta)
         return loss + penalty, gradient
 
+    def compute_loss(self, parameters: FloatVector, batch: Batch) -> float:
+        _, logits = _compute_activations(*self._split_layers(parameters), batch)
+        return compute_log_loss(logits, batch.labels)[0]
+
     def predict(self, parameters: FloatVector, batch: Batch) -> FloatVector:
         _, logits = _compute_activations(*self._split_layers(parameters), batch)
         return compute_probabilities(logits)

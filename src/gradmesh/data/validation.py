@@ -1,0 +1,103 @@
+"""The rows that a worker sets aside for validation. journal/early-stopping.md has the reasons.
+
+They are selected once, from the first shuffled rows of the shard, and stored. Training recognizes
+them by content, so they stay excluded when files are added, rewritten or reordered.
+"""
+
+from pathlib import Path
+from typing import NamedTuple, Protocol
+
+import numpy as np
+import safetensors.numpy
+import xxhash
+from numpy.typing import NDArray
+
+from gradmesh.data.batch import Batch, BatchSource
+from gradmesh.data.row_cache import Rows, pack_rows, unpack_rows
+from gradmesh.kernels.hashing import generate_integers
+from gradmesh.storage.files import write_atomically
+
+_FILE_NAME = "validation-rows.bin"
+_CHECKSUM_BYTES = 8
+_MAX_SAMPLE_ROW_COUNT = 1 << 16
+_MAX_REPLACEMENT_BATCHES = 64
+
+
+class CountedSource(BatchSource, Protocol):
+    @property
+    def known_row_count(self) -> int:
+        """A lower bound of the row count that is available without waiting."""
+        ...
+
+
+class _Selection(NamedTuple):
+    """`excluded_hashes` is sorted. It omits each row that has an identical row in training."""
+
+    rows: Rows
+    numeric_count: NDArray[np.int64]
+    excluded_hashes: NDArray[np.uint64]
+
+
+def split_shard(
+    shard: CountedSource, fraction: float, state_directory: Path | None
+) -> tuple[BatchSource, Batch]:
+    """Return the training rows and the validation rows, which can be none."""
+    path = state_directory / _FILE_NAME if state_directory else None
+    selection = _load_selection(path) if path else None
+    if selection is None:
+        selection = _select_rows(shard, fraction)
+        if path and len(selection.rows):
+            content = safetensors.numpy.save(selection._asdict())
+            write_atomically(path, xxhash.xxh3_64_digest(content) + content, 0o600)
+    validation_rows = unpack_rows(selection.rows, int(selection.numeric_count))
+    if len(selection.excluded_hashes) == 0:
+        return shard, validation_rows
+    return _TrainingRows(shard, selection), validation_rows
+
+
+class _TrainingRows:
+    def __init__(self, shard: BatchSource, selection: _Selection) -> None:
+        self._shard = shard
+        self._excluded_hashes = selection.excluded_hashes
+        self._multipliers = generate_integers(0, selection.rows.shape[1])
+
+    def read_batch(self, step_index: int) -> Batch:
+        # A batch without rows means an empty shard, so the next one replaces it.
+        for offset in range(_MAX_REPLACEMENT_BATCHES):
+            batch = self._shard.read_batch(step_index + offset)
+            rows = pack_rows(batch)
+            hashes = _hash_rows(rows, self._multipliers)
+            matches = self._excluded_hashes.searchsorted(hashes)
+            kept = np.flatnonzero(self._excluded_hashes.take(matches, mode="clip") != hashes)
+            if len(kept) or len(rows) == 0:
+                break
+        return unpack_rows(rows, batch.numeric.shape[1], kept)
+
+
+def _select_rows(shard: CountedSource, fraction: float) -> _Selection:
+    """Select by position: a selection by content would withhold all copies of a frequent row."""
+    batch_size, numeric_count = (first_batch := shard.read_batch(0)).numeric.shape
+    sample_size = min(shard.known_row_count, _MAX_SAMPLE_ROW_COUNT)
+    is_selected = np.diff(np.floor(fraction * np.arange(sample_size + 1))) > 0
+    parts, hashes = [pack_rows(first_batch)[:0]], np.empty(sample_size, np.uint64)
+    multipliers = generate_integers(0, parts[0].shape[1])
+    for step_index, start in enumerate(range(0, sample_size, max(batch_size, 1))):
+        rows = pack_rows(shard.read_batch(step_index))[: sample_size - start]
+        hashes[start : start + batch_size] = _hash_rows(rows, multipliers)
+        parts.append(rows[is_selected[start : start + batch_size]])
+    excluded_hashes = np.setdiff1d(hashes[is_selected], hashes[~is_selected])
+    return _Selection(np.concatenate(parts), np.array(numeric_count), excluded_hashes)
+
+
+def _load_selection(path: Path) -> _Selection | None:
+    """Return None if the file is missing or fails its checksum, because it is recomputable."""
+    content = path.read_bytes() if path.exists() else b""
+    checksum, content = content[:_CHECKSUM_BYTES], content[_CHECKSUM_BYTES:]
+    if checksum != xxhash.xxh3_64_digest(content):
+        return None
+    return _Selection(**safetensors.numpy.load(content))
+
+
+def _hash_rows(rows: Rows, multipliers: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    hashes: NDArray[np.uint64] = rows.view(np.uint32) @ multipliers
+    return hashes
