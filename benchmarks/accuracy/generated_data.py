@@ -1,6 +1,6 @@
 """Compare decentralized training with default settings against central training.
 
-Usage: python benchmarks/accuracy.py [--simulate] [--jobs N] [--seed N] [DATA_SET ...]
+Usage: python -m benchmarks.accuracy.generated_data [--simulate] [--jobs N] [DATA_SET ...]
 
 Exits with 1 if a worker's held-out loss differs from that of central training by more than 1%, or
 if its logistic objective exceeds scikit-learn's optimum by more than 0.1%.

@@ -1,0 +1,1 @@
+"""Held-out loss of default settings, compared with tuned central training."""
