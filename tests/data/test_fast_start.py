@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from gradmesh.data import early_batches, fast_start, segments
+from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
 from gradmesh.data.fast_start import open_sampler
 from gradmesh.data.reader import encode_file
@@ -91,7 +92,7 @@ def test_each_row_starts_in_exactly_one_byte_range(write_file, line_end, size):
     rows = [
         row
         for start in range(0, path.stat().st_size, size)
-        for batch in encode_file(path, ENCODING, byte_ranges=[range(start, start + size)])
+        for batch in encode_file(DataFile(path), ENCODING, byte_ranges=[range(start, start + size)])
         for row in batch.numeric[:, 0]
     ]
     assert rows == [row**3 for row in range(12)]

@@ -48,15 +48,27 @@ def run_export_command(
 def run_predict_command(
     model_path: _ModelPath,
     data_path: _DataPath,
-    output_path: Annotated[Path, Option("--output", help="A .parquet or .csv file to write.")],
+    output_path: Annotated[
+        Path,
+        Option(
+            "--output", help="A .parquet, .csv or .tsv file to write. Text may add .gz or .zst."
+        ),
+    ],
+    copied_columns: Annotated[
+        list[str] | None,
+        Option("--copy", metavar="COLUMN", help="An identifier column to write too. Repeatable."),
+    ] = None,
     factory: _Factory = None,
 ) -> None:
-    """Write each row's probability as the column "score", in row order."""
+    """Write each row's probability as the column "score", in row order.
+
+    A directory's files are sorted by path, as in PyArrow and pandas: day=10 precedes day=2.
+    """
     from gradmesh.runtime.factory_path import allow_factory_import
     from gradmesh.training.scoring import predict_file
 
     allow_factory_import(factory, Path.cwd())
-    row_count = predict_file(model_path, data_path, output_path, factory)
+    row_count = predict_file(model_path, data_path, output_path, factory, copied_columns or ())
     print(f"wrote {row_count} scores to {output_path}")
 
 

@@ -7,10 +7,12 @@ meaning depend on the row order and differ between sites.
 import csv
 import io
 import itertools
+import re
 from collections.abc import Collection, Iterator, Sequence
-from functools import reduce
+from contextlib import contextmanager
+from functools import lru_cache, reduce
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TextIO
 
 import numpy as np
 import pyarrow as pa
@@ -19,6 +21,7 @@ import pyarrow.csv as arrow_csv
 
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import normalize_name
+from gradmesh.data.csv_escapes import convert_escapes, detect_escapes
 from gradmesh.errors import InputError
 
 _DELIMITERS = ",;\t|"
@@ -27,30 +30,31 @@ _BLOCK_BYTES = 1 << 20
 # Each column of a chunk has a fixed cost, so a chunk of a wide file joins several blocks.
 _COLUMNS_PER_BLOCK = 16
 _MAX_CHUNK_BLOCK_COUNT = 16
+_ESCAPE = re.compile(rb'\\["\\]')
 
 
 class _Header(NamedTuple):
     line_index: int
     delimiter: str
-    names: list[str]
+    names: tuple[str, ...]
 
 
 def read_csv(
     file: Path, selection: ColumnSelection, byte_ranges: Sequence[range] | None = None
-) -> Iterator[dict[str, pa.Array]]:
+) -> Iterator[pa.RecordBatch]:
     """Yield the selected columns of `file` in chunks, without its blank rows."""
     header = _find_header(file, selection.required)
     if header is None:
         return
     indices = selection.match_header(file, header.names)
-    content = None if byte_ranges is None else _read_lines(file, header, byte_ranges)
-    blocks = _clean_blocks(file, header, _read_blocks(file, header, content))
+    if byte_ranges is None:
+        blocks = _read_file_blocks(file, header)
+    else:
+        blocks = _read_range_blocks(file, header, byte_ranges)
+    blocks = (_drop_blank_rows(block).select(list(indices.values())) for block in blocks)
     block_count = min(1 + len(indices) // _COLUMNS_PER_BLOCK, _MAX_CHUNK_BLOCK_COUNT)
     while group := list(itertools.islice(blocks, block_count)):
-        yield {
-            name: pa.concat_arrays([block.column(index) for block in group])
-            for name, index in indices.items()
-        }
+        yield pa.concat_batches(group).rename_columns(list(indices))
 
 
 def open_decompressed(file: Path) -> pa.NativeFile:
@@ -58,32 +62,95 @@ def open_decompressed(file: Path) -> pa.NativeFile:
     return pa.input_stream(file.absolute())
 
 
-def _open_text(file: Path) -> io.TextIOWrapper:
-    return io.TextIOWrapper(open_decompressed(file), encoding="utf-8-sig")
+def _open_text(file: Path, skipped_line_count: int = 0) -> io.TextIOWrapper:
+    stream = io.TextIOWrapper(open_decompressed(file), encoding="utf-8-sig", newline="")
+    for _ in range(skipped_line_count):
+        stream.readline(_BLOCK_BYTES)
+    return stream
 
 
-def _clean_blocks(
-    file: Path, header: _Header, blocks: Iterator[pa.RecordBatch]
+def _read_file_blocks(file: Path, header: _Header) -> Iterator[pa.RecordBatch]:
+    """Both dialects give the same rows up to a backslash, so only that starts the detection."""
+    row_count, are_quotes_checked = 0, False
+    try:
+        for block in _parse_blocks(file, header, open_decompressed(file)):
+            if any(map(_has_backslash, block.columns)) and _has_escapes(file, header):
+                break
+            if not are_quotes_checked and _has_value_like_rows(block, header.delimiter):
+                _check_quotes_closed(file, header)
+                are_quotes_checked = True
+            yield block
+            row_count += len(block)
+        else:
+            return
+    except (InputError, pa.ArrowInvalid):
+        if not _has_escapes(file, header):
+            raise
+    with _open_text(file, header.line_index + 1) as stream:
+        for block in _parse_escaped_blocks(file, header, stream):
+            yield block[row_count:]
+            row_count = max(row_count - len(block), 0)
+
+
+def _read_range_blocks(
+    file: Path, header: _Header, byte_ranges: Sequence[range]
 ) -> Iterator[pa.RecordBatch]:
-    are_quotes_checked = False
-    for block in blocks:
-        if not are_quotes_checked and _has_value_like_rows(block, header.delimiter):
-            _check_quotes_closed(file, header)
-            are_quotes_checked = True
-        yield _drop_blank_rows(block)
+    content = _read_lines(file, header, byte_ranges)
+    has_escapes = b"\\" in content and _ESCAPE.search(content) and _has_escapes(file, header)
+    # A line with an odd number of quotes may be a part of a row, and so may its neighbors.
+    characters = np.frombuffer(_ESCAPE.sub(b"", content) if has_escapes else content, np.uint8)
+    quotes, line_ends = (np.flatnonzero(characters == ord(symbol)) for symbol in '"\n')
+    if (np.searchsorted(quotes, line_ends) % 2).any():
+        raise _build_offset_error(file)
+    if has_escapes:
+        stream = io.TextIOWrapper(io.BytesIO(content), encoding="utf-8", newline="")
+        yield from _parse_escaped_blocks(file, header, stream)
+    elif content:
+        yield from _parse_blocks(file, header, pa.BufferReader(content), header.line_index + 1)
+
+
+def _has_backslash(values: pa.Array) -> bool:
+    """The null marker of database exports is the same in both dialects, and does not count."""
+    characters = bytes(values.buffers()[2] or b"")
+    return b"\\" in characters and characters.count(b"\\") > pc.equal(values, "\\N").true_count
+
+
+def _has_escapes(file: Path, header: _Header) -> bool:
+    status = file.stat()
+    return _scan_for_escapes(file.absolute(), header, (status.st_size, status.st_mtime_ns))
+
+
+@lru_cache(maxsize=1024)
+def _scan_for_escapes(file: Path, header: _Header, version: tuple[int, int]) -> bool:
+    """`version` is only a part of the cache key."""
+    with open_decompressed(file) as raw_stream:
+        block = b""
+        while b'\\"' not in block:
+            if not (next_block := raw_stream.read(_BLOCK_BYTES)):
+                return False
+            block = block[-1:] + next_block
+    with _translate_encoding_errors(file), _open_text(file, header.line_index + 1) as stream:
+        return detect_escapes(stream, header.delimiter, len(header.names))
+
+
+def _parse_escaped_blocks(file: Path, header: _Header, stream: TextIO) -> Iterator[pa.RecordBatch]:
+    row_offset = header.line_index + 1
+    with _translate_encoding_errors(file):
+        for rows in convert_escapes(file, stream, header.delimiter):
+            content = pa.BufferReader("".join(rows).encode())
+            yield from _parse_blocks(file, header, content, row_offset)
+            row_offset += len(rows)
 
 
 def _find_header(file: Path, required: Collection[str]) -> _Header | None:
     """Return the line and delimiter that give the most `required` names; None if no row exists."""
-    try:
+    with _translate_encoding_errors(file):
         with _open_text(file) as stream:
             lines = [stream.readline(_BLOCK_BYTES) for _ in range(_HEADER_SEARCH_LINE_COUNT)]
         candidates = [
-            _Header(index, delimiter, next(csv.reader([line], delimiter=delimiter)))
+            _Header(index, delimiter, tuple(next(csv.reader([line], delimiter=delimiter))))
             for (index, line), delimiter in itertools.product(enumerate(lines), _DELIMITERS)
         ]
-    except (UnicodeDecodeError, csv.Error):
-        raise _build_encoding_error(file) from None
     if not lines[-1] and not "".join(lines).strip():
         return None
 
@@ -92,7 +159,7 @@ def _find_header(file: Path, required: Collection[str]) -> _Header | None:
 
     # A title line can equal a column name, but it has fewer fields than the header.
     header = max(candidates, key=lambda item: (count_matches(item), sum(map(bool, item.names))))
-    if count_matches(header) == 0:
+    if required and count_matches(header) == 0:
         raise InputError(
             f"{file}: no header row with column {', '.join(map(repr, required))} in the first "
             f"{_HEADER_SEARCH_LINE_COUNT} lines; add a header separated by commas, semicolons, "
@@ -104,25 +171,25 @@ def _find_header(file: Path, required: Collection[str]) -> _Header | None:
 
 
 def _read_lines(file: Path, header: _Header, byte_ranges: Sequence[range]) -> bytes:
-    """Return the lines up to the header, and those that start in `byte_ranges`."""
+    """Return the lines after the header that start in `byte_ranges`."""
+    parts: list[bytes] = []
     with file.open("rb") as stream:
-        parts = [stream.readline(_BLOCK_BYTES) for _ in range(header.line_index + 1)]
+        for _ in range(header.line_index + 1):
+            if b"\r" in stream.readline(_BLOCK_BYTES).rstrip():
+                raise _build_offset_error(file)
         header_bytes = stream.tell()
         for offsets in byte_ranges:
             stream.seek(max(offsets.start, header_bytes) - 1)
             stream.readline(_BLOCK_BYTES)
             if (size := offsets.stop - stream.tell()) > 0:
                 parts += stream.read(size - 1), stream.readline(_BLOCK_BYTES)
-    content = b"".join(parts)
-    # A line with an odd number of quotes may be a part of a row, and so may its neighbors.
-    characters = np.frombuffer(content, np.uint8)
-    quotes, line_ends = (np.flatnonzero(characters == ord(symbol)) for symbol in '"\n')
-    if (np.searchsorted(quotes, line_ends) % 2).any() or b"\r" in parts[0].rstrip():
-        raise InputError(f"{file}: rows cannot be located by their byte offsets")
-    return content
+    return b"".join(parts)
 
 
-def _read_blocks(file: Path, header: _Header, content: bytes | None) -> Iterator[pa.RecordBatch]:
+def _parse_blocks(
+    file: Path, header: _Header, stream: pa.NativeFile, row_offset: int = 0
+) -> Iterator[pa.RecordBatch]:
+    """Parse RFC 4180. `stream` is the whole file, or data rows from `row_offset` of it."""
     names = [str(index) for index in range(len(header.names))]
     problems: list[str] = []
 
@@ -130,21 +197,21 @@ def _read_blocks(file: Path, header: _Header, content: bytes | None) -> Iterator
         if not row.text.strip(f' \t"{header.delimiter}'):
             return "skip"
         problems.append(
-            f"row {row.number} has {row.actual_columns} fields but the header has "
+            f"row {row_offset + row.number} has {row.actual_columns} fields but the header has "
             f"{row.expected_columns}; remove notes and totals, and quote values that "
             f"contain {header.delimiter!r}"
         )
         return "error"
 
     try:
-        with open_decompressed(file) if content is None else pa.BufferReader(content) as stream:
+        with stream:
             yield from arrow_csv.open_csv(
                 stream,
                 arrow_csv.ReadOptions(
                     use_threads=False,
                     block_size=_BLOCK_BYTES,
-                    skip_rows=header.line_index,
-                    skip_rows_after_names=1,
+                    skip_rows=0 if row_offset else header.line_index,
+                    skip_rows_after_names=0 if row_offset else 1,
                     column_names=names,
                 ),
                 arrow_csv.ParseOptions(
@@ -180,9 +247,8 @@ def _has_value_like_rows(block: pa.RecordBatch, delimiter: str) -> bool:
 def _check_quotes_closed(file: Path, header: _Header) -> None:
     """Arrow joins the rows from an unclosed quote to the next quote, or to the end of the file."""
     csv.field_size_limit(max(csv.field_size_limit(), 2 * _BLOCK_BYTES))
-    with _open_text(file) as stream:
-        lines = itertools.islice(stream, header.line_index, None)
-        rows = csv.reader(lines, delimiter=header.delimiter, strict=True)
+    with _open_text(file, header.line_index) as stream:
+        rows = csv.reader(stream, delimiter=header.delimiter, strict=True)
         while True:
             first_line = rows.line_num + 1
             try:
@@ -203,6 +269,18 @@ def _drop_blank_rows(block: pa.RecordBatch) -> pa.RecordBatch:
         if masks[-1].false_count == 0:
             return block
     return block.filter(reduce(pc.or_, masks))
+
+
+@contextmanager
+def _translate_encoding_errors(file: Path) -> Iterator[None]:
+    try:
+        yield
+    except (UnicodeDecodeError, csv.Error):
+        raise _build_encoding_error(file) from None
+
+
+def _build_offset_error(file: Path) -> InputError:
+    return InputError(f"{file}: rows cannot be located by their byte offsets")
 
 
 def _build_encoding_error(file: Path) -> InputError:

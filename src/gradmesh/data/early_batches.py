@@ -7,13 +7,13 @@ meanwhile. Every row has the same chance to be in them. journal/shuffling.md has
 import itertools
 from collections.abc import Callable, Sequence
 from functools import partial
-from pathlib import Path
 from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.data.batch import Batch
+from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.prefetch import Prefetcher
 from gradmesh.data.reader import encode_file
@@ -50,7 +50,9 @@ class EarlyBatches(Protocol):
 class FileSlices:
     """The concatenation of `files`, each cut into equal slices of at most `slice_bytes`."""
 
-    def __init__(self, files: Sequence[Path], sizes: NDArray[np.int64], slice_bytes: int) -> None:
+    def __init__(
+        self, files: Sequence[DataFile], sizes: NDArray[np.int64], slice_bytes: int
+    ) -> None:
         self._files, self._sizes = files, sizes
         self._counts = -(-sizes // slice_bytes)
         self._stops = np.cumsum(self._counts)
@@ -58,7 +60,7 @@ class FileSlices:
     def __len__(self) -> int:
         return int(self._stops[-1])
 
-    def get_slice(self, index: int) -> tuple[Path, range, int]:
+    def get_slice(self, index: int) -> tuple[DataFile, range, int]:
         """Return the file, the offsets in it, and its size."""
         rank = int(np.searchsorted(self._stops, index, side="right"))
         size, count = int(self._sizes[rank]), int(self._counts[rank])
@@ -87,7 +89,7 @@ class ParquetBatches:
 
 
 def select_row_groups(
-    files: Sequence[Path], sizes: NDArray[np.int64], label: str, seed: int
+    files: Sequence[DataFile], sizes: NDArray[np.int64], label: str, seed: int
 ) -> list[RowGroup]:
     """Return a stratified sample, or no row group if no such sample represents the shard."""
     largest = int(sizes.argmax())

@@ -11,12 +11,13 @@ import numpy as np
 
 from gradmesh.data import early_batches
 from gradmesh.data.batch import Batch
+from gradmesh.data.data_file import DataFile
 from gradmesh.data.early_batches import CsvBatches, EarlyBatches, FileSlices, ParquetBatches
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import translate_read_errors
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.segments import MIN_ROW_GROUP_COUNT
-from gradmesh.data.shards import list_files
+from gradmesh.data.shards import list_data_files
 from gradmesh.data.validation import CountedSource
 
 # A smaller shard is ready in about a second.
@@ -39,19 +40,20 @@ def open_sampler(
     seed: int,
     cache_directory: Path | None = None,
     *,
-    files: Sequence[Path] | None = None,
+    files: Sequence[DataFile] | None = None,
     cancellation: Event | None = None,
     **options: Any,
 ) -> Sampler:
     """Return a `ShardSampler`, behind early batches if the shard's layout allows them."""
-    files, cancellation = list_files(path) if files is None else files, cancellation or Event()
+    files, cancellation = list_data_files(path) if files is None else files, cancellation or Event()
     create = partial(ShardSampler, path, encoding, batch_size, seed, files=files, **options)
     create_whole = partial(create, cache_directory=cache_directory, cancellation=cancellation)
+    paths = [file.path for file in files]
     with translate_read_errors(path):
-        sizes = np.array([file.stat().st_size for file in files], np.int64)
+        sizes = np.array([file.stat().st_size for file in paths], np.int64)
     if sizes.sum() < MIN_SHARD_BYTES:
         return create_whole()
-    suffixes = {file.suffix.lower() for file in files}
+    suffixes = {file.suffix.lower() for file in paths}
     early: EarlyBatches | None = None
     if suffixes <= _PLAIN_TEXT_SUFFIXES:
         slices = FileSlices(files, sizes, early_batches.SLICE_BYTES)

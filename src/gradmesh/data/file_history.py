@@ -2,27 +2,34 @@
 
 import math
 import os
-from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 from msgspec import Struct
 
-from gradmesh.data.shards import list_file_names
+from gradmesh.data.data_file import DataFile
+from gradmesh.data.shards import list_data_files
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.storage.files import write_atomically
 
 
-class FileVersion(Struct, frozen=True, array_like=True, gc=False):
-    """One content of a file. `name` is relative to the shard, so that the shard may be moved."""
+class FileVersion(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
+    """One content of a file.
+
+    Attributes:
+        name: Relative to the shard, so that the shard may be moved.
+        table_digest: See `DataFile.compute_table_digest`.
+    """
 
     name: str
     size: int
     modified_ns: int
+    table_digest: str = ""
 
 
 FileSet = frozenset[FileVersion]
+FileListing = dict[FileVersion, DataFile]
 
 
 class _Change(Struct, frozen=True):
@@ -36,20 +43,27 @@ class _HistoryFile(Struct, kw_only=True):
     changes: list[_Change]
 
 
-def list_file_versions(shard: Path) -> FileSet:
-    return read_file_versions(shard, list_file_names(shard))
+def list_file_versions(shard: Path) -> FileListing:
+    """Return the current files of the directory `shard`."""
+    listing = {}
+    for file in list_data_files(shard):
+        if version := read_file_version(file):
+            listing[version] = file
+        elif file.table_entry:
+            raise InputError(
+                f"{file}: the table's log lists this file, but it is missing; copy the whole "
+                "table again"
+            )
+    return listing
 
 
-def read_file_versions(shard: Path, names: Iterable[str]) -> FileSet:
-    """Return the current versions of those files that exist."""
-    versions = set()
-    for name in names:
-        try:
-            status = os.stat(f"{shard}/{name}")
-        except OSError:
-            continue
-        versions.add(FileVersion(name, status.st_size, status.st_mtime_ns))
-    return frozenset(versions)
+def read_file_version(file: DataFile) -> FileVersion | None:
+    """Return None if `file` no longer exists."""
+    try:
+        status = os.stat(os.path.join(file.shard, file.name))
+    except OSError:
+        return None
+    return FileVersion(file.name, status.st_size, status.st_mtime_ns, file.compute_table_digest())
 
 
 class FileHistory:

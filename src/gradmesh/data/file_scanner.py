@@ -6,8 +6,15 @@ from pathlib import Path
 from threading import Event
 
 from gradmesh.data.csv_files import open_decompressed
+from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.file_history import FileSet, FileVersion, list_file_versions, read_file_versions
+from gradmesh.data.file_history import (
+    FileListing,
+    FileSet,
+    FileVersion,
+    list_file_versions,
+    read_file_version,
+)
 from gradmesh.data.files import is_parquet, translate_read_errors
 from gradmesh.data.reader import encode_file
 from gradmesh.errors import InputError
@@ -15,6 +22,9 @@ from gradmesh.errors import InputError
 
 class FileScanner:
     """Accepts a file once two consecutive scans see the same version and every row encodes.
+
+    Files of a table are complete once its log lists them. They change all at once or not at all,
+    because a part of a commit would omit or repeat rows.
 
     Args:
         report_rejection: Called once for each invalid version, with a message without row values.
@@ -33,34 +43,50 @@ class FileScanner:
         self._report_rejection = report_rejection
         self._cancellation = cancellation
         self._previous_files: FileSet = frozenset()
-        self._rejections: set[tuple[FileVersion, bool]] = set()
+        self._verdicts: dict[tuple[FileVersion, bool], bool] = {}
 
-    def scan_files(self, accepted_files: FileSet) -> FileSet:
-        """Return the files to train on, given those that are already accepted."""
+    def scan_files(self, accepted_files: FileSet) -> FileListing | None:
+        """Return the files to train on, or None if `accepted_files` stay in use."""
         files = list_file_versions(self._shard)
-        stable_files, self._previous_files = files & self._previous_files, files
-        self._rejections = {attempt for attempt in self._rejections if attempt[0] in files}
-        new_files = frozenset(filter(self._is_valid, stable_files - accepted_files))
+        previous_files, self._previous_files = self._previous_files, frozenset(files)
+        self._verdicts = {key: value for key, value in self._verdicts.items() if key[0] in files}
+        new_files = files.keys() - accepted_files
+        skipped_files = {
+            version
+            for version in new_files
+            if not (version.table_digest or version in previous_files)
+            or not self._is_valid(version, files[version])
+        }
+        if any(version.table_digest for version in skipped_files):
+            return None
         # Loaded rows stay in use while their file is being rewritten.
         has_removal = {file.name for file in accepted_files} - {file.name for file in files}
-        return (files & accepted_files) | new_files if new_files or has_removal else accepted_files
+        if new_files == skipped_files and not has_removal:
+            return None
+        return {version: file for version, file in files.items() if version not in skipped_files}
 
-    def _is_valid(self, version: FileVersion) -> bool:
-        path = self._shard / version.name
+    def _is_valid(self, version: FileVersion, file: DataFile) -> bool:
         # A change of permissions does not change the version, but it can make the file valid.
-        attempt = (version, os.access(path, os.R_OK))
-        if attempt in self._rejections:
-            return False
+        key = (version, os.access(file.path, os.R_OK))
+        if key not in self._verdicts:
+            self._verdicts[key] = self._validate_file(version, file)
+        return self._verdicts[key] and version == read_file_version(file)
+
+    def _validate_file(self, version: FileVersion, file: DataFile) -> bool:
         try:
-            _check_last_line(path, version.size)
-            for _ in encode_file(path, self._encoding):
+            _check_last_line(file.path, version.size)
+            for _ in encode_file(file, self._encoding):
                 if self._cancellation.is_set():
                     return False
         except InputError as error:
-            self._report_rejection(str(error))
-            self._rejections.add(attempt)
+            consequence = (
+                "No version of the table that has this file is used"
+                if file.table_entry
+                else "The file is not used until it changes"
+            )
+            self._report_rejection(f"{error}. {consequence}.")
             return False
-        return version in read_file_versions(self._shard, [version.name])
+        return True
 
 
 def _check_last_line(path: Path, size: int) -> None:

@@ -3,20 +3,21 @@
 PyArrow's messages quote row values, so they are replaced here and never chained.
 """
 
+import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from gradmesh.data.columns import Column, ColumnSelection
+from gradmesh.data.config import normalize_name
 from gradmesh.data.csv_files import read_csv
+from gradmesh.data.data_file import DataFile, parse_partition_values
+from gradmesh.data.parquet_files import read_parquet
+from gradmesh.data.tables.records import decode_schema, decode_values
 from gradmesh.errors import InputError
-
-_MAX_CHUNK_ROW_COUNT = 1 << 16
-_MAX_CHUNK_VALUE_COUNT = 1 << 20
-_BUFFER_BYTES = 1 << 16
 
 
 @contextmanager
@@ -24,6 +25,8 @@ def translate_read_errors(file: Path) -> Iterator[None]:
     """Turn a failure to read `file` into an `InputError` without row values."""
     try:
         yield
+    except FileNotFoundError:
+        raise InputError(f"{file}: the file is missing; copy it again") from None
     except PermissionError:
         raise InputError(f"{file}: permission denied; make the file readable") from None
     except UnicodeEncodeError:
@@ -43,21 +46,8 @@ def is_parquet(file: Path) -> bool:
         return file.suffix.lower() == ".parquet" or stream.read(5) == b"PAR1\x15"
 
 
-def open_parquet(file: Path) -> pq.ParquetFile:
-    """Open `file` so that memory use does not depend on the size of its row groups."""
-    return pq.ParquetFile(
-        # PyArrow takes a relative path with a colon for a URI, and expands a leading "~".
-        file.absolute(),
-        buffer_size=_BUFFER_BYTES,
-        pre_buffer=False,
-        page_checksum_verification=True,
-        # In nanoseconds, Spark's timestamps outside the years 1677 to 2262 wrap around.
-        coerce_int96_timestamp_unit="us",
-    )
-
-
 def read_chunks(
-    file: Path,
+    file: DataFile,
     selection: ColumnSelection,
     row_groups: Sequence[int] | None = None,
     byte_ranges: Sequence[range] | None = None,
@@ -68,38 +58,75 @@ def read_chunks(
         row_groups: Read only these, from a Parquet file.
         byte_ranges: Read only the rows that start in these, from a plain CSV file.
     """
-    if is_typed := byte_ranges is None and is_parquet(file):
-        chunks = _read_parquet(file, selection, row_groups)
+    return map(simplify_types, read_raw_chunks(file, selection, row_groups, byte_ranges))
+
+
+def read_raw_chunks(
+    file: DataFile,
+    selection: ColumnSelection,
+    row_groups: Sequence[int] | None = None,
+    byte_ranges: Sequence[range] | None = None,
+) -> Iterator[dict[str, Column]]:
+    """As `read_chunks`, with the file's own types. A stored column overrides a partition value."""
+    path = file.path
+    partitions = _select_partition_values(file, selection)
+    stored_selection = replace(
+        selection,
+        required=[name for name in selection.required if name not in partitions],
+        is_optional=lambda name: name in partitions or selection.is_optional(name),
+    )
+    if is_typed := byte_ranges is None and is_parquet(path):
+        batches = read_parquet(file, stored_selection, row_groups)
     else:
-        chunks = read_csv(file, selection, byte_ranges)
+        batches = read_csv(path, stored_selection, byte_ranges)
     row_offset = 0
-    with translate_read_errors(file):
-        for chunk in chunks:
-            if row_count := len(next(iter(chunk.values()))):
-                yield {
-                    name: Column(file, name, values, row_offset, is_typed)
-                    for name, values in chunk.items()
-                }
-                row_offset += row_count
+    with translate_read_errors(path):
+        for batch in filter(len, batches):
+            chunk = {
+                name: Column(path, name, values, row_offset, is_typed)
+                for name, values in zip(batch.schema.names, batch.columns, strict=True)
+            }
+            for name, (value, has_type) in partitions.items():
+                if name not in chunk or pa.types.is_null(chunk[name].values.type):
+                    values = pa.repeat(value, len(batch))
+                    chunk[name] = Column(path, name, values, row_offset, has_type)
+            yield chunk
+            row_offset += len(batch)
 
 
-def _read_parquet(
-    file: Path, selection: ColumnSelection, row_groups: Sequence[int] | None
-) -> Iterator[dict[str, pa.Array]]:
-    with open_parquet(file) as parquet:
-        if parquet.metadata.num_rows == 0:
-            return
-        header = parquet.schema_arrow.names
-        indices = selection.match_header(file, header)
-        for batch in parquet.iter_batches(
-            batch_size=min(_MAX_CHUNK_ROW_COUNT, _MAX_CHUNK_VALUE_COUNT // len(indices)),
-            row_groups=row_groups,
-            columns=[header[index] for index in indices.values()],
-            use_threads=False,
-        ):
-            # Arrow's reader does not check that strings are UTF-8, and later kernels would raise.
-            batch.validate(full=True)
-            yield {name: _simplify_type(batch[header[index]]) for name, index in indices.items()}
+def simplify_types(chunk: dict[str, Column]) -> dict[str, Column]:
+    return {
+        name: replace(column, values=_simplify_type(column.values))
+        for name, column in chunk.items()
+    }
+
+
+def _select_partition_values(
+    file: DataFile, selection: ColumnSelection
+) -> dict[str, tuple[pa.Scalar, bool]]:
+    """Return each value, and whether its type is declared.
+
+    Directories above the shard give only required columns, because a shard may be moved.
+    """
+    inner_values = parse_partition_values(file.name)
+    values = {
+        name: (pa.scalar(text, pa.string()), False)
+        for name, text in parse_partition_values(os.path.abspath(file.path)).items()
+        if name in inner_values or name in selection.required
+    }
+    if entry := file.table_entry:
+        if entry.schema:
+            # Iceberg names directories after transforms, such as time_day=2024-01-31.
+            names = {normalize_name(column.name) for column in decode_schema(entry.schema)}
+            for name in parse_partition_values(entry.name).keys() - names:
+                values.pop(name, None)
+        logged_values = decode_values(entry.partition_values)
+        values |= {normalize_name(name): (value, True) for name, value in logged_values.items()}
+    return {
+        name: value
+        for name, value in values.items()
+        if name in selection.required or selection.is_optional(name)
+    }
 
 
 def _simplify_type(values: pa.Array) -> pa.Array:

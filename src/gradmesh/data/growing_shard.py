@@ -18,9 +18,15 @@ import xxhash
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.fast_start import Sampler
-from gradmesh.data.file_history import FileHistory, FileSet, list_file_versions, read_file_versions
+from gradmesh.data.file_history import (
+    FileHistory,
+    FileListing,
+    FileSet,
+    FileVersion,
+    list_file_versions,
+)
 from gradmesh.data.file_scanner import FileScanner
-from gradmesh.data.shards import sort_data_paths
+from gradmesh.data.shards import compute_sort_key
 from gradmesh.errors import GradmeshError
 
 _HISTORY_FILE_NAME = "shard-files.json"
@@ -91,8 +97,12 @@ class GrowingShard:
             return self._selection.sampler.read_batch(step_index)
         except GradmeshError:
             with self._lock:
-                files = self._selection.files & self._read_versions(self._selection.files)
-                if not files or files == self._selection.files:
+                files = {
+                    version: file
+                    for version, file in list_file_versions(self._path).items()
+                    if file.table_entry or version in self._selection.files
+                }
+                if not files or files.keys() == self._selection.files:
                     raise
                 self._select_files(self._load_files(files))
         return self.read_batch(step_index)
@@ -114,10 +124,10 @@ class GrowingShard:
         accepted_files = self._history.get_files()
         try:
             files = self._scanner.scan_files(accepted_files)
-            if accepted_files and not files:
+            if files == {}:
                 raise GradmeshError(f"{self._path} has no valid file; check that it is mounted")
             with self._lock:
-                if files != accepted_files == self._history.get_files():
+                if files and accepted_files == self._history.get_files():
                     self._next_selection = self._load_files(files, is_background=True)
             self._scan_problem = ""
         except CancelledError:
@@ -140,23 +150,23 @@ class GrowingShard:
         if self._next_selection is not None:
             self._select_files(self._next_selection)
             return
-        files = self._history.get_files(self._step_index)
-        # A copy of a shard has other modification times. The scanner validates it again.
-        sizes = {(file.name, file.size) for file in self._read_versions(files)}
-        kept_files = frozenset(file for file in files if (file.name, file.size) in sizes)
-        if self._history.is_empty or (files and not kept_files):
-            kept_files = list_file_versions(self._path)
-        self._select_files(self._load_files(kept_files))
+        current_files = list_file_versions(self._path)
+        if self._history.is_empty:
+            files = current_files
+        else:
+            files = _find_recorded_files(self._history.get_files(self._step_index), current_files)
+        self._select_files(self._load_files(files))
 
-    def _load_files(self, files: FileSet, *, is_background: bool = False) -> _Selection:
-        paths = sort_data_paths([self._path / file.name for file in files])
-        identity = ascii(sorted((file.name, file.size, file.modified_ns) for file in files))
+    def _load_files(self, listing: FileListing, *, is_background: bool = False) -> _Selection:
+        versions = sorted(listing, key=lambda version: compute_sort_key(version.name))
+        files = [listing[version] for version in versions]
+        identity = ascii(versions)
         cache_directory = self._cache_directory / xxhash.xxh3_64_hexdigest(identity.encode())
         self._cancellation = cancellation = Event()
         if self._closed.is_set():
             raise CancelledError
         try:
-            sampler = self._create_sampler(cache_directory, files=paths, cancellation=cancellation)
+            sampler = self._create_sampler(cache_directory, files=files, cancellation=cancellation)
             sampler.read_batch(self._step_index)
             if is_background:
                 # The count waits for the whole preparation, whose failure must not end training.
@@ -164,7 +174,7 @@ class GrowingShard:
         except GradmeshError:
             shutil.rmtree(cache_directory, ignore_errors=True)
             raise
-        return _Selection(files, sampler, cache_directory)
+        return _Selection(frozenset(listing), sampler, cache_directory)
 
     def _select_files(self, selection: _Selection) -> None:
         previous_files, is_first = self._history.get_files(self._step_index), self._history.is_empty
@@ -180,9 +190,6 @@ class GrowingShard:
         for directory in set(self._cache_directory.glob("*")) - {selection.cache_directory}:
             shutil.rmtree(directory, ignore_errors=True)
 
-    def _read_versions(self, files: FileSet) -> FileSet:
-        return read_file_versions(self._path, (file.name for file in files))
-
     def _report_change(self, previous_files: FileSet, selection: _Selection) -> None:
         added = sorted(file.name for file in selection.files - previous_files)
         removed = sorted(file.name for file in previous_files - selection.files)
@@ -192,6 +199,25 @@ class GrowingShard:
                 message += f"; {verb} {len(names)} files: {', '.join(names[:_MAX_LISTED_NAMES])}"
         self._write_event("shard_changed", message, logging.WARNING if removed else logging.INFO)
 
-    def _report_rejection(self, problem: str) -> None:
-        message = f"{problem}. The file is not used until it changes."
+    def _report_rejection(self, message: str) -> None:
         self._write_event("file_rejected", message, logging.WARNING)
+
+
+def _find_recorded_files(recorded_files: FileSet, current_files: FileListing) -> FileListing:
+    """Return what remains of `recorded_files`, or all `current_files` if nothing remains."""
+
+    def get_key(version: FileVersion) -> tuple[str, int, str]:
+        # A copy of a shard has other modification times. The scanner validates it again.
+        return version.name, version.size, version.table_digest
+
+    current_keys = set(map(get_key, current_files))
+    kept = {key: version for version in recorded_files if (key := get_key(version)) in current_keys}
+    if recorded_files and not kept:
+        return current_files
+    # A table may have moved the rows of a removed file into any of its new files.
+    has_removal = len(kept) < len(recorded_files)
+    return {
+        kept.get(get_key(version), version): file
+        for version, file in current_files.items()
+        if get_key(version) in kept or (has_removal and file.table_entry)
+    }

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import xxhash
 
+from gradmesh.data.data_file import DataFile
 from gradmesh.data.segments import RowGroup
 
 _FILE_NAME = "row-groups-v1"
@@ -20,7 +21,7 @@ Plan = tuple[list[RowGroup], int]
 
 
 def load_plan(
-    directory: Path, source_digest: str, files: Sequence[Path], compute_plan: Callable[[], Plan]
+    directory: Path, source_digest: str, files: Sequence[DataFile], compute_plan: Callable[[], Plan]
 ) -> Plan:
     """Return the stored plan if it is for `source_digest`, and else compute and store it."""
     path = directory / _FILE_NAME

@@ -10,14 +10,15 @@ from gradmesh.data import keys, values
 from gradmesh.data.batch import Batch, concatenate_batches
 from gradmesh.data.columns import Column, ColumnSelection
 from gradmesh.data.config import normalize_name
+from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import (
     TIMESTAMP_PERIODS_SECONDS,
     CategoricalFeature,
     FeatureEncoding,
 )
-from gradmesh.data.files import read_chunks
+from gradmesh.data.files import read_chunks, read_raw_chunks, simplify_types
 from gradmesh.data.read_ahead import read_ahead
-from gradmesh.data.shards import list_files
+from gradmesh.data.shards import list_data_files
 
 
 def iterate_batches(
@@ -34,7 +35,7 @@ def read_all(path: Path, encoding: FeatureEncoding) -> Batch:
 
 
 def encode_file(
-    file: Path,
+    file: DataFile,
     encoding: FeatureEncoding,
     *,
     row_groups: Sequence[int] | None = None,
@@ -57,13 +58,35 @@ def iterate_batches_with_column(
     )
 
 
+def iterate_batches_with_copies(
+    path: Path, encoding: FeatureEncoding, column_names: Sequence[str]
+) -> Iterator[tuple[Batch, list[Column]]]:
+    """Yield each unlabelled batch of `path` with `column_names` as the file stores them."""
+    feature_names = _list_columns(encoding, with_labels=False)
+    names = [normalize_name(name) for name in column_names]
+    chunks = read_ahead(
+        (simplify_types({name: chunk[name] for name in feature_names}), chunk)
+        for chunk in _read_raw_path(path, [*feature_names, *names])
+    )
+    return read_ahead(
+        (_encode_chunk(features, encoding, with_labels=False), [chunk[name] for name in names])
+        for features, chunk in chunks
+    )
+
+
 def _list_columns(encoding: FeatureEncoding, *, with_labels: bool) -> list[str]:
     return encoding.get_column_names() + ([normalize_name(encoding.label)] if with_labels else [])
 
 
 def _read_path(path: Path, names: list[str]) -> Iterator[dict[str, Column]]:
+    return read_ahead(map(simplify_types, _read_raw_path(path, names)))
+
+
+def _read_raw_path(path: Path, names: list[str]) -> Iterator[dict[str, Column]]:
+    """Read the files in the order of PyArrow and pandas: by the code points of their paths."""
     selection = ColumnSelection(dict.fromkeys(names))
-    return read_ahead(chunk for file in list_files(path) for chunk in read_chunks(file, selection))
+    files = sorted(list_data_files(path), key=lambda file: file.name)
+    return (chunk for file in files for chunk in read_raw_chunks(file, selection))
 
 
 def _encode_chunk(

@@ -27,6 +27,7 @@ from numpy.typing import NDArray
 
 from gradmesh.data.batch import Batch, concatenate_batches
 from gradmesh.data.children import run_in_children
+from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import translate_read_errors
 from gradmesh.data.plan_cache import load_plan
@@ -34,7 +35,7 @@ from gradmesh.data.prefetch import Prefetcher
 from gradmesh.data.reader import encode_file
 from gradmesh.data.row_cache import BLOCK_ROW_COUNT, CacheFile, Rows, pack_rows, unpack_rows
 from gradmesh.data.segments import RowGroup, StratifiedPartition, plan_segments
-from gradmesh.data.shards import list_files
+from gradmesh.data.shards import list_data_files
 from gradmesh.errors import GradmeshError
 
 DEFAULT_MEMORY_BYTES = 64 << 20
@@ -44,7 +45,7 @@ _MAX_SMALL_SHARD_BYTES = 16 << 20
 _SEGMENT_STREAM, _WINDOW_STREAM, _ROW_STREAM = range(3)
 
 # Files with the row groups to read from each; None reads the whole file.
-_Sources = Sequence[tuple[Path, list[int] | None]]
+_Sources = Sequence[tuple[DataFile, list[int] | None]]
 
 
 class _Segment(NamedTuple):
@@ -85,7 +86,7 @@ class ShardSampler:
         cache_directory: Path | None = None,
         *,
         memory_bytes: int = DEFAULT_MEMORY_BYTES,
-        files: Sequence[Path] | None = None,
+        files: Sequence[DataFile] | None = None,
         row_groups: Sequence[RowGroup] | None = None,
         cancellation: Event | None = None,
         may_fork: bool = False,
@@ -98,7 +99,7 @@ class ShardSampler:
         self._seed = seed
         self._cache_directory = cache_directory
         self._max_row_count = max(memory_bytes // (4 * self._width), batch_size)
-        files = list_files(path) if files is None else files
+        files = list_data_files(path) if files is None else files
         self._cancellation = cancellation or Event()
         self._all_rows: Rows | CacheFile | None = None
         self._row_groups: list[RowGroup] = []
@@ -143,7 +144,7 @@ class ShardSampler:
         self._windows.close()
         self._segments.close()
 
-    def _plan_segments(self, files: Sequence[Path]) -> tuple[list[RowGroup], int]:
+    def _plan_segments(self, files: Sequence[DataFile]) -> tuple[list[RowGroup], int]:
         plan = partial(
             plan_segments, files, self._encoding.label, self._max_row_count, self._cancellation
         )
@@ -152,11 +153,11 @@ class ShardSampler:
         digest = self._compute_digest([(file, None) for file in files])
         return load_plan(self._cache_directory, digest, files, plan)
 
-    def _load_rows_in_child(self, files: Sequence[Path]) -> Rows | None:
+    def _load_rows_in_child(self, files: Sequence[DataFile]) -> Rows | None:
         """Return None unless the shard is small, so that little is decoded twice."""
 
         def read_rows() -> bytes:
-            sizes = itertools.accumulate(file.stat().st_size for file in files)
+            sizes = itertools.accumulate(file.path.stat().st_size for file in files)
             if any(size > _MAX_SMALL_SHARD_BYTES for size in sizes):
                 return b""
             content, sources = bytearray(), [(file, None) for file in files]
@@ -227,10 +228,10 @@ class ShardSampler:
             f"{self._encoding.compute_fingerprint()} {self._max_row_count}".encode()
         )
         for file, row_groups in sources:
-            with translate_read_errors(file):
-                status = file.stat()
-            identity = (os.path.abspath(file), status.st_size, status.st_mtime_ns, row_groups)
-            digest.update(ascii(identity).encode())
+            with translate_read_errors(path := file.path):
+                status = path.stat()
+            identity = (os.path.abspath(path), status.st_size, status.st_mtime_ns, row_groups)
+            digest.update(ascii((identity, file.name, file.compute_table_digest())).encode())
         return digest.hexdigest()
 
 

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Sequence
 from concurrent.futures import CancelledError
-from pathlib import Path
 from threading import Event
 
 import numpy as np
@@ -11,7 +10,14 @@ from numpy.typing import NDArray
 
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import normalize_name
-from gradmesh.data.files import is_parquet, open_parquet, translate_read_errors
+from gradmesh.data.data_file import DataFile
+from gradmesh.data.files import is_parquet, translate_read_errors
+from gradmesh.data.parquet_files import (
+    count_stored_rows,
+    match_columns,
+    open_parquet,
+    split_deletion_mask,
+)
 
 MIN_ROW_GROUP_COUNT = 32
 _MAX_SINGLE_LABEL_FRACTION = 0.05
@@ -20,7 +26,7 @@ _MAX_SINGLE_LABEL_FRACTION = 0.05
 class RowGroup(Struct, frozen=True, gc=False):
     """One Parquet row group. `label_range` is None if the file has no statistics for the label."""
 
-    file: Path
+    file: DataFile
     index: int
     row_count: int
     label_range: tuple[object, object] | None
@@ -53,13 +59,13 @@ class StratifiedPartition:
 
 
 def plan_segments(
-    files: Sequence[Path], label: str, max_row_count: int, cancellation: Event
+    files: Sequence[DataFile], label: str, max_row_count: int, cancellation: Event
 ) -> tuple[list[RowGroup], int]:
     """Return the row groups and the segment count, from the footers of `files` alone.
 
     The count is 1 if the shard is small, or if no subset of its row groups represents it.
     """
-    if not all(map(is_parquet, files)):
+    if not all(is_parquet(file.path) for file in files):
         return [], 1
     groups: list[RowGroup] = []
     for file in files:
@@ -84,22 +90,28 @@ def is_clustered_by_label(groups: Sequence[RowGroup]) -> bool:
     return single_label_count > _MAX_SINGLE_LABEL_FRACTION * len(groups)
 
 
-def list_row_groups(file: Path, label: str) -> list[RowGroup]:
-    """Return the row groups that have rows."""
+def list_row_groups(file: DataFile, label: str) -> list[RowGroup]:
+    """Return the row groups that have rows. Deleted rows do not count."""
     return list(_iterate_row_groups(file, normalize_name(label)))
 
 
-def _iterate_row_groups(file: Path, label: str) -> Iterator[RowGroup]:
-    with translate_read_errors(file), open_parquet(file) as parquet:
+def _iterate_row_groups(file: DataFile, label: str) -> Iterator[RowGroup]:
+    with translate_read_errors(file.path), open_parquet(file.path) as parquet:
         metadata = parquet.metadata
-        if metadata.num_rows == 0:
+        row_counts = count_stored_rows(metadata)
+        if masks := split_deletion_mask(file, row_counts):
+            row_counts = [int(np.count_nonzero(~mask)) for mask in masks]
+        if not any(row_counts):
             return
+        # The label may be a partition column, which the file does not store.
+        stored_name = match_columns(file, parquet, ColumnSelection((), label.__eq__)).get(label)
         paths = [metadata.schema.column(index).path for index in range(metadata.num_columns)]
-        label_index = ColumnSelection([label]).match_header(file, paths)[label]
-        for index in range(metadata.num_row_groups):
-            group = metadata.row_group(index)
-            if group.num_rows:
-                statistics = group.column(label_index).statistics
-                has_range = statistics is not None and statistics.has_min_max
-                label_range = (statistics.min, statistics.max) if has_range else None
-                yield RowGroup(file, index, group.num_rows, label_range)
+        label_index = paths.index(stored_name) if stored_name in paths else None
+        for index, row_count in enumerate(row_counts):
+            if row_count:
+                group = metadata.row_group(index)
+                statistics = None if label_index is None else group.column(label_index).statistics
+                label_range = None
+                if statistics is not None and statistics.has_min_max:
+                    label_range = statistics.min, statistics.max
+                yield RowGroup(file, index, row_count, label_range)

@@ -6,6 +6,8 @@ import re
 from pathlib import Path
 
 from gradmesh.data.config import DataConfig
+from gradmesh.data.data_file import DataFile
+from gradmesh.data.tables.snapshot import TableEntry, detect_format, find_table, load_entries
 from gradmesh.errors import InputError
 
 # Names of metadata, checksum and lock files from Spark, Hadoop, operating systems and Excel.
@@ -13,6 +15,8 @@ _METADATA_PREFIXES = (".", "_", "~$")
 # Names under which programs write a file before they rename it.
 _TEMPORARY_SUFFIXES = (".tmp", ".part", ".partial", ".crdownload", ".filepart", "._COPYING_")
 _DIGITS = re.compile(r"([0-9]+)")
+
+_Entries = list[tuple[str, TableEntry | None]]
 
 
 def find_shards(config: DataConfig, base_directory: Path) -> list[Path]:
@@ -27,53 +31,94 @@ def find_shards(config: DataConfig, base_directory: Path) -> list[Path]:
 
 
 def list_files(shard: Path) -> list[Path]:
-    """Return the data files of `shard`, which is a file or a directory tree, in natural order."""
-    return [shard] if shard.is_file() else [shard / name for name in list_file_names(shard)]
+    """Return the paths of `list_data_files`."""
+    return [file.path for file in list_data_files(shard)]
 
 
-def list_file_names(directory: Path) -> list[str]:
-    """As `list_files`, relative to `directory`. `Path` objects would take most of the time."""
+def list_data_files(shard: Path) -> list[DataFile]:
+    """Return the files of `shard`, which is a file or a directory tree, in natural order.
+
+    Of a table in or around `shard`, these are the files of its current version.
+    """
+    if not shard.exists():
+        raise _build_missing_error(shard)
+    entries = _list_entries(shard)
+    if not entries and shard.is_file():
+        raise InputError(
+            f"{shard}: the file is in a table's directory, but not in its current version; name "
+            "the table's directory, or move the file out of it"
+        )
+    return [DataFile(shard, name, entry) for name, entry in entries]
+
+
+def _list_entries(path: Path) -> _Entries:
+    """Return names relative to `path`. `Path` objects would take most of the time."""
+    if (entries := _list_table_entries(path)) is not None:
+        return entries
+    return [("", None)] if path.is_file() else _scan_directory(path)
+
+
+def _list_table_entries(path: Path) -> _Entries | None:
+    """Return None unless `path` is a table or a part of one."""
+    if (table := find_table(path)) is None:
+        return None
+    entries = load_entries(*table)
+    if (prefix := os.path.relpath(os.path.realpath(path), table[0])) in entries:
+        return [("", entries[prefix])]
+    prefix = "" if prefix == "." else f"{prefix}/"
+    names = sorted((name for name in entries if name.startswith(prefix)), key=compute_sort_key)
+    return [(name.removeprefix(prefix), entries[name]) for name in names]
+
+
+def _scan_directory(directory: Path) -> _Entries:
     if not directory.is_dir():
-        raise InputError(f"{directory}: no such file or directory; correct the path")
+        raise _build_missing_error(directory)
     try:
-        with os.scandir(directory) as entries:
-            is_file = {entry.name: entry.is_file() for entry in entries}
+        with os.scandir(directory) as children:
+            is_file = {child.name: child.is_file() for child in children}
     except OSError as error:
         raise InputError(
             f"{directory}: {error.strerror}; check the directory's permissions"
         ) from None
-    names = []
-    for name in sorted(filter(_is_data_name, is_file), key=_compute_sort_key):
+    entries: _Entries = []
+    for name in sorted(filter(_is_data_name, is_file), key=compute_sort_key):
         if is_file[name]:
-            names.append(name)
-        else:
-            names += (f"{name}/{child}" for child in list_file_names(directory / name))
-    return names
+            entries.append((name, None))
+            continue
+        path = directory / name
+        may_be_table = path.is_symlink() or detect_format(path)
+        nested = _list_entries(path) if may_be_table else _scan_directory(path)
+        entries += ((f"{name}/{nested_name}", entry) for nested_name, entry in nested)
+    return entries
+
+
+def _build_missing_error(path: Path) -> InputError:
+    return InputError(f"{path}: no such file or directory; correct the path")
 
 
 def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
     if (base_directory / pattern).exists():
         return [base_directory / pattern]
     names = glob.glob(pattern, root_dir=base_directory, recursive=True)
-    matches = sort_data_paths([base_directory / name for name in names])
+    paths = (base_directory / name for name in names)
+    # A part of a table that has no current file is not a shard.
+    matches = [
+        path for path in paths if _is_data_name(path.name) and _list_table_entries(path) != []
+    ]
     if not matches:
         raise InputError(
             f"data.shards: {pattern!r} matches no file in {base_directory}; "
             "correct the pattern, which is relative to the job file"
         )
-    return matches
-
-
-def sort_data_paths(paths: list[Path]) -> list[Path]:
-    data_paths = (path for path in paths if _is_data_name(path.name))
-    return sorted(data_paths, key=lambda path: (_compute_sort_key(str(path))[0], path))
+    return sorted(matches, key=lambda path: (compute_sort_key(str(path))[0], path))
 
 
 def _is_data_name(name: str) -> bool:
     return not name.startswith(_METADATA_PREFIXES) and not name.endswith(_TEMPORARY_SUFFIXES)
 
 
-def _compute_sort_key(name: str) -> tuple[list[str | int], str]:
+def compute_sort_key(name: str) -> tuple[list[str | int], str]:
+    """Return the key of natural order, in which part-2 precedes part-10."""
     parts = _DIGITS.split(name)
     return [int(part) if index % 2 else part for index, part in enumerate(parts)], name
 

@@ -29,7 +29,7 @@ from gradmesh.data.encoding import (
 from gradmesh.data.files import read_chunks
 from gradmesh.data.frequencies import estimate_frequencies
 from gradmesh.data.profiling import ColumnKind, ColumnProfiler, ColumnStatistics
-from gradmesh.data.shards import list_files
+from gradmesh.data.shards import list_data_files
 from gradmesh.data.values import parse_labels
 from gradmesh.errors import InputError
 
@@ -62,7 +62,7 @@ def compute_statistics(path: Path, config: DataConfig) -> ShardStatistics:
     )
     profilers: dict[str, ColumnProfiler] = {}
     row_count = positive_count = 0
-    for file in list_files(path):
+    for file in list_data_files(path):
         for chunk in read_chunks(file, selection):
             labels = parse_labels(chunk.pop(normalize_name(config.label)))
             if row_count == 0:

@@ -16,6 +16,7 @@ import msgspec
 
 from gradmesh.data.files import translate_read_errors
 from gradmesh.data.shards import find_shards, list_files
+from gradmesh.data.tables.snapshot import find_table
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, load_job
 from gradmesh.runtime.kit import read_manifest
@@ -98,7 +99,8 @@ def _create_record(
 ) -> RunRecord:
     """Describe `shards`. A file whose size and modification time are known is not read again.
 
-    Files that a directory shard has gained are left out: its worker validates them.
+    Files that a directory shard has gained are left out: its worker validates them. Those that a
+    table's log has removed, as in a compaction, keep their fingerprints.
     """
     directory = job_path.parent
 
@@ -111,6 +113,8 @@ def _create_record(
         for file in list_files(shard)
         if not known_files or file == shard or get_name(file) in known_files
     }
+    removed_names = known_files.keys() - files.keys()
+    files |= {name: known_files[name] for name in removed_names if find_table(directory / name)}
     names = [get_name(shard) for shard in shards]
     return RunRecord(job_directory=os.path.realpath(directory), shards=names, files=files)
 

@@ -2,12 +2,14 @@
 
 import os
 import secrets
+import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
 _TEMPORARY_SUFFIX = ".gradmesh-tmp"
+_ACL_ATTRIBUTE = "system.posix_acl_access"
 
 
 def sync_directory(directory: Path) -> None:
@@ -39,22 +41,46 @@ def sync_ancestors(directory: Path) -> None:
 
 @contextmanager
 def open_replacement(path: Path, mode: int = 0o644) -> Iterator[BinaryIO]:
-    """Yield a stream that replaces `path` if the block succeeds. The umask applies to `mode`.
+    """Yield a stream that replaces `path` if the block succeeds. The block may close it.
 
-    After a crash `path` holds either the old or the new content.
+    After a crash `path` holds either the old or the new content. A new file gets `mode` under the
+    umask. An existing one keeps its owner, its ACL and those of its permissions that `mode` has.
     """
     create_directory(path.parent)
     temporary_path = path.with_name(f".{secrets.token_hex(8)}{_TEMPORARY_SUFFIX}")
-    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
+    is_new = not path.exists()
+    flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+    descriptor = os.open(temporary_path, flags, mode if is_new else 0o600)
     try:
-        with open(descriptor, "wb") as stream:
+        if not is_new:
+            _copy_permissions(path, descriptor, mode)
+        with open(descriptor, "wb", closefd=False) as stream:
             yield stream
-            stream.flush()
-            os.fsync(descriptor)
+        os.fsync(descriptor)
         temporary_path.replace(path)
     finally:
+        os.close(descriptor)
         temporary_path.unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def _copy_permissions(source: Path, descriptor: int, max_mode: int) -> None:
+    status = source.stat()
+    mode = status.st_mode & max_mode
+    # Only root may change the owner, and a file system may support neither owners nor ACLs.
+    with suppress(OSError):
+        os.fchown(descriptor, -1, status.st_gid)
+        os.fchown(descriptor, status.st_uid, -1)
+    with suppress(OSError):
+        os.removexattr(descriptor, _ACL_ATTRIBUTE)
+    if os.fstat(descriptor).st_gid == status.st_gid:
+        with suppress(OSError):
+            os.setxattr(descriptor, _ACL_ATTRIBUTE, os.getxattr(source, _ACL_ATTRIBUTE))
+    else:
+        # The members of another group had only the permissions of all other users.
+        mode &= ~stat.S_IRWXG | (mode & stat.S_IRWXO) << 3
+    with suppress(OSError):
+        os.fchmod(descriptor, mode)
 
 
 def write_atomically(path: Path, data: bytes, mode: int = 0o644) -> None:

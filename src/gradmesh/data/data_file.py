@@ -1,0 +1,48 @@
+"""A file of a shard, with everything outside the file that determines its rows."""
+
+import os
+import re
+from pathlib import Path
+from urllib.parse import unquote
+
+from msgspec import Struct
+
+from gradmesh.data.config import normalize_name
+from gradmesh.data.tables.snapshot import TableEntry
+
+_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+_ZERO_PADDING = re.compile(r"^0+(?=[0-9]+$)")
+
+
+class DataFile(Struct, frozen=True, gc=False):
+    """The file `name` under the directory `shard`, or `shard` itself if `name` is empty."""
+
+    shard: Path
+    name: str = ""
+    table_entry: TableEntry | None = None
+
+    def __str__(self) -> str:
+        return str(self.path)
+
+    @property
+    def path(self) -> Path:
+        return self.shard / self.name
+
+    def compute_table_digest(self) -> str:
+        """Return an empty string for a file outside any table."""
+        return self.table_entry.compute_digest() if self.table_entry else ""
+
+
+def parse_partition_values(path: str) -> dict[str, str | None]:
+    """Return the values of the `key=value` directories in the file `path`, by normalized key.
+
+    `month=01` is the integer 1, as in Spark and PyArrow.
+    """
+    parts = (part.partition("=") for part in os.path.dirname(path).split("/"))
+    return {
+        normalize_name(unquote(key)): (
+            None if value in ("", _NULL_PARTITION) else _ZERO_PADDING.sub("", unquote(value))
+        )
+        for key, separator, value in parts
+        if key and separator
+    }

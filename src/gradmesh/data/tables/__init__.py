@@ -1,0 +1,1 @@
+"""Directories whose log, and not their listing, defines the rows. See journal/table-rows.md."""
