@@ -89,28 +89,32 @@ def delete_iceberg_rows(
         update.append_data_file(delete_file)
 
 
-def create_hudi_table(root, table_type="COPY_ON_WRITE"):
+def create_hudi_table(root, overrides=()):
     properties = {
         "table.name": "rows",
-        "table.type": table_type,
+        "table.type": "COPY_ON_WRITE",
         "table.version": 6,
         "table.recordkey.fields": "row",
         "table.keygenerator.class": "org.apache.hudi.keygen.NonpartitionedKeyGenerator",
         "timeline.layout.version": 1,
-    }
+    } | dict(overrides)
     (root / ".hoodie").mkdir(parents=True)
     lines = (f"hoodie.{key}={value}\n" for key, value in properties.items())
     (root / ".hoodie/hoodie.properties").write_text("".join(lines))
 
 
-def commit_hudi_file(root, commit_index, file_id, rows, action="commit"):
+def commit_hudi_file(root, commit_index, file_id, rows, action="commit", partition=""):
     instant = f"2024010100000{commit_index}000"
-    name = f"{file_id}_0-0-0_{instant}.parquet"
-    pq.write_table(rows.add_column(0, "_hoodie_commit_time", [[instant] * len(rows)]), root / name)
+    name = f"{partition}/{file_id}_0-0-0_{instant}.parquet".lstrip("/")
+    for suffix in ("file_name", "partition_path", "record_key", "commit_seqno", "commit_time"):
+        rows = rows.add_column(0, f"_hoodie_{suffix}", [[instant] * len(rows)])
+    (root / partition).mkdir(exist_ok=True)
+    (root / partition / ".hoodie_partition_metadata").touch()
+    pq.write_table(rows, root / name)
     types = {"row": "long", "shop": ["null", "string"], "label": "long"}
     fields = [{"name": name, "type": field_type} for name, field_type in types.items()]
     metadata = {
-        "partitionToWriteStats": {"": [{"fileId": file_id, "path": name, "partitionPath": ""}]},
+        "partitionToWriteStats": {partition: [{"fileId": file_id, "path": name}]},
         "extraMetadata": {"schema": json.dumps({"type": "record", "name": "r", "fields": fields})},
     }
     (root / f".hoodie/{instant}.{action}").write_text(json.dumps(metadata))

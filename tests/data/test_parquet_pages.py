@@ -33,7 +33,7 @@ def encode_page(values, version):
 def write_pages(path, page_lengths, chunks, version=1):
     """Give each of `chunks`, a pair of a row group and a column, pages of `page_lengths` values."""
     # One page for each value leaves room for the new pages.
-    options = {"max_rows_per_page": 1, "compression": "none"}
+    options = {"max_rows_per_page": 1, "data_page_version": "1.0", "compression": "none"}
     pq.write_table(TABLE, path, GROUP_ROW_COUNT, use_dictionary=False, **options)
     metadata = pq.read_metadata(path)
     with path.open("r+b") as stream:

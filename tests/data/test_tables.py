@@ -173,8 +173,33 @@ def test_hudi_table_has_only_the_latest_committed_file_versions(root):
     assert_rows(root.rename(root.with_name("moved é#1")), create_rows(0, 6))
 
 
+def test_unsupported_hudi_property_is_named(root):
+    writers.create_hudi_table(root, {"datasource.write.drop.partition.columns": "true"})
+    with pytest.raises(InputError, match=r"drop\.partition\.columns.*export it to Parquet"):
+        read_column(root, "row")
+
+
+def test_partitioned_hudi_table(root):
+    generator = "org.apache.hudi.keygen.SimpleKeyGenerator"
+    overrides = {"table.partition.fields": "label", "table.keygenerator.class": generator}
+    writers.create_hudi_table(root, overrides)
+    for row in range(2):
+        writers.commit_hudi_file(
+            root, row, f"a-{row}", create_rows(row, row + 1), partition=str(row)
+        )
+    assert_rows(root, create_rows(0, 2))
+
+
+def test_hudi_schema_on_read_is_refused(root, write_file):
+    writers.create_hudi_table(root)
+    instant = writers.commit_hudi_file(root, 0, "a-0", create_rows(0, 3))
+    write_file(f"table/.hoodie/.schema/{instant}.schemacommit", "{}")
+    with pytest.raises(InputError, match="column renames"):
+        read_column(root, "row")
+
+
 def test_hudi_log_files_are_refused(root):
-    writers.create_hudi_table(root, "MERGE_ON_READ")
+    writers.create_hudi_table(root, {"table.type": "MERGE_ON_READ"})
     instant = writers.commit_hudi_file(root, 0, "a-0", create_rows(0, 3), "deltacommit")
     (root / f".a-0_{instant}.log.1_0-0-0").write_bytes(b"#HUDI#")
     with pytest.raises(InputError, match="compact the table"):

@@ -10,9 +10,18 @@ from gradmesh.errors import InputError
 
 
 def read_snapshot(root: Path) -> Snapshot:
-    table = HudiTable(root.as_uri())
+    try:
+        table = HudiTable(root.as_uri())
+    except Exception as error:
+        # This reads only the table's properties and file names, so the message has no row value.
+        raise InputError(f"{error}; correct the table, or export it to Parquet") from None
     if not (file_slices := table.get_file_slices()):
         return Snapshot({})
+    if any(root.glob(".hoodie/.schema/*.schemacommit")):
+        raise InputError(
+            "its library cannot apply the column renames of hoodie.schema.on.read.enable; export "
+            "the table to Parquet"
+        )
     if any(file_slice.has_log_files() for file_slice in file_slices):
         raise InputError("some updates are only in merge-on-read log files; compact the table")
     entries = {file_slice.base_file_relative_path(): TableEntry() for file_slice in file_slices}
