@@ -19,7 +19,7 @@ from gradmesh.buffers import allocate_like
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
 from gradmesh.gossip.steps import StepTask
-from gradmesh.pytorch.local_steps import LocalSteps
+from gradmesh.pytorch.gossip.local_steps import LocalSteps
 from gradmesh.training.config import ModelConfig, TrainingConfig
 
 sys.path.insert(0, str(Path(__file__).parents[1]))

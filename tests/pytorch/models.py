@@ -4,8 +4,23 @@ import torch
 from torch import nn
 
 from gradmesh.pytorch import TorchTrainer
+from tests.training.problems import create_encoding
 
+ENCODING = create_encoding()
 WIDTH = 8
+
+
+class Logistic(nn.Module):
+    """The tensors of `LogisticTrainer`, in the same order."""
+
+    def __init__(self, is_sparse=False):
+        super().__init__()
+        self.numeric = nn.Linear(ENCODING.numeric_count, 1, bias=False)
+        self.table = nn.Embedding(ENCODING.bucket_count, 1, sparse=is_sparse)
+        self.offset = nn.ParameterList([torch.zeros(1)])
+
+    def forward(self, numeric, categorical):
+        return self.numeric(numeric) + self.table(categorical).sum(dim=1) + self.offset[0]
 
 
 class MixedModule(nn.Module):

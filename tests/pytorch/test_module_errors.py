@@ -76,3 +76,23 @@ def test_onnx_graph_with_a_constant_row_count_is_refused():
     module = Linear(finish_output=lambda logits: logits.reshape(len(logits), -1)[:, 0])
     with pytest.raises(InputError, match=r"only 3 rows.*shape\[0\]"):
         trace_module(module, create_encoding())
+
+
+def create_aliased_module():
+    module = nn.Sequential(nn.Linear(2, 3), nn.Linear(3, 2))
+    module[1].weight = nn.Parameter(module[0].weight.T)
+    return module
+
+
+@pytest.mark.parametrize(
+    ("create_module", "message"),
+    [
+        (create_aliased_module, "share memory"),
+        (lambda: nn.Linear(2, 1).double(), "'weight' is torch.float64"),
+        (lambda: nn.LazyLinear(1), "uninitialized"),
+        (nn.ReLU, "no floating-point parameter"),
+    ],
+)
+def test_unsupported_module_is_refused(create_module, message):
+    with pytest.raises(InputError, match=message):
+        TorchTrainer(ModelConfig(), create_module)

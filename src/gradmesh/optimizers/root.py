@@ -104,7 +104,8 @@ class _AdamOptimizer(_ScheduledOptimizer):
         for state, (view, _, factor) in zip(self._states, parts, strict=True):
             view[:] = state.compute_step(view, factor * rate, settings)
         if config.optimizer == "adamw":
-            gradient += rate * config.weight_decay * self._layout.create_penalty_mask() * model
+            decayed = np.where(self._layout.create_penalty_mask(), model, 0)
+            gradient += rate * config.weight_decay * decayed
         return gradient
 
     def _get_momentum(self, position: int) -> float:

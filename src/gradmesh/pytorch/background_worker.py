@@ -1,64 +1,49 @@
-"""A worker on a background thread, whose local steps run on the caller's thread."""
+"""A worker on a background thread, whose minibatches run on the caller's thread."""
 
 import asyncio
 import threading
 from collections.abc import Callable
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
+from typing import Generic, TypeVar
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
-from gradmesh.runtime.components import WorkerComponents
-from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.kit import Kit
-from gradmesh.runtime.worker_loop import run_solver
 from gradmesh.storage.files import write_atomically
 
 _LAYOUT_FILE_NAME = "model-layout.txt"
 
-
-class _ThreadedDriver(WorkerDriver):
-    # The caller may pause in mid-round, to evaluate for example, and peers must still get answers.
-    max_inline_round_seconds = -1.0
+_Task = TypeVar("_Task")
+_Result = TypeVar("_Result")
 
 
-class BackgroundWorker:
-    """The `LocalSolver` of a worker thread. It passes each task to `wait_for_task`.
+class BackgroundWorker(Generic[_Task, _Result]):
+    """Passes each task from `run_task`, on a thread of the worker, to `wait_for_task`."""
 
-    Args:
-        restore_state: Called on the worker's thread, before the first task.
-    """
-
-    def __init__(
-        self,
-        kit: Kit,
-        state_directory: Path,
-        create_initial_model: Callable[[], FloatVector],
-        restore_state: Callable[[bytes], None],
-    ) -> None:
-        self._restore_state = restore_state
-        self._events: SimpleQueue[StepTask | FloatVector | Exception] = SimpleQueue()
-        self._results: SimpleQueue[StepResult | None] = SimpleQueue()
+    def __init__(self) -> None:
+        self._events: SimpleQueue[_Task | FloatVector | Exception] = SimpleQueue()
+        self._results: SimpleQueue[_Result | None] = SimpleQueue()
         self._is_closed = False
         self._request_stop: Callable[[], object] = lambda: None
-        self._thread = threading.Thread(
-            target=self._run_worker, args=(kit, state_directory, create_initial_model), daemon=True
-        )
+
+    def start_thread(self, run_worker: Callable[[], FloatVector | None]) -> None:
+        """`run_worker` returns the final model, or None if the job has not ended."""
+        self._thread = threading.Thread(target=self._run_thread, args=(run_worker,), daemon=True)
         self._thread.start()
         # At exit the interpreter joins executor threads before it calls `atexit` functions, and
         # one of them may be waiting for a result. This hook, which executors use, runs earlier.
         threading._register_atexit(self.close)  # type: ignore[attr-defined]
 
-    def wait_for_task(self) -> StepTask | FloatVector:
+    def wait_for_task(self) -> _Task | FloatVector:
         """Return the next task, or the final model once the worker has exited."""
         event = self._events.get()
         if isinstance(event, Exception):
             raise event
         return event
 
-    def submit_result(self, result: StepResult) -> None:
+    def submit_result(self, result: _Result) -> None:
         self._results.put(result)
 
     def close(self) -> None:
@@ -70,49 +55,34 @@ class BackgroundWorker:
             self._request_stop()
         self._thread.join()
 
-    def run_steps(self, task: StepTask) -> StepResult:
+    def run_task(self, task: _Task) -> _Result:
         self._events.put(task)
         if (result := self._results.get()) is None:
             raise GradmeshError("the training loop ended before the job; run it again to resume")
         return result
 
-    def restore_state(self, solver_state: bytes) -> None:
-        self._restore_state(solver_state)
+    def set_stop_handler(self, request_stop: Callable[[], object]) -> None:
+        """Make `close` call `request_stop` on the running event loop."""
+        loop = asyncio.get_running_loop()
+        self._request_stop = lambda: loop.call_soon_threadsafe(request_stop)
+        if self._is_closed:
+            self._request_stop()
 
-    def _run_worker(
-        self, kit: Kit, state_directory: Path, create_initial_model: Callable[[], FloatVector]
-    ) -> None:
-        def open_solver(_: int) -> LocalSolver:
-            _record_layout(state_directory / _LAYOUT_FILE_NAME, kit.manifest.model_layout)
-            return self
-
+    def _run_thread(self, run_worker: Callable[[], FloatVector | None]) -> None:
         try:
-            published = run_solver(
-                kit,
-                state_directory,
-                create_initial_model,
-                lambda step_index, _: nullcontext(open_solver(step_index)),
-                save_result=lambda _: None,
-                create_driver=self._create_driver,
-            )
-            if published is None or not published.progress.is_finished:
+            if (model := run_worker()) is None:
                 raise GradmeshError(
-                    f"worker {kit.index} was stopped or removed before the job ended; "
+                    "the worker was stopped or removed before the job ended; "
                     "run the program again to resume"
                 )
-            self._events.put(published.model.copy())
+            self._events.put(model)
         except Exception as error:
             self._events.put(error)
 
-    def _create_driver(self, components: WorkerComponents) -> WorkerDriver:
-        driver, loop = _ThreadedDriver(components), asyncio.get_running_loop()
-        self._request_stop = lambda: loop.call_soon_threadsafe(driver.request_stop)
-        if self._is_closed:
-            self._request_stop()
-        return driver
 
-
-def _record_layout(path: Path, layout: str) -> None:
+def record_layout(state_directory: Path, kit: Kit) -> None:
+    """Raise InputError if an earlier start recorded another model layout."""
+    path, layout = state_directory / _LAYOUT_FILE_NAME, kit.manifest.model_layout
     if not path.exists():
         write_atomically(path, layout.encode())
     elif (recorded := path.read_text()) != layout:

@@ -1,15 +1,14 @@
-"""A module whose parameters and floating-point buffers are views of one flat vector."""
+"""The parameters and floating-point buffers of a module, as one flat vector."""
 
-import math
 from collections.abc import Sequence
 from itertools import pairwise
 
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.optim import Optimizer
 
 from gradmesh.arrays import FloatVector
-from gradmesh.buffers import allocate_array
 from gradmesh.errors import InputError
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 
@@ -39,9 +38,26 @@ class FlatModule:
         """Return the module's tensors in layout order."""
         return [getattr(owner, name) for owner, name in self._attributes]
 
+    def get_float_buffers(self) -> dict[str, Tensor]:
+        """Return the tensors of the vector that are not parameters."""
+        pairs = zip(self.layout.tensors, self.get_tensors(), strict=True)
+        return {spec.name: tensor for spec, tensor in pairs if not isinstance(tensor, nn.Parameter)}
+
     def get_integer_buffers(self) -> dict[str, Tensor]:
         """Return the integer and boolean tensors, which are not part of the vector."""
         return self._find_tensors(is_floating_point=False)
+
+    def check_optimizers(self, optimizers: Sequence[Optimizer]) -> None:
+        if not collect_parameters(optimizers) <= set(self.get_tensors()):
+            raise InputError("the optimizer has a parameter that is not in the module; add it")
+
+    def seed_generators(self, seed: int, step_index: int) -> None:
+        """Make dropout depend on the data position, and not on restarts or other modules."""
+        generators = [torch.default_generator]
+        if self.device.type == "cuda":
+            generators.append(torch.cuda.default_generators[self.device.index])
+        for generator in generators:
+            generator.manual_seed(hash((seed, step_index)))
 
     def convert_vector(self, vector: FloatVector) -> Tensor:
         """Return `vector` on the module's device. On the CPU a writable one is not copied."""
@@ -49,11 +65,23 @@ class FlatModule:
 
     def split_tensor(self, flat_tensor: Tensor) -> list[Tensor]:
         """Return views of `flat_tensor` in layout order."""
-        parts = zip(flat_tensor.split_with_sizes(self._sizes), self.layout.tensors, strict=True)
-        return [part.view(spec.shape) for part, spec in parts]
+        parts = flat_tensor[: self.layout.parameter_count].split_with_sizes(self._sizes)
+        specs = self.layout.tensors
+        return [part.view(spec.shape) for part, spec in zip(parts, specs, strict=True)]
+
+    @torch.no_grad()
+    def load_vector(self, vector: FloatVector) -> None:
+        """Copy `vector` into the module's tensors, which keep their memory and their strides."""
+        views = self.split_tensor(self.convert_vector(vector))
+        for tensor, view in zip(self.get_tensors(), views, strict=True):
+            tensor.copy_(view)
 
     def bind_vector(self, vector: FloatVector) -> None:
         """Give the module the values of `vector`. On the CPU its tensors become views of it."""
+        if self.device.type != "cpu":
+            # cuDNN needs aligned tensors, and an RNN's weights in its own order.
+            self.load_vector(vector)
+            return
         views = self.split_tensor(self.convert_vector(vector))
         for tensor, view in zip(self.get_tensors(), views, strict=True):
             tensor.data = view
@@ -80,11 +108,14 @@ class FlatModule:
         return dict(tensors.values())
 
 
-def create_tensor(shape: Sequence[int], device: torch.device) -> Tensor:
-    """Return an uninitialized float32 tensor. On the CPU it reuses the pages of an earlier one."""
-    if device.type != "cpu":
-        return torch.empty(shape, dtype=torch.float32, device=device)
-    return torch.from_numpy(allocate_array(math.prod(shape), np.dtype(np.float32))).view(shape)
+def find_sparse_tables(module: nn.Module) -> set[Tensor]:
+    embeddings = (m for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))
+    return {embedding.weight for embedding in embeddings if embedding.sparse}
+
+
+def collect_parameters(optimizers: Sequence[Optimizer]) -> set[Tensor]:
+    groups = (group for optimizer in optimizers for group in optimizer.param_groups)
+    return {parameter for group in groups for parameter in group["params"]}
 
 
 def _check_tensors(tensors: dict[str, Tensor]) -> None:

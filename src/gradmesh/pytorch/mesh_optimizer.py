@@ -2,13 +2,11 @@
 
 import dataclasses
 from collections.abc import Iterator, Sequence
-from itertools import chain, islice
 from pathlib import Path
 from typing import Any, Self
 
 import msgspec
 import numpy as np
-import torch
 import xxhash
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -16,10 +14,9 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader
 
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.gossip.steps import StepTask
-from gradmesh.pytorch.background_worker import BackgroundWorker
+from gradmesh.pytorch.batches import start_epoch
 from gradmesh.pytorch.flat_module import FlatModule
-from gradmesh.pytorch.local_steps import LocalSteps
+from gradmesh.pytorch.gossip.loop import GossipLoop
 from gradmesh.runtime.kit import load_kit
 from gradmesh.runtime.worker_loop import get_worker_index
 
@@ -38,11 +35,13 @@ class MeshOptimizer:
         optimizer: One optimizer, or several with different parameters.
         kit: This worker's directory from `gradmesh provision`.
         state_directory: The durable log. Name the same directory again to resume.
-        scheduler: Takes one step for each round of the cluster clock. Do not call its `step`.
+        scheduler: Takes one step for each round. Do not call its `step`.
 
     Attributes:
-        round: The round of the schedule. It goes back when the job is extended.
-        step_index: The number of steps of this worker, including those before a restart.
+        round: The round of the schedule. It can skip, and it goes back when rounds are repeated.
+        step_index: The data position: the number of batches that this worker has consumed, also
+            before a restart. It goes back if the job did not apply their gradient. Without
+            `iterate_batches`, each `step` counts as one batch.
     """
 
     def __init__(
@@ -62,24 +61,18 @@ class MeshOptimizer:
             )
         self.worker_index = get_worker_index(worker_kit)
         self.round = self.step_index = 0
-        self.is_finished = False
+        # The position after the current batch, while `iterate_batches` is suspended.
+        self._batch_end_index: int | None = None
+        self.is_finished = self._is_running = False
         self._training = job.training
         self._optimizers = optimizer if isinstance(optimizer, Sequence) else [optimizer]
         schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
-        self._flat_module = FlatModule(module)
-        self._steps = LocalSteps(
-            self._flat_module, self._optimizers, schedulers, job.training.min_local_steps
-        )
-        self._task: StepTask | None = None
         self._losses: list[Tensor | float] = []
-        layout = _compute_model_fingerprint(self._flat_module)
+        flat_module = FlatModule(module)
+        layout = _compute_model_fingerprint(flat_module)
         manifest = msgspec.structs.replace(worker_kit.manifest, model_layout=layout)
-        self._worker = BackgroundWorker(
-            dataclasses.replace(worker_kit, manifest=manifest),
-            state_path,
-            self._flat_module.create_vector,
-            self._steps.restore_state,
-        )
+        worker_kit = dataclasses.replace(worker_kit, manifest=manifest)
+        self._loop = GossipLoop(flat_module, self._optimizers, schedulers, worker_kit, state_path)
         self._start_round()
 
     def __enter__(self) -> Self:
@@ -92,69 +85,86 @@ class MeshOptimizer:
     def param_groups(self) -> list[dict[str, Any]]:
         return [group for optimizer in self._optimizers for group in optimizer.param_groups]
 
+    def add_param_group(self, param_group: dict[str, Any]) -> None:
+        """Add parameters of the module to the first optimizer."""
+        self._optimizers[0].add_param_group(param_group)
+
+    def state_dict(self) -> dict[str, Any]:
+        """Return an empty checkpoint, because a job resumes from its state directories."""
+        return {}
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        if state_dict:
+            raise InputError(
+                "a running job cannot load optimizer state; load it into the optimizer before you "
+                "create the MeshOptimizer"
+            )
+
     def zero_grad(self, set_to_none: bool = True) -> None:
         for optimizer in self._optimizers:
             optimizer.zero_grad(set_to_none)
 
     def step(self, loss: Tensor | float | None = None) -> None:
-        """Apply and clear the gradients. `loss` is only reported, by `gradmesh status`.
+        """Consume the gradients. `loss` is only reported, by `gradmesh status`.
 
-        The last step of a round waits for the next mixed model.
+        The last step of a round waits for the next model.
 
         Raises:
             GradmeshError: The worker failed, or was stopped or removed.
         """
-        if self._task is None:
-            raise GradmeshError("the worker has exited; end the loop once is_finished is true")
         if loss is not None:
             self._losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
-        self._steps.apply_step()
-        self.step_index += 1
-        if self._steps.is_round_complete:
-            mean_loss = float(sum(self._losses)) / max(len(self._losses), 1)
-            self._worker.submit_result(self._steps.finish_round(self._task, mean_loss))
-            self._start_round()
+        self._add_step(is_loader_empty=False)
 
     def iterate_batches(self, loader: DataLoader[Any]) -> Iterator[Any]:
-        """Repeat `loader` until the job is over, from the position of `step_index`.
+        """Repeat `loader` until the job is over, always from the position of `step_index`.
 
-        Call `step` once for each batch. The shuffling of each epoch is seeded, so a restarted
-        worker receives the batches of an uninterrupted one.
+        The loop may skip batches, or accumulate several for one `step`. The shuffling of each
+        epoch is seeded, so a restarted worker receives the batches of an uninterrupted one.
         """
         while not self.is_finished:
             if len(loader) == 0:
-                self.step()
+                self._add_step(is_loader_empty=True)
                 continue
-            epoch, skipped_count = divmod(self.step_index, len(loader))
-            for batch in islice(self._start_epoch(loader, epoch), skipped_count, None):
-                yield batch
-                if self.is_finished:
-                    return
+            epoch, batch_index = divmod(self.step_index, len(loader))
+            seed = hash((self._training.seed, self.worker_index, epoch))
+            batches = start_epoch(loader, seed, epoch, batch_index)
+            for end_index, batch in enumerate(batches, self.step_index + 1):
+                self._batch_end_index = end_index
+                try:
+                    yield batch
+                    self.step_index = self._batch_end_index
+                finally:
+                    self._batch_end_index = None
+                if self.is_finished or self.step_index != end_index:
+                    break
+            else:
+                # The length of an iterable data set is only an estimate.
+                self.step_index = max(self.step_index, (epoch + 1) * len(loader))
 
     def close(self) -> None:
         """Stop the worker. This also happens when the job ends and when the process exits."""
-        self._task = None
-        self._worker.close()
+        self._is_running = False
+        self._loop.close()
+
+    def _add_step(self, is_loader_empty: bool) -> None:
+        if not self._is_running:
+            raise GradmeshError("the worker has exited; end the loop once is_finished is true")
+        end_index = self._batch_end_index
+        self.step_index = self.step_index + 1 if end_index is None else end_index
+        if self._loop.add_step(is_loader_empty):
+            mean_loss = float(sum(self._losses)) / max(len(self._losses), 1)
+            self._loop.finish_round(mean_loss, self.step_index)
+            self._start_round()
 
     def _start_round(self) -> None:
-        self._task, self._losses = None, []
-        event = self._worker.wait_for_task()
-        if isinstance(event, StepTask):
-            self._steps.start_round(event)
-            self._task, self.round, self.step_index = event, event.schedule_round, event.step_index
-        else:
-            self._flat_module.bind_vector(event)
+        self._is_running, self._losses = False, []
+        if (start := self._loop.start_round()) is None:
             self.round, self.is_finished = self._training.rounds, True
-
-    def _start_epoch(self, loader: DataLoader[Any], epoch: int) -> Iterator[Any]:
-        seed = hash((self._training.seed, self.worker_index, epoch))
-        if hasattr(loader.sampler, "set_epoch"):
-            loader.sampler.set_epoch(epoch)
-        with torch.random.fork_rng(devices=[]):
-            (loader.generator or torch.default_generator).manual_seed(seed)
-            batches = iter(loader)
-            # A sampler draws its seed when the first batch is requested.
-            return chain(list(islice(batches, 1)), batches)
+            return
+        (self.round, self.step_index), self._is_running = start, True
+        if self._batch_end_index is not None:
+            self._batch_end_index = self.step_index
 
 
 def _compute_model_fingerprint(flat_module: FlatModule) -> str:

@@ -1,4 +1,4 @@
-"""Serialization of optimizer state and integer buffers, which runs no code.
+"""Serialization of optimizer state, which runs no code.
 
 The format is a line of JSON, then the tensors' bytes. It takes one copy of the state, and
 `safetensors.torch.save` takes two.
@@ -13,14 +13,15 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
+from gradmesh.arrays import Buffer
 from gradmesh.errors import InputError
 
 _FORMAT_VERSION = 1
 _TENSOR_KEY = "__tensor__"
 
 
-def serialize_state(optimizers: Sequence[Optimizer], buffers: dict[str, Tensor]) -> bytes:
-    """Return `buffers` and the state of each parameter. Hyperparameters are not included."""
+def encode_state(optimizers: Sequence[Optimizer], content: dict[str, Any]) -> bytes:
+    """Encode `content`, which has JSON values and tensors, with the types of `optimizers`."""
     contents: list[memoryview] = []
 
     def extract_tensor(value: object) -> dict[str, object]:
@@ -32,20 +33,13 @@ def serialize_state(optimizers: Sequence[Optimizer], buffers: dict[str, Tensor])
         contents.append(value.detach().cpu().reshape(-1).view(torch.uint8).numpy().data)
         return {_TENSOR_KEY: [str(value.dtype).removeprefix("torch."), value.shape]}
 
-    header = {
-        "format_version": _FORMAT_VERSION,
-        "optimizers": _get_type_names(optimizers),
-        "states": [list(optimizer.state_dict()["state"].items()) for optimizer in optimizers],
-        "buffers": buffers,
-    }
-    encoded = json.dumps(header, default=extract_tensor).encode()
+    header = {"format_version": _FORMAT_VERSION, "optimizers": _get_type_names(optimizers)}
+    encoded = json.dumps(header | content, default=extract_tensor).encode()
     return b"".join((encoded, b"\n", *contents))
 
 
-def restore_state(
-    state: bytes, optimizers: Sequence[Optimizer], buffers: dict[str, Tensor]
-) -> None:
-    """Load the result of `serialize_state` into `optimizers` and `buffers`."""
+def decode_state(optimizers: Sequence[Optimizer], state: Buffer) -> dict[str, Any]:
+    """Return the content that `encode_state` was given, with its tensors on the CPU."""
     stream = io.BytesIO(state)
 
     def insert_tensor(value: dict[str, Any]) -> object:
@@ -56,18 +50,15 @@ def restore_state(
         stream.readinto(tensor.view(-1).view(torch.uint8).numpy().data)
         return tensor
 
-    header = json.loads(stream.readline(), object_hook=insert_tensor)
+    header: dict[str, Any] = json.loads(stream.readline(), object_hook=insert_tensor)
     actual = (header["format_version"], header["optimizers"])
     expected = (_FORMAT_VERSION, _get_type_names(optimizers))
     if actual != expected:
         raise InputError(
-            f"the saved state has the format version and optimizers {actual}, expected "
-            f"{expected}; resume with the code that wrote it, or use a new state directory"
+            f"the optimizer state has the format version and optimizers {actual}, expected "
+            f"{expected}; use the same optimizers on every worker and at every start"
         )
-    for optimizer, items in zip(optimizers, header["states"], strict=True):
-        optimizer.load_state_dict(optimizer.state_dict() | {"state": dict(items)})
-    for name, buffer in buffers.items():
-        buffer.copy_(header["buffers"][name])
+    return header
 
 
 def _get_type_names(optimizers: Sequence[Optimizer]) -> list[str]:

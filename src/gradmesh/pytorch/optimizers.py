@@ -5,7 +5,7 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LambdaLR, LRScheduler
 
-from gradmesh.pytorch.active_rows import find_sparse_tables
+from gradmesh.pytorch.flat_module import find_sparse_tables
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.schedule import compute_schedule_factor, get_peak_learning_rate
 

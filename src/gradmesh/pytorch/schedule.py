@@ -1,67 +1,102 @@
-"""A PyTorch scheduler as a function of the cluster clock."""
+"""PyTorch schedulers as a function of the round."""
 
 import copy
 import warnings
+from array import array
 from collections import deque
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from gradmesh.errors import InputError
 
-# The schedule goes back in many rounds of an extension, and a replay from round 0 takes seconds.
+# The schedule goes back when its last part is repeated, and a replay from round 0 takes seconds.
 _CHECKPOINT_INTERVAL_ROUNDS = 256
 _CHECKPOINT_COUNT = 8
 
 
 class _Checkpoint(NamedTuple):
     round: int
-    state: dict[str, Any]
+    states: list[dict[str, Any]]
     groups: list[dict[str, Any]]
 
 
 class ClockSchedule:
-    """Gives the optimizer the hyperparameters that a new `scheduler` has after `round` steps.
+    """Gives their optimizers the hyperparameters that new `schedulers` have after `round` steps.
 
     They depend on the round alone, so restarted, slow and late workers use the same values.
     """
 
-    def __init__(self, scheduler: LRScheduler) -> None:
-        if isinstance(scheduler, ReduceLROnPlateau):
+    def __init__(self, schedulers: Sequence[LRScheduler]) -> None:
+        if any(isinstance(scheduler, ReduceLROnPlateau) for scheduler in schedulers):
             raise InputError(
                 "ReduceLROnPlateau depends on each worker's own loss, so workers would use "
                 "different learning rates; use a scheduler that depends only on the step count"
             )
-        self._scheduler = scheduler
-        self._round = 0
+        self.round = 0
+        self._schedulers = schedulers
         self._initial_checkpoint = self._create_checkpoint()
         self._checkpoints: deque[_Checkpoint] = deque(maxlen=_CHECKPOINT_COUNT)
+        self._peak_rate = self._sum_rates()
+        self._rates = array("d", [self._peak_rate])
+        self._step_counts = self._get_step_counts()
 
     def set_round(self, schedule_round: int) -> None:
-        # The round falls in an extension, and on the side of a partition that ran ahead.
-        if schedule_round < self._round:
+        if self._get_step_counts() != self._step_counts:
+            raise InputError(
+                "the loop called scheduler.step(), but MeshOptimizer steps that scheduler once a "
+                "round; remove the call"
+            )
+        if schedule_round < self.round:
             self._restore_checkpoint(schedule_round)
         with warnings.catch_warnings():
-            # A restarted worker advances the scheduler before its first optimizer step.
-            warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step", UserWarning)
-            while self._round < schedule_round:
-                self._scheduler.step()
-                self._round += 1
-                if self._round % _CHECKPOINT_INTERVAL_ROUNDS == 0:
-                    self._checkpoints.append(self._create_checkpoint())
+            # A worker advances the scheduler even if its own optimizer has taken no step.
+            warnings.filterwarnings("ignore", ".*`optimizer.step", UserWarning)
+            while self.round < schedule_round:
+                self._advance_round()
+        self._step_counts = self._get_step_counts()
+
+    def get_rate_factor(self, position: int) -> float:
+        """Return the learning rate of round `position`, as a fraction of the highest one so far."""
+        if position >= len(self._rates):
+            self.set_round(position)
+        return self._rates[position] / self._peak_rate if self._peak_rate else 1.0
+
+    def _advance_round(self) -> None:
+        for scheduler in self._schedulers:
+            scheduler.step()
+        self.round += 1
+        if self.round == len(self._rates):
+            self._rates.append(self._sum_rates())
+            self._peak_rate = max(self._peak_rate, self._rates[-1])
+        if self.round % _CHECKPOINT_INTERVAL_ROUNDS == 0:
+            self._checkpoints.append(self._create_checkpoint())
+
+    def _list_groups(self) -> list[dict[str, Any]]:
+        optimizers = (scheduler.optimizer for scheduler in self._schedulers)
+        return [group for optimizer in optimizers for group in optimizer.param_groups]
+
+    def _sum_rates(self) -> float:
+        return float(sum(group["lr"] for group in self._list_groups()))
+
+    def _get_step_counts(self) -> list[int]:
+        return [getattr(scheduler, "last_epoch", 0) for scheduler in self._schedulers]
 
     def _create_checkpoint(self) -> _Checkpoint:
+        states = [scheduler.state_dict() for scheduler in self._schedulers]
         groups = [
             {key: value for key, value in group.items() if key != "params"}
-            for group in self._scheduler.optimizer.param_groups
+            for group in self._list_groups()
         ]
-        return copy.deepcopy(_Checkpoint(self._round, self._scheduler.state_dict(), groups))
+        return copy.deepcopy(_Checkpoint(self.round, states, groups))
 
     def _restore_checkpoint(self, max_round: int) -> None:
         while self._checkpoints and self._checkpoints[-1].round > max_round:
             self._checkpoints.pop()
         latest = self._checkpoints[-1] if self._checkpoints else self._initial_checkpoint
-        self._round, state, groups = copy.deepcopy(latest)
-        self._scheduler.load_state_dict(state)
-        for group, saved_group in zip(self._scheduler.optimizer.param_groups, groups, strict=True):
+        self.round, states, groups = copy.deepcopy(latest)
+        for scheduler, state in zip(self._schedulers, states, strict=True):
+            scheduler.load_state_dict(state)
+        for group, saved_group in zip(self._list_groups(), groups, strict=True):
             group.update(saved_group)

@@ -12,10 +12,15 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.errors import InputError
-from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
+from gradmesh.gossip.steps import LocalSolver
+from gradmesh.optimizers import create_root_optimizer
+from gradmesh.protocol.learning import GradientSource, RootOptimizer
 from gradmesh.pytorch.flat_module import FlatModule
-from gradmesh.pytorch.local_steps import LocalSteps
+from gradmesh.pytorch.gossip.local_steps import LocalSteps
+from gradmesh.pytorch.gossip.solver import ModuleSolver
+from gradmesh.pytorch.gradients import ModuleGradientSource
 from gradmesh.pytorch.optimizers import create_job_optimizer, create_job_scheduler
+from gradmesh.pytorch.root_optimizer import BufferAveragingOptimizer, TorchRootOptimizer
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import check_call
 from gradmesh.training.label_shift import LabelShifter
@@ -41,7 +46,8 @@ class TorchTrainer:
     Args:
         config: Only `l2` is read. Its default is 0 here.
         create_module: Returns a new module on every call. PyTorch's generator is seeded before.
-        create_optimizer: Returns one optimizer or several. The default follows [training].
+        create_optimizer: Returns one optimizer or several. The default follows [training]. It
+            is gradmesh's own optimizer, unless `create_scheduler` needs one of PyTorch's.
         create_scheduler: Called for each optimizer. The scheduler takes one step for each round of
             the cluster clock. The default follows [training].
         loss_function: Maps logits and labels to the mean loss.
@@ -51,14 +57,15 @@ class TorchTrainer:
         self,
         config: ModelConfig,
         create_module: Callable[[], nn.Module],
-        create_optimizer: OptimizerFactory = create_job_optimizer,
-        create_scheduler: SchedulerFactory = create_job_scheduler,
+        create_optimizer: OptimizerFactory | None = None,
+        create_scheduler: SchedulerFactory | None = None,
         loss_function: LossFunction = nn.functional.binary_cross_entropy_with_logits,
     ) -> None:
         self._l2 = config.l2 or 0.0
         self._create_module = create_module
-        self._create_optimizer = create_optimizer
-        self._create_scheduler = create_scheduler
+        self._has_torch_optimizer = bool(create_optimizer or create_scheduler)
+        self._create_optimizer = create_optimizer or create_job_optimizer
+        self._create_scheduler = create_scheduler or create_job_scheduler
         self._loss_function = loss_function
         flat_module = self._create_flat_module()
         module = flat_module.module
@@ -70,19 +77,37 @@ class TorchTrainer:
         return self._create_flat_module(seed).create_vector()
 
     def create_module(self, parameters: FloatVector) -> nn.Module:
-        """Return a new module in evaluation mode. On the CPU it shares `parameters`' memory."""
+        """Return a new module in evaluation mode."""
         flat_module = self._create_flat_module()
-        flat_module.bind_vector(parameters)
+        flat_module.load_vector(parameters)
         return flat_module.module.eval()
+
+    def create_gradient_source(
+        self, batch_source: BatchSource, objective_weight: float, config: TrainingConfig
+    ) -> GradientSource:
+        """Return a source with its own module."""
+        flat_module = self._create_flat_module()
+        return ModuleGradientSource(
+            flat_module, batch_source, self._run_backward, self._l2, objective_weight, config.seed
+        )
+
+    def create_optimizer(self, config: TrainingConfig) -> RootOptimizer:
+        # A root optimizer reads only the module's structure.
+        flat_module, optimizer = self._scoring_module, None
+        if self._has_torch_optimizer:
+            optimizers, schedulers = self._create_torch_optimizers(flat_module.module, config)
+            optimizer = TorchRootOptimizer(flat_module, optimizers, schedulers)
+        table_names = _find_table_names(flat_module.module)
+        return BufferAveragingOptimizer(
+            flat_module, optimizer or create_root_optimizer(self.layout, config, table_names)
+        )
 
     def create_solver(
         self, batch_source: BatchSource, config: TrainingConfig, objective_weight: float
     ) -> LocalSolver:
         """Return a solver with its own module, optimizers and schedulers."""
         flat_module = self._create_flat_module()
-        created = self._create_optimizer(flat_module.module, config)
-        optimizers = [created] if isinstance(created, Optimizer) else created
-        schedulers = [self._create_scheduler(optimizer, config) for optimizer in optimizers]
+        optimizers, schedulers = self._create_torch_optimizers(flat_module.module, config)
         steps = LocalSteps(
             flat_module, optimizers, schedulers, config.min_local_steps, self._l2, objective_weight
         )
@@ -94,7 +119,7 @@ class TorchTrainer:
                 weight = shifter.compute_positive_weight(batch, label_shift / objective_weight)
             return self._run_backward(flat_module, batch, weight)
 
-        return _ModuleSolver(steps, run_backward, config.seed, flat_module.device)
+        return ModuleSolver(flat_module, steps, run_backward, config.seed)
 
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
         flat_module = self._scoring_module
@@ -110,12 +135,20 @@ class TorchTrainer:
                 tensor.grad = None
         return float(loss) + penalty, gradient
 
-    @torch.no_grad()
+    def compute_loss(self, parameters: FloatVector, batch: Batch) -> float:
+        """Return `loss_function` in evaluation mode, without the regularizer."""
+        logits = self._evaluate_module(parameters, batch)
+        return float(self._loss_function(logits, torch.tensor(batch.labels, device=logits.device)))
+
     def predict(self, parameters: FloatVector, batch: Batch) -> FloatVector:
+        return compute_probabilities(self._evaluate_module(parameters, batch).cpu().numpy())
+
+    @torch.no_grad()
+    def _evaluate_module(self, parameters: FloatVector, batch: Batch) -> Tensor:
         flat_module = self._scoring_module
         flat_module.bind_vector(parameters)
         flat_module.module.eval()
-        return compute_probabilities(_compute_logits(flat_module, batch).float().cpu().numpy())
+        return _compute_logits(flat_module, batch).float()
 
     @cached_property
     def _scoring_module(self) -> FlatModule:
@@ -126,6 +159,13 @@ class TorchTrainer:
         with torch.random.fork_rng(devices=[]):
             torch.manual_seed(seed)
             return FlatModule(self._create_module().train())
+
+    def _create_torch_optimizers(
+        self, module: nn.Module, config: TrainingConfig
+    ) -> tuple[Sequence[Optimizer], list[LRScheduler]]:
+        created = self._create_optimizer(module, config)
+        optimizers = [created] if isinstance(created, Optimizer) else created
+        return optimizers, [self._create_scheduler(optimizer, config) for optimizer in optimizers]
 
     def _run_backward(
         self, flat_module: FlatModule, batch: Batch, positive_weight: float = 0.0
@@ -143,42 +183,17 @@ class TorchTrainer:
         return loss.detach()
 
 
-class _ModuleSolver:
-    def __init__(
-        self,
-        steps: LocalSteps,
-        run_backward: Callable[[int, float], Tensor | float],
-        seed: int,
-        device: torch.device,
-    ) -> None:
-        self._steps = steps
-        self._run_backward = run_backward
-        self._seed = seed
-        self._generators = [torch.default_generator]
-        if device.type == "cuda":
-            self._generators.append(torch.cuda.default_generators[device.index])
-
-    def run_steps(self, task: StepTask) -> StepResult:
-        # Dropout then depends on the data position, and not on restarts or other solvers.
-        for generator in self._generators:
-            generator.manual_seed(hash((self._seed, task.step_index)))
-        self._steps.start_round(task)
-        losses: list[Tensor | float] = []
-        while not self._steps.is_round_complete:
-            losses.append(self._run_backward(task.step_index + len(losses), task.label_shift))
-            self._steps.apply_step()
-        return self._steps.finish_round(task, float(sum(losses)) / len(losses))
-
-    def restore_state(self, solver_state: bytes) -> None:
-        self._steps.restore_state(solver_state)
-
-
 def load_module(path: Path | str, factory: str) -> nn.Module:
     """Return the module of a model file, in evaluation mode. This imports `factory`."""
     model = load_model(Path(path), factory)
     if not isinstance(model.trainer, TorchTrainer):
         raise InputError(f"{path}: not a PyTorch model; use gradmesh predict or load_model")
     return model.trainer.create_module(model.parameters)
+
+
+def _find_table_names(module: nn.Module) -> list[str]:
+    tables = {m.weight for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag)}
+    return [name for name, parameter in module.named_parameters() if parameter in tables]
 
 
 def _compute_logits(flat_module: FlatModule, batch: Batch) -> Tensor:

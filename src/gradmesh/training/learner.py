@@ -84,7 +84,9 @@ class _ValidatingSource:
         gradient = self._source.compute_gradient(task)
         if not (task.needs_validation and self._batches):
             return gradient
-        losses = [self._compute_loss(task.model, batch) for batch in self._batches]
+        # A PyTorch module may write to its weights in any mode, as Embedding's max_norm does.
+        model = task.model.copy()
+        losses = [self._compute_loss(model, batch) for batch in self._batches]
         loss = np.average(losses, weights=[len(batch.labels) for batch in self._batches])
         return dataclasses.replace(gradient, validation_loss=float(loss))
 

@@ -46,13 +46,16 @@ def save_model(
     metadata: dict[str, str] | None = None,
 ) -> None:
     """Write the model as float32, atomically and durably. `model_config` must be trusted."""
-    layout = create_trainer(model_config, encoding).layout
+    trainer = create_trainer(model_config, encoding)
+    layout = trainer.layout
     if parameters.shape != (layout.parameter_count,):
         raise ValueError(
             f"parameters has shape {parameters.shape}, expected ({layout.parameter_count},)"
         )
     parameters = np.ascontiguousarray(parameters, dtype=np.float32)
-    if not np.isfinite(parameters).all():
+    # An attention mask is infinite from the start.
+    is_finite = np.isfinite(parameters)
+    if not is_finite.all() and not (is_finite | (parameters == trainer.create_parameters(0))).all():
         raise GradmeshError(f"{path}: not written, because the model has non-finite parameters.")
     header = {
         **(metadata or {}),

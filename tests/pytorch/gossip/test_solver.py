@@ -2,36 +2,19 @@ from functools import partial
 
 import numpy as np
 import pytest
-import torch
-from torch import nn
-from torch.optim import lr_scheduler
 
 from gradmesh.errors import InputError
 from gradmesh.gossip.steps import StepTask
 from gradmesh.pytorch import TorchTrainer, create_job_optimizer
-from gradmesh.pytorch.schedule import ClockSchedule
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.logistic import LogisticTrainer
 from gradmesh.training.solver import create_solver
 from tests.pytorch import models
-from tests.training.problems import FullBatchSource, create_batch, create_encoding
+from tests.pytorch.models import ENCODING, Logistic
+from tests.training.problems import FullBatchSource, create_batch
 
-ENCODING = create_encoding()
 SOURCE = FullBatchSource(create_batch(ENCODING, 64))
 CONFIG = TrainingConfig(rounds=20, local_steps=3, learning_rate=0.01)
-
-
-class Logistic(nn.Module):
-    """The tensors of `LogisticTrainer`, in the same order."""
-
-    def __init__(self, is_sparse=False):
-        super().__init__()
-        self.numeric = nn.Linear(ENCODING.numeric_count, 1, bias=False)
-        self.table = nn.Embedding(ENCODING.bucket_count, 1, sparse=is_sparse)
-        self.offset = nn.ParameterList([torch.zeros(1)])
-
-    def forward(self, numeric, categorical):
-        return self.numeric(numeric) + self.table(categorical).sum(dim=1) + self.offset[0]
 
 
 def run_round(solver, model, schedule_round=0, correction=None, include_state=False, scale=1.0):
@@ -154,78 +137,6 @@ def test_empty_shard_contributes_no_gradient():
     solver = create_solver(trainer, FullBatchSource(create_batch(ENCODING, 0)), CONFIG)
     result = run_round(solver, trainer.create_parameters(0))
     assert (result.loss, result.gradient.any()) == (0, False)
-
-
-@pytest.mark.parametrize(
-    "create_scheduler",
-    [
-        lambda optimizer: lr_scheduler.StepLR(optimizer, 3, 0.5),
-        lambda optimizer: lr_scheduler.OneCycleLR(optimizer, 1.0, total_steps=20),
-        lambda optimizer: lr_scheduler.LambdaLR(optimizer, lambda index: 1 / (1 + index)),
-        lambda optimizer: lr_scheduler.SequentialLR(
-            optimizer,
-            [lr_scheduler.LinearLR(optimizer), lr_scheduler.CosineAnnealingLR(optimizer, 15)],
-            [5],
-        ),
-    ],
-)
-@pytest.mark.parametrize("checkpoint_interval", [1, 4, 256])
-def test_hyperparameters_depend_only_on_the_round(
-    create_scheduler, checkpoint_interval, monkeypatch
-):
-    monkeypatch.setattr(
-        "gradmesh.pytorch.schedule._CHECKPOINT_INTERVAL_ROUNDS", checkpoint_interval
-    )
-    reference, optimizer = (torch.optim.Adam([nn.Parameter(torch.ones(1))]) for _ in range(2))
-    scheduler, expected = create_scheduler(reference), []
-    for _ in range(19):
-        expected.append((reference.param_groups[0]["lr"], reference.param_groups[0]["betas"]))
-        reference.step()
-        scheduler.step()
-    schedule, group = ClockSchedule(create_scheduler(optimizer)), optimizer.param_groups[0]
-    # A late start, a repeated round, a skip, and a clock that falls.
-    for schedule_round in (7, 8, 8, 15, 2, 0, 18, 13, 14, 4, 6):
-        schedule.set_round(schedule_round)
-        assert (group["lr"], group["betas"]) == expected[schedule_round]
-
-
-def test_extension_does_not_replay_the_schedule_from_round_0():
-    replayed_rounds = []
-    optimizer = torch.optim.Adam([nn.Parameter(torch.ones(1))])
-    schedule = ClockSchedule(
-        lr_scheduler.LambdaLR(optimizer, lambda index: replayed_rounds.append(index) or 1.0)
-    )
-    schedule.set_round(5000)
-    replayed_rounds.clear()
-    for schedule_round in (4600, 4601, 4599):
-        schedule.set_round(schedule_round)
-    assert min(replayed_rounds) > 4000
-
-
-def test_scheduler_that_depends_on_the_loss_is_refused():
-    optimizer = torch.optim.Adam([nn.Parameter(torch.ones(1))])
-    with pytest.raises(InputError, match="ReduceLROnPlateau"):
-        ClockSchedule(lr_scheduler.ReduceLROnPlateau(optimizer))
-
-
-def create_aliased_module():
-    module = nn.Sequential(nn.Linear(2, 3), nn.Linear(3, 2))
-    module[1].weight = nn.Parameter(module[0].weight.T)
-    return module
-
-
-@pytest.mark.parametrize(
-    ("create_module", "message"),
-    [
-        (create_aliased_module, "share memory"),
-        (lambda: nn.Linear(2, 1).double(), "'weight' is torch.float64"),
-        (lambda: nn.LazyLinear(1), "uninitialized"),
-        (nn.ReLU, "no floating-point parameter"),
-    ],
-)
-def test_unsupported_module_is_refused(create_module, message):
-    with pytest.raises(InputError, match=message):
-        TorchTrainer(ModelConfig(), create_module)
 
 
 def test_output_of_the_wrong_shape_is_refused():

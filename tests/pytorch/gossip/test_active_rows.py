@@ -8,9 +8,9 @@ import torch
 from torch import nn
 
 from gradmesh.gossip.steps import StepTask
-from gradmesh.pytorch import active_rows
 from gradmesh.pytorch.flat_module import FlatModule
-from gradmesh.pytorch.local_steps import LocalSteps
+from gradmesh.pytorch.gossip import active_rows
+from gradmesh.pytorch.gossip.local_steps import LocalSteps
 
 ROW_COUNT, WIDTH = 100, 4
 

@@ -20,9 +20,9 @@ from gradmesh.buffers import release_free_blocks
 from gradmesh.errors import InputError
 from gradmesh.gossip.steps import StepResult, StepTask
 from gradmesh.kernels.support import DENSE
-from gradmesh.pytorch import optimizer_state
-from gradmesh.pytorch.active_rows import ActiveRows, find_sparse_tables
-from gradmesh.pytorch.flat_module import FlatModule, create_tensor
+from gradmesh.pytorch.flat_module import FlatModule, collect_parameters, find_sparse_tables
+from gradmesh.pytorch.gossip.active_rows import ActiveRows, create_tensor
+from gradmesh.pytorch.optimizer_state import decode_state, encode_state
 from gradmesh.pytorch.schedule import ClockSchedule
 from gradmesh.training.optimizer import FLUSH_INTERVAL_STEPS
 
@@ -54,16 +54,21 @@ class LocalSteps:
         l2: float = 0.0,
         objective_weight: float = 1.0,
     ) -> None:
+        flat_module.check_optimizers(optimizers)
+        for name, buffer in flat_module.get_float_buffers().items():
+            if not buffer.isfinite().all():
+                raise InputError(
+                    f"buffer {name!r} has a non-finite value, which gossip cannot average; set "
+                    'tracking.engine = "trees", or register it with persistent=False'
+                )
         self._flat_module = flat_module
         self._optimizers = optimizers
-        self._schedules = [ClockSchedule(scheduler) for scheduler in schedulers]
+        self._schedule = ClockSchedule(schedulers)
         self._min_step_count = self._step_count = step_count
         self._l2 = l2
         self._objective_weight = objective_weight
-        self._optimized = _collect_parameters(optimizers)
-        if not self._optimized <= set(flat_module.get_tensors()):
-            raise InputError("the optimizer has a parameter that is not in the module; add it")
-        self._sparse_only = _collect_parameters(
+        self._optimized = collect_parameters(optimizers)
+        self._sparse_only = collect_parameters(
             [optimizer for optimizer in optimizers if isinstance(optimizer, SparseAdam)]
         )
         tables = self._sparse_only | find_sparse_tables(flat_module.module)
@@ -79,10 +84,14 @@ class LocalSteps:
 
     def start_round(self, task: StepTask) -> None:
         """Load the mixed model into the module, and set the round's hyperparameters."""
+        if collect_parameters(self._optimizers) != self._optimized:
+            raise InputError(
+                "gossip cannot train a parameter group that is added during training; set "
+                'tracking.engine = "trees", or give the optimizer the frozen parameters at first'
+            )
         flat_module = self._flat_module
         flat_module.bind_vector(task.model)
-        for schedule in self._schedules:
-            schedule.set_round(task.schedule_round)
+        self._schedule.set_round(task.schedule_round)
         self._mean_gradient = _create_zeros(task, flat_module.device)
         self._slots = [
             _Slot(tensor, correction, mean_gradient, self._l2 * spec.is_penalized)
@@ -127,14 +136,18 @@ class LocalSteps:
         del self._mean_gradient
         if task.include_solver_state:
             release_free_blocks()
-            buffers = flat_module.get_integer_buffers()
-            solver_state = optimizer_state.serialize_state(self._optimizers, buffers)
+            states = [list(item.state_dict()["state"].items()) for item in self._optimizers]
+            content = {"states": states, "buffers": flat_module.get_integer_buffers()}
+            solver_state = encode_state(self._optimizers, content)
         model = flat_module.store_vector(task.model)
         return StepResult(model, gradient, loss, self._step_count, solver_state)
 
     def restore_state(self, solver_state: bytes) -> None:
-        buffers = self._flat_module.get_integer_buffers()
-        optimizer_state.restore_state(solver_state, self._optimizers, buffers)
+        content = decode_state(self._optimizers, solver_state)
+        for optimizer, items in zip(self._optimizers, content["states"], strict=True):
+            optimizer.load_state_dict(optimizer.state_dict() | {"state": dict(items)})
+        for name, buffer in self._flat_module.get_integer_buffers().items():
+            buffer.copy_(content["buffers"][name])
         for rows in self._tables.values():
             rows.mark_state()
 
@@ -206,11 +219,6 @@ def _add_to_second_moments(optimizer: Optimizer, changes: dict[Tensor, Tensor]) 
             moment = optimizer.state.get(parameter, {}).get("exp_avg_sq")
             if moment is not None and (change := changes.get(parameter)) is not None:
                 moment.addcmul_(change, change, value=(1 - beta2) / beta2)
-
-
-def _collect_parameters(optimizers: Sequence[Optimizer]) -> set[Tensor]:
-    groups = (group for optimizer in optimizers for group in optimizer.param_groups)
-    return {parameter for group in groups for parameter in group["params"]}
 
 
 def _move_to_host(tensor: Tensor) -> Tensor:

@@ -4,18 +4,19 @@ Without weight decay, Adam and SGD leave a row unchanged while its gradient and 
 They are also elementwise, so a step on the other rows alone gives the result of a dense step.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor, nn
+from torch import Tensor
 from torch.optim import SGD, Adam, AdamW, Optimizer
 
+from gradmesh.buffers import allocate_array
 from gradmesh.kernels.support import DENSE, Support
 from gradmesh.kernels.zeros import gather_table_rows, mark_nonzero_rows, scatter_table_rows
-from gradmesh.pytorch.flat_module import create_tensor
 
 # Above this fraction of the rows, gathering and scattering cost more than a dense step.
 _MAX_ACTIVE_FRACTION = 0.25
@@ -106,9 +107,11 @@ class ActiveRows:
         ]
 
 
-def find_sparse_tables(module: nn.Module) -> set[Tensor]:
-    embeddings = (m for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))
-    return {embedding.weight for embedding in embeddings if embedding.sparse}
+def create_tensor(shape: Sequence[int], device: torch.device) -> Tensor:
+    """Return an uninitialized float32 tensor. On the CPU it reuses the pages of an earlier one."""
+    if device.type != "cpu":
+        return torch.empty(shape, dtype=torch.float32, device=device)
+    return torch.from_numpy(allocate_array(math.prod(shape), np.dtype(np.float32))).view(shape)
 
 
 def _gather_rows(tensor: Tensor, indexes: NDArray[np.intp]) -> Tensor:

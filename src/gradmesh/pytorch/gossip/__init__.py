@@ -1,0 +1,1 @@
+"""PyTorch on the gossip engine: local steps with the tracking correction."""

@@ -1,0 +1,165 @@
+"""The leader's step for a PyTorch module.
+
+It runs while the worker's own module may be computing a gradient, so it touches neither that
+module nor the user's optimizers: it steps copies of them.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import zip_longest
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer, SparseAdam
+from torch.optim.lr_scheduler import LRScheduler
+
+from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.buffers import allocate_like
+from gradmesh.protocol.learning import RootOptimizer
+from gradmesh.pytorch.buffer_averaging import compute_buffer_step
+from gradmesh.pytorch.flat_module import FlatModule
+from gradmesh.pytorch.optimizer_copies import Group, copy_groups, copy_optimizer, copy_scheduler
+from gradmesh.pytorch.optimizer_state import decode_state, encode_state
+from gradmesh.pytorch.schedule import ClockSchedule
+
+
+class BufferAveragingOptimizer:
+    """A `RootOptimizer` that moves the buffers itself, and leaves the parameters to `optimizer`."""
+
+    def __init__(self, flat_module: FlatModule, optimizer: RootOptimizer) -> None:
+        self._layout = flat_module.layout
+        self._buffer_names = list(flat_module.get_float_buffers())
+        self._optimizer = optimizer
+        self.get_rate_factor = optimizer.get_rate_factor
+        self.export_state = optimizer.export_state
+        self.load_state = optimizer.load_state
+
+    # `optimizer` may compute NaN for an infinite buffer.
+    @np.errstate(invalid="ignore")
+    def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
+        values, changes = map(self._layout.split_vector, (model, gradient))
+        buffer_steps = {
+            name: compute_buffer_step(name, values[name], changes[name])
+            for name in self._buffer_names
+        }
+        step = self._optimizer.compute_step(model, gradient, position)
+        views = self._layout.split_vector(step)
+        for name, buffer_step in buffer_steps.items():
+            views[name][...] = buffer_step
+        return step
+
+
+@dataclass(frozen=True, slots=True)
+class LoopSettings:
+    """What the user's loop has done to its optimizers.
+
+    Attributes:
+        group_edits: For each optimizer and each of its groups, the items that the loop has set.
+        used_parameters: Those with a gradient on this worker. Any other one is stepped only if
+            its mean gradient is nonzero, as PyTorch skips a parameter whose `grad` is None.
+    """
+
+    group_edits: Sequence[Sequence[Group]]
+    used_parameters: frozenset[Tensor]
+
+
+class TorchRootOptimizer:
+    """A `RootOptimizer` that applies `optimizers` and `schedulers`, as they are now.
+
+    Attributes:
+        settings: May be replaced between two steps. By default all trainable parameters are used.
+    """
+
+    def __init__(
+        self,
+        flat_module: FlatModule,
+        optimizers: Sequence[Optimizer],
+        schedulers: Sequence[LRScheduler],
+        max_gradient_norm: float | None = None,
+    ) -> None:
+        flat_module.check_optimizers(optimizers)
+        self._flat_module = flat_module
+        self._max_gradient_norm = max_gradient_norm
+        tensors = flat_module.get_tensors()
+        trainable = frozenset(tensor for tensor in tensors if tensor.requires_grad)
+        self.settings = LoopSettings([()] * len(optimizers), trainable)
+        # The copies have memory only during a step.
+        self._copies = {tensor: nn.Parameter(_create_placeholder(tensor)) for tensor in tensors}
+        templates = {optimizer: copy_optimizer(optimizer, self._copies) for optimizer in optimizers}
+        self._templates = list(templates.values())
+        self._schedule = ClockSchedule(
+            [copy_scheduler(scheduler, templates[scheduler.optimizer]) for scheduler in schedulers]
+        )
+        self.get_rate_factor = self._schedule.get_rate_factor
+        self.load_state(None)
+
+    def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
+        flat_module, settings = self._flat_module, self.settings
+        result = allocate_like(model)
+        result[:] = model
+        values, gradients = map(flat_module.convert_vector, (result, gradient))
+        views = map(flat_module.split_tensor, (values, gradients))
+        for (tensor, parameter), view, mean in zip(self._copies.items(), *views, strict=True):
+            parameter.data = view
+            if isinstance(tensor, nn.Parameter):
+                parameter.grad = mean if tensor in settings.used_parameters or mean.any() else None
+        if self._max_gradient_norm is not None:
+            nn.utils.clip_grad_norm_(self._copies.values(), self._max_gradient_norm)
+        self._schedule.set_round(position)
+        for index, edits in enumerate(settings.group_edits):
+            self._step_optimizer(index, edits)
+        steps = flat_module.split_tensor(torch.from_numpy(result).copy_(values))
+        np.subtract(model, result, out=result)
+        for parameter, step in zip(self._copies.values(), steps, strict=True):
+            if parameter.grad is None:
+                # The difference is NaN for a frozen mask with infinite values.
+                step.zero_()
+            parameter.grad, parameter.data = None, _create_placeholder(parameter)
+        return result
+
+    def export_state(self) -> Buffer:
+        states = [
+            [optimizer.state.get(parameter, {}) for parameter in self._copies.values()]
+            for optimizer in self._optimizers
+        ]
+        content = {"states": states, "group_states": list(self._group_states.items())}
+        return encode_state(self._optimizers, content)
+
+    def load_state(self, state: Buffer | None) -> None:
+        parameters: dict[Tensor, Tensor] = {item: item for item in self._copies.values()}
+        self._optimizers = [copy_optimizer(template, parameters) for template in self._templates]
+        self._group_states: dict[tuple[int, ...], Group] = defaultdict(dict)
+        if state is None:
+            return
+        content = decode_state(self._optimizers, state)
+        self._group_states.update((tuple(key), items) for key, items in content["group_states"])
+        for optimizer, states in zip(self._optimizers, content["states"], strict=True):
+            # The sender may have groups that this worker's loop has not added yet.
+            optimizer.param_groups[:] = [optimizer.defaults | {"params": list(parameters)}]
+            indexed_states = {index: items for index, items in enumerate(states) if items}
+            optimizer.load_state_dict(optimizer.state_dict() | {"state": indexed_states})
+
+    def _step_optimizer(self, index: int, edits: Sequence[Group]) -> None:
+        optimizer, groups = self._optimizers[index], list[Group]()
+        for scheduled, edited in zip_longest(copy_groups(self._templates[index]), edits):
+            group = (scheduled or {}) | (edited or {}) | self._group_states[index, len(groups)]
+            parameters = [self._copies.get(tensor, tensor) for tensor in group["params"]]
+            groups.append(group | {"params": parameters})
+        optimizer.param_groups[:] = map(dict, groups)
+        if isinstance(optimizer, SparseAdam):
+            for parameter in (parameter for group in groups for parameter in group["params"]):
+                if parameter.grad is not None:
+                    parameter.grad = parameter.grad.to_sparse(1)
+        optimizer.step()
+        # Some optimizers keep state in their groups, such as a step count.
+        for group_index, group in enumerate(groups):
+            written = optimizer.param_groups[group_index].items()
+            self._group_states[index, group_index] |= {
+                key: value for key, value in written if value is not group.get(key)
+            }
+
+
+def _create_placeholder(tensor: Tensor) -> Tensor:
+    return tensor.new_zeros(()).expand(tensor.shape)

@@ -1,0 +1,212 @@
+"""`TorchTrainer` on the tree engine, against plain PyTorch and the NumPy trainer."""
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+from torch import nn, optim
+from torch.nn.functional import binary_cross_entropy_with_logits
+from torch.optim import lr_scheduler
+
+from gradmesh.data.batch import Batch
+from gradmesh.errors import InputError
+from gradmesh.protocol.learning import GradientTask
+from gradmesh.pytorch import TorchTrainer
+from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.logistic import LogisticTrainer
+from gradmesh.training.model_file import load_model, save_model
+from tests.pytorch import models
+from tests.pytorch.lockstep import run_rounds
+from tests.pytorch.models import ENCODING, Logistic
+from tests.training.problems import FullBatchSource, create_batch
+
+BATCH = create_batch(ENCODING, 64)
+HALVES = [Batch(BATCH.numeric[i::2], BATCH.categorical[i::2], BATCH.labels[i::2]) for i in (0, 1)]
+SOURCES = [FullBatchSource(half) for half in HALVES]
+CONFIG = TrainingConfig(rounds=10, local_steps=2)
+
+
+class GroupCounterSgd(optim.Optimizer):
+    """Keeps a step count in its groups and a setting in an attribute, as some libraries do."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 0.5})
+        self.exponent = -0.5
+
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            group["count"] = group.get("count", 0) + 1
+            for parameter in group["params"]:
+                parameter -= group["lr"] * group["count"] ** self.exponent * parameter.grad
+
+
+class BufferModule(Logistic):
+    def __init__(self, config=None, encoding=None, input_scales=1.0):
+        super().__init__()
+        self.norm = nn.BatchNorm1d(ENCODING.numeric_count)
+        self.register_buffer("input_scales", torch.as_tensor(input_scales))
+        self.register_buffer("constants", torch.tensor([-torch.inf, -0.0, 1e-40, 123456.789e20]))
+        self.frozen = nn.Parameter(self.constants.clone(), requires_grad=False)
+
+    def forward(self, numeric, categorical):
+        return super().forward(self.norm((numeric + 3) * self.input_scales), categorical)
+
+
+def compute_loss(module, batch, device="cpu", **options):
+    inputs = torch.tensor(batch.numeric), torch.tensor(batch.categorical).long()
+    logits = module(*(tensor.to(device) for tensor in inputs))[:, 0]
+    return binary_cross_entropy_with_logits(logits.cpu(), torch.tensor(batch.labels), **options)
+
+
+def compute_gradient(trainer, model, step_index=0, batch=BATCH):
+    source = trainer.create_gradient_source(FullBatchSource(batch), 1.5, CONFIG)
+    return source.compute_gradient(GradientTask(model, step_index, 3, 0))
+
+
+def create_warmup_and_cosine(optimizer, config):
+    parts = [lr_scheduler.LinearLR(optimizer), lr_scheduler.CosineAnnealingLR(optimizer, 8)]
+    return lr_scheduler.SequentialLR(optimizer, parts, [4])
+
+
+OPTIMIZERS = {
+    "nesterov": lambda m: [optim.SGD(m.parameters(), 0.1, 0.9, nesterov=True, weight_decay=0.1)],
+    "fused_adamw": lambda m: [optim.AdamW(m.parameters(), 0.05, amsgrad=True, fused=True)],
+    "tensor_rate": lambda m: [optim.Adam(m.parameters(), torch.tensor(0.05), foreach=False)],
+    "adagrad": lambda m: [optim.Adagrad(m.parameters(), 0.1, initial_accumulator_value=0.01)],
+    "nadam": lambda m: [optim.NAdam(m.parameters(), 0.05)],
+    "group_state": lambda m: [GroupCounterSgd(m.parameters())],
+    "sparse_adam": lambda m: models.create_sparse_optimizers(m, None),
+}
+
+
+@pytest.mark.parametrize("name", OPTIMIZERS)
+def test_users_optimizer_gives_pytorchs_values_across_leaders(name, device):
+    trainer = TorchTrainer(
+        ModelConfig(),
+        lambda: Logistic(is_sparse=name == "sparse_adam").to(device),
+        lambda module, _: OPTIMIZERS[name](module),
+        create_warmup_and_cosine,
+    )
+    expected = trainer.create_module(trainer.create_parameters(0))
+    schedulers = [create_warmup_and_cosine(item, CONFIG) for item in OPTIMIZERS[name](expected)]
+    for _ in range(CONFIG.rounds):
+        expected.zero_grad()
+        compute_loss(expected, BATCH, device).backward()
+        for scheduler in schedulers:
+            scheduler.optimizer.step()
+            scheduler.step()
+    actual = trainer.create_module(run_rounds(trainer, SOURCES, CONFIG))
+    torch.testing.assert_close(actual.state_dict(), expected.state_dict())
+
+
+@pytest.mark.parametrize("optimizer", ["soap", "adamw", "sgd"])
+@pytest.mark.parametrize("is_sparse", [False, True])
+def test_default_optimizer_gives_the_values_of_the_numpy_trainer(optimizer, is_sparse, device):
+    model_config = ModelConfig(l2=0.1)
+    config = TrainingConfig(rounds=10, optimizer=optimizer, learning_rate=0.05)
+    trainer = TorchTrainer(model_config, lambda: Logistic(is_sparse).to(device))
+    reference = LogisticTrainer(model_config, ENCODING)
+    reference.create_parameters = trainer.create_parameters
+    actual, expected = (
+        run_rounds(item, [FullBatchSource(BATCH)], config) for item in (trainer, reference)
+    )
+    np.testing.assert_allclose(actual, expected, atol=1e-5)
+    gradient = compute_gradient(trainer, actual, step_index=4)
+    assert gradient.loss == pytest.approx(reference.compute_gradient(actual, BATCH)[0], rel=1e-5)
+    assert (gradient.weight, gradient.next_step_index) == (1.5, 7)
+
+
+def test_gradient_with_dropout_depends_only_on_the_task(device):
+    trainer = models.create_trainer(ModelConfig(l2=0.1), ENCODING, device)
+    model = trainer.create_parameters(0)
+    source = trainer.create_gradient_source(FullBatchSource(BATCH), 1.0, CONFIG)
+    tasks = (model, 6), (np.full_like(model, np.nan), 0), (model, 9), (model, 6)
+    first, invalid, other, repeated = (
+        source.compute_gradient(GradientTask(*task, 3, 0)).values for task in tasks
+    )
+    np.testing.assert_allclose(repeated, first, atol=0 if device == "cpu" else 1e-6)
+    assert np.isnan(invalid).any() and np.abs(other - first).max() > 1e-3
+    tensors = trainer.layout.split_vector(first)
+    assert not tensors["frozen.weight"].any() and not tensors["unused"].any()
+    assert tensors["input_scale"] == pytest.approx(-0.875 * np.square(BATCH.numeric).mean())
+
+
+def test_empty_shard_has_no_gradient():
+    trainer = models.create_trainer(ModelConfig(l2=0.1), ENCODING)
+    empty_batch = create_batch(ENCODING, 0)
+    assert compute_gradient(trainer, trainer.create_parameters(0), 0, empty_batch).values is None
+
+
+@pytest.mark.parametrize("create_optimizer", [None, lambda m, _: optim.AdamW(m.parameters())])
+@pytest.mark.parametrize("optimizer", ["soap", "adamw"])
+def test_buffers_of_any_magnitude_reach_the_mean_of_the_workers(
+    optimizer, create_optimizer, device
+):
+    scales = torch.logspace(-2, 6, ENCODING.numeric_count)
+    trainer = TorchTrainer(
+        ModelConfig(), lambda: BufferModule(input_scales=scales).to(device), create_optimizer
+    )
+    config = TrainingConfig(rounds=40, local_steps=5, optimizer=optimizer)
+    actual = trainer.layout.split_vector(run_rounds(trainer, SOURCES, config))
+    inputs = np.array([(half.numeric + 3) * scales.numpy() for half in HALVES])
+    np.testing.assert_allclose(actual["norm.running_mean"], inputs.mean((0, 1)), rtol=1e-3)
+    np.testing.assert_allclose(actual["norm.running_var"], inputs.var(1, ddof=1).mean(0), rtol=1e-3)
+    constants = BufferModule().constants.numpy().tobytes()
+    assert actual["constants"].tobytes() == actual["frozen"].tobytes() == constants
+
+
+def test_repeated_change_cannot_make_a_variance_negative():
+    trainer = TorchTrainer(ModelConfig(), lambda: BufferModule(input_scales=0.01))
+    model, optimizer = trainer.create_parameters(0), trainer.create_optimizer(CONFIG)
+    gradient = compute_gradient(trainer, model).values
+    for position in range(CONFIG.rounds):
+        model = model - optimizer.compute_step(model, gradient.copy(), position)
+    assert trainer.layout.split_vector(model)["norm.running_var"].min() == 0
+
+
+def test_infinite_buffer_that_training_changes_is_named():
+    trainer = TorchTrainer(ModelConfig(), BufferModule)
+    model = trainer.create_parameters(0)
+    trainer.layout.split_vector(model)["norm.running_mean"][:] = np.inf
+    nan_batch = Batch(BATCH.numeric * np.nan, BATCH.categorical, BATCH.labels)
+    with pytest.raises(InputError, match=r"'norm\.running_mean' starts with a non-finite value"):
+        compute_gradient(trainer, model, batch=nan_batch)
+
+
+def test_model_file_and_loaded_module_keep_an_infinite_buffer(tmp_path):
+    config, path = ModelConfig(factory=f"{__name__}:BufferModule"), tmp_path / "model.safetensors"
+    save_model(path, TorchTrainer(config, BufferModule).create_parameters(1), config, ENCODING)
+    saved = load_model(path, config.factory)
+    safetensors.torch.save_model(saved.trainer.create_module(saved.parameters), path)
+    assert safetensors.torch.load_file(path)["constants"][0] == -torch.inf
+
+
+def test_validation_loss_is_the_users_loss_in_evaluation_mode(device):
+    weight = torch.tensor(5.0)
+    loss_function = nn.BCEWithLogitsLoss(pos_weight=weight).to(device)
+    trainer = models.create_trainer(
+        ModelConfig(l2=1.0), ENCODING, device, loss_function=loss_function
+    )
+    model = trainer.create_parameters(0)
+    expected = compute_loss(trainer.create_module(model), BATCH, device, pos_weight=weight)
+    assert trainer.compute_loss(model, BATCH) == pytest.approx(expected.item())
+
+
+def test_leader_without_state_steps_like_a_new_optimizer():
+    trainer = TorchTrainer(ModelConfig(), Logistic, lambda m, _: optim.Adam(m.parameters()))
+    model, gradient = trainer.create_parameters(0), trainer.create_parameters(1)
+    used, new = (trainer.create_optimizer(CONFIG) for _ in range(2))
+    used.compute_step(model, model.copy(), 7)
+    used.load_state(None)
+    actual, expected = (item.compute_step(model, gradient.copy(), 2) for item in (used, new))
+    np.testing.assert_array_equal(actual, expected)
+
+
+def test_state_of_another_optimizer_is_refused():
+    def create_root(optimizer_type):
+        trainer = TorchTrainer(ModelConfig(), Logistic, lambda m, _: optimizer_type(m.parameters()))
+        return trainer.create_optimizer(CONFIG)
+
+    with pytest.raises(InputError, match=r"Adam.*SGD"):
+        create_root(optim.SGD).load_state(create_root(optim.Adam).export_state())
