@@ -302,6 +302,18 @@ def test_restart_after_an_append_repeats_the_recorded_version(root, worker):
     assert worker.read_epoch() == list(range(40))
 
 
+def test_history_that_lists_removed_files_without_digests_is_replaced(root, worker, write_file):
+    write_deltalake(root, create_rows(0, 20))
+    write_deltalake(root, create_rows(20, 40), mode="overwrite")
+    added = [
+        [path.name, path.stat().st_size, path.stat().st_mtime_ns] for path in root.glob("*.parquet")
+    ]
+    history = {"format_version": 1, "changes": [{"step_index": 0, "added": added, "removed": []}]}
+    write_file("state/shard-files.json", json.dumps(history))
+    worker.restart_shard()
+    assert worker.read_epoch() == list(range(20, 40))
+
+
 def test_partly_copied_commit_is_not_used(root, worker, tmp_path):
     write_deltalake(root, create_rows(0, 20), partition_by=["label"])
     worker.restart_shard()

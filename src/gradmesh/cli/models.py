@@ -12,7 +12,9 @@ from gradmesh.cli.parameters import IsJson
 app = typer.Typer()
 
 _ModelPath = Annotated[Path, Argument(metavar="MODEL", help="A file from `train` or `export`.")]
-_DataPath = Annotated[Path, Argument(metavar="DATA", help="A Parquet or CSV file, or a directory.")]
+_DataPath = Annotated[
+    Path, Argument(metavar="DATA", help="A Parquet or CSV file, a directory or a table.")
+]
 _Factory = Annotated[
     str | None, Option(help="The module:function of a custom model. Its code will be run.")
 ]
