@@ -18,8 +18,8 @@ from gradmesh.gossip.state import create_state
 from gradmesh.gossip.tags import Tagger
 from gradmesh.kernels.shares import decode_share, encode_share
 from gradmesh.protocol import Membership, ProtocolSettings
+from gradmesh.simulation.scenario import decode_amendment
 from gradmesh.testing.quadratic import create_topology
-from gradmesh.testing.scenario import decode_amendment
 from gradmesh.testing.signer import KeyedHashSigner
 
 COMPACTION_RATIO = 8

@@ -35,8 +35,9 @@ from gradmesh.runtime.worker import (
     create_worker_solver,
     limit_threads,
 )
+from gradmesh.simulation.scenario import Timing
 from gradmesh.testing.faults import FaultPlan, Kill, MessageFaults, Partition, PowerLoss, Slow
-from gradmesh.testing.scenario import Scenario, Timing
+from gradmesh.testing.scenario import Scenario
 from gradmesh.testing.simulator import Simulator
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.solver import create_solver

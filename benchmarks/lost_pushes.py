@@ -21,9 +21,10 @@ from gradmesh.gossip.delivery import Delivery
 from gradmesh.gossip.messages import Receipt, Request
 from gradmesh.kernels.shares import WHOLE_FRACTION
 from gradmesh.protocol import InfluenceConfig, NetworkConfig, ProtocolSettings
+from gradmesh.simulation.scenario import Timing
 from gradmesh.testing.faults import FaultPlan, MessageFaults
 from gradmesh.testing.quadratic import QuadraticSolver, create_topology
-from gradmesh.testing.scenario import Scenario, Timing
+from gradmesh.testing.scenario import Scenario
 from gradmesh.testing.simulator import Simulator
 
 LOSS_RATE = 0.003

@@ -22,6 +22,7 @@ from gradmesh.training.defaults import resolve_tree_defaults
 # Rounds are 32-bit integers in messages.
 _MAX_ROUNDS = 1_000_000_000
 _TREE_SHARE_BITS = 16
+_VALIDATION_ROUNDS = 4
 _GOSSIP_KEYS = {
     "training": ("refinement_rounds",),
     "network": ("neighbor_count", "cross_site_mbit_per_second"),
@@ -63,6 +64,8 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return ProtocolSettings(
             rounds=self.training.rounds + refinement_rounds,
             refinement_rounds=refinement_rounds,
+            local_steps=self.training.min_local_steps,
+            validation_rounds=_VALIDATION_ROUNDS if self.training.early_stopping is True else 0,
             seed=self.training.seed,
             network=self.network,
             tracking=self.tracking,

@@ -18,9 +18,9 @@ from gradmesh.errors import InputError
 from gradmesh.gossip.steps import StepResult
 from gradmesh.gossip.trace import EVENT_FORMAT, TRACE_CAPACITY, Operation, Trace
 from gradmesh.protocol import Membership, ProtocolSettings, TrackingConfig
+from gradmesh.simulation.scenario import decode_amendment
 from gradmesh.testing.faults import FaultPlan, Kill, MessageFaults, Slow
 from gradmesh.testing.quadratic import create_topology, create_weight_test
-from gradmesh.testing.scenario import decode_amendment
 from gradmesh.testing.simulator import Simulator
 
 SETTINGS = ProtocolSettings(rounds=300)

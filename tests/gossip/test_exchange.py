@@ -8,8 +8,8 @@ from gradmesh.gossip.messages import Request, decode_message
 from gradmesh.gossip.slot_cycle import SlotCycle
 from gradmesh.protocol import ProtocolSettings
 from gradmesh.runtime.observer import Observer
+from gradmesh.simulation.scenario import Timing
 from gradmesh.testing.quadratic import create_topology, create_weight_test
-from gradmesh.testing.scenario import Timing
 from gradmesh.testing.simulator import Simulator
 
 NEIGHBORS = [10, 11, 12, 13]

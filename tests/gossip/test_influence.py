@@ -5,10 +5,9 @@ import dataclasses
 import numpy as np
 import pytest
 
-from gradmesh.gossip.actions import Log
 from gradmesh.gossip.influence import guard, headroom, quarantine
 from gradmesh.gossip.influence.scale import InfluenceScale
-from gradmesh.protocol import Amendment, InfluenceConfig, NetworkConfig, ProtocolSettings
+from gradmesh.protocol import Amendment, InfluenceConfig, Log, NetworkConfig, ProtocolSettings
 from gradmesh.testing import faults
 from gradmesh.testing.quadratic import QuadraticSolver, create_topology, create_weight_test
 from gradmesh.testing.simulator import Simulator

@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 import pytest
 
-from gradmesh.gossip.actions import Log
 from gradmesh.gossip.messages import (
     Generation,
     Notice,
@@ -17,7 +16,7 @@ from gradmesh.gossip.messages import (
     encode_message,
 )
 from gradmesh.gossip.state import recover_state
-from gradmesh.protocol import GenerationConfig
+from gradmesh.protocol import GenerationConfig, Log
 from gradmesh.testing.quadratic import create_topology
 from tests.gossip.cluster import create_scenario, create_settings
 from tests.gossip.lockstep import LockstepCluster

@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import Amendment, Member, Membership
+from gradmesh.simulation.scenario import decode_amendment
 from gradmesh.testing.faults import DiskLoss, Kill
 from gradmesh.testing.quadratic import create_topology
-from gradmesh.testing.scenario import decode_amendment
 from tests.gossip.cluster import (
     SHORT_NETWORK,
     WEIGHT_TOLERANCE,

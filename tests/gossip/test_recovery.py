@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 from gradmesh.protocol import ProtocolSettings, TrackingConfig
+from gradmesh.simulation.scenario import Timing
 from gradmesh.storage.segments import FILE_NAMES
 from gradmesh.testing.faults import (
     DiskCorruption,
@@ -15,7 +16,6 @@ from gradmesh.testing.faults import (
     PowerLoss,
 )
 from gradmesh.testing.quadratic import create_topology
-from gradmesh.testing.scenario import Timing
 from tests.gossip.cluster import (
     WEIGHT_TOLERANCE,
     Cluster,

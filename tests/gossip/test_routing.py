@@ -8,8 +8,8 @@ import pytest
 from gradmesh.gossip.route_plan import NO_TARGET, RoutePlan
 from gradmesh.gossip.routing import Router
 from gradmesh.protocol import Membership, ProtocolSettings
+from gradmesh.simulation.scenario import decode_amendment
 from gradmesh.testing.quadratic import create_topology
-from gradmesh.testing.scenario import decode_amendment
 
 SETTINGS = ProtocolSettings(rounds=1000)
 POSITIONS = range(0, 600, 15)

@@ -12,9 +12,9 @@ from gradmesh.gossip.core import WorkerCore
 from gradmesh.gossip.delivery import Delivery, Outbox
 from gradmesh.gossip.ledger import Ledger
 from gradmesh.kernels.shares import WHOLE_FRACTION
+from gradmesh.simulation.scenario import Timing
 from gradmesh.testing.faults import CrashPoints
 from gradmesh.testing.history import History, check_history
-from gradmesh.testing.scenario import Timing
 from tests.history.scenarios import BROKEN_LINK, WORKERS, create_simulator, get_rules, run_job
 
 CRASHES = CrashPoints(workers=WORKERS, rate=0.02, start=0.1, end=0.8)

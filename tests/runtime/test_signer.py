@@ -2,7 +2,7 @@
 
 from gradmesh.protocol import SIGNATURE_SIZE, Member, Membership, Site
 from gradmesh.runtime.signer import CertificateSigner
-from gradmesh.testing.scenario import decode_amendment
+from gradmesh.simulation.scenario import decode_amendment
 from gradmesh.transport.certificates import create_authority, get_public_key, issue_certificate
 
 

@@ -9,11 +9,12 @@ import xxhash
 
 from gradmesh.errors import InputError
 from gradmesh.runtime.observer import Observer
+from gradmesh.simulation.cluster import SimulationError
 from gradmesh.testing.fault_schedule import FaultSchedule
 from gradmesh.testing.faults import FaultPlan, Kill, MessageFaults, Partition
 from gradmesh.testing.quadratic import create_topology
 from gradmesh.testing.random_scenarios import create_random_scenario
-from gradmesh.testing.simulator import SimulationError, Simulator
+from gradmesh.testing.simulator import Simulator
 from tests.gossip.cluster import Cluster, create_scenario, create_settings
 
 MEMBERS = create_topology([2, 2])[1]

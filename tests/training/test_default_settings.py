@@ -3,8 +3,9 @@ import pytest
 
 from gradmesh.audit.schedule_report import analyze_schedule
 from gradmesh.protocol import Membership, ProtocolSettings
+from gradmesh.simulation.scenario import Timing, decode_amendment
 from gradmesh.testing.quadratic import create_topology
-from gradmesh.testing.scenario import Scenario, Timing, decode_amendment
+from gradmesh.testing.scenario import Scenario
 from gradmesh.testing.simulator import Simulator
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer

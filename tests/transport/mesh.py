@@ -38,6 +38,9 @@ class RecordingWorker:
     def handle_reply(self, peer, payload):
         self.replies.put_nowait((peer, payload))
 
+    def handle_disconnection(self, peer):
+        self.disconnected_peer = peer
+
     def handle_link_failure(self, peer, reason):
         self.failures.put_nowait((peer, reason))
 

@@ -44,6 +44,7 @@ class AuditReport(Struct, frozen=True):
             gradient sum, for the latest generation. None if workers are missing.
         quarantined_workers: The members that the audit leaves out.
         findings: What workers published although their disks did not hold it, or no longer do.
+        applied_weights: Each member's weight, as a fraction of what the objective gives it.
     """
 
     passed: bool
@@ -55,6 +56,7 @@ class AuditReport(Struct, frozen=True):
     violations: tuple[str, ...] = ()
     quarantined_workers: tuple[int, ...] = ()
     findings: tuple[Finding, ...] = ()
+    applied_weights: dict[int, float] = {}
 
 
 def describe_violations(findings: Collection[Finding]) -> list[str]:

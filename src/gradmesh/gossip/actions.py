@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from gradmesh.chunks import Chunks
 from gradmesh.gossip.messages import Message
+from gradmesh.protocol import Log
 
 
 class Send(Struct, frozen=True):
@@ -25,14 +26,6 @@ class Persist(Struct, frozen=True):
     is_checkpoint: bool
     commit_index: int
     round: int
-
-
-class Log(Struct, frozen=True):
-    """Report an event to the operator. `message` never contains training data."""
-
-    event: str
-    message: str
-    is_warning: bool = False
 
 
 Action = Send | Persist | Log

@@ -3,7 +3,7 @@
 import numpy as np
 
 from gradmesh.gossip.accounts import Incident, IncidentRecorded
-from gradmesh.gossip.actions import Action, Log, Send
+from gradmesh.gossip.actions import Action, Send
 from gradmesh.gossip.clock import ClusterView, ViewVerifier, compute_limits, compute_view
 from gradmesh.gossip.commits import CommitWriter
 from gradmesh.gossip.delivery import Delivery
@@ -19,7 +19,7 @@ from gradmesh.gossip.state import WorkerState
 from gradmesh.gossip.tags import Tagger, TagKind
 from gradmesh.gossip.verification import RowVerifier
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.protocol import Finding, FindingKind, Membership, ProtocolSettings, Signer
+from gradmesh.protocol import Finding, FindingKind, Log, Membership, ProtocolSettings, Signer
 
 # So many live rows are verified before a decision that rests on all of them.
 _VERIFIED_SAMPLE_SIZE = 32

@@ -61,6 +61,7 @@ def encode_share(
     balance: FixedVector | None,
     scale: float,
     mantissa_bits: int,
+    dither: float,
     support: _Flags,
     /,
 ) -> None: ...

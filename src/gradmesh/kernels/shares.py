@@ -52,13 +52,15 @@ def encode_share(
     balance: FixedVector | None = None,
     scale: float = 1.0,
     support: Support = DENSE,
+    dither: float = 0.0,
 ) -> Buffer:
     """Encode `scale * (values + balance)`, rounding to nearest and clipping to `MAX_SHARE_VALUE`.
 
-    `values` must be finite, and its length a multiple of `BLOCK_SIZE`.
+    `values` must be finite, and its length a multiple of `BLOCK_SIZE`. `dither` is added to each
+    mantissa before it is rounded. It must be within (-0.5, 0.5), so that zeros stay zero.
     """
-    share = allocate_bytes(_count_share_bytes(len(values), mantissa_bits))
-    _native.encode_share(share, values, balance, scale, mantissa_bits, support.flags)
+    share = allocate_bytes(count_share_bytes(len(values), mantissa_bits))
+    _native.encode_share(share, values, balance, scale, mantissa_bits, dither, support.flags)
     return share if len(share) >= MIN_POOLED_BYTES else bytes(share)
 
 
@@ -74,7 +76,7 @@ def decode_share(share: Buffer, size: int) -> FixedVector:
     """
     block_count = size // BLOCK_SIZE
     mantissa_bits = share[0] if share else 0
-    expected_length = _count_share_bytes(size, mantissa_bits)
+    expected_length = count_share_bytes(size, mantissa_bits)
     if mantissa_bits not in _MANTISSA_TYPES or len(share) != expected_length:
         raise ValueError(f"a share of {len(share)} bytes does not encode {size} values")
     exponents = np.frombuffer(share, np.uint8, block_count, offset=1)
@@ -91,7 +93,7 @@ def decode_share(share: Buffer, size: int) -> FixedVector:
     return values.reshape(size)
 
 
-def _count_share_bytes(size: int, mantissa_bits: int) -> int:
+def count_share_bytes(size: int, mantissa_bits: int) -> int:
     return 1 + size // BLOCK_SIZE + size * mantissa_bits // 8
 
 

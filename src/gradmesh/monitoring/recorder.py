@@ -11,7 +11,6 @@ from pathlib import Path
 
 import msgspec
 
-from gradmesh.gossip.core import WorkerCore
 from gradmesh.monitoring.history import (
     HISTORY_FILE_NAME,
     History,
@@ -28,19 +27,18 @@ _PARTICIPATION_HORIZON_ROUNDS = 1000
 
 
 class HistoryRecorder:
-    """Continues the history in `state_directory`. `read_time` is the clock of `core`.
+    """Continues the history in `state_directory`.
 
     Attributes:
         disagreement: The latest relative distance from the own model to a pulled one.
     """
 
     def __init__(
-        self, state_directory: Path, job_id: str, core: WorkerCore, read_time: Callable[[], float]
+        self, state_directory: Path, job_id: str, get_status: Callable[[], WorkerStatus]
     ) -> None:
-        self._read_time = read_time
+        self._get_status = get_status
         self._path = state_directory / HISTORY_FILE_NAME
         self._job_id = job_id
-        self._core = core
         stored = read_history(state_directory, job_id)
         self._samples = stored.samples if stored else []
         self._participation = ParticipationMeter(stored.participation if stored else {})
@@ -49,31 +47,31 @@ class HistoryRecorder:
         self._is_disagreement_due = True
         self.disagreement: float | None = None
 
-    def note_pulled_model(self) -> None:
-        if self._is_disagreement_due and (distance := self._core.measure_disagreement()):
+    def note_pulled_model(self, measure_disagreement: Callable[[], float | None]) -> None:
+        if self._is_disagreement_due and (distance := measure_disagreement()):
             self.disagreement, self._is_disagreement_due = distance, False
 
-    def record_if_due(self) -> None:
-        if (self._core.reported_round or 0) >= self._due_round:
-            self._record_status(self._core.get_status(self._read_time()))
+    def record_if_due(self, reported_round: int | None) -> None:
+        if (reported_round or 0) >= self._due_round:
+            self._record_status(self._get_status())
             if time.monotonic() - self._written_at >= _WRITE_INTERVAL_SECONDS:
                 self.write_history()
 
     def create_history(self) -> History:
         return History(
             job_id=self._job_id,
-            status=self._core.get_status(self._read_time()),
+            status=self._get_status(),
             samples=self._samples,
             participation=self._participation.get_fractions(),
         )
 
     def write_history(self) -> None:
         # A worker that has not joined knows less than the stored status does.
-        if self._core.reported_round is not None:
+        if (history := self.create_history()).status.round is not None:
             self._written_at = time.monotonic()
             # Training does not depend on the file, and the next commit reports a failing disk.
             with suppress(OSError):
-                write_atomically(self._path, msgspec.msgpack.encode(self.create_history()))
+                write_atomically(self._path, msgspec.msgpack.encode(history))
 
     def _record_status(self, status: WorkerStatus) -> None:
         assert status.round is not None

@@ -1,6 +1,21 @@
 """The worker state machine. It imports no socket, file, clock or global random source."""
 
+from gradmesh.protocol.actions import Compute, Log, Persist, QueueName, Send
+from gradmesh.protocol.core import TreeCore
+from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither
+from gradmesh.protocol.exchange.tally import compute_applied_weights, find_missing_workers
+from gradmesh.protocol.exchange.totals import (
+    EncodedTotal,
+    Entry,
+    Push,
+    RootInput,
+    merge_pushes,
+    sum_shares,
+)
+from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.learning import Gradient, GradientSource, GradientTask, RootOptimizer
+from gradmesh.protocol.membership.certificates import FinalCertificate
+from gradmesh.protocol.membership.control import TICKS_PER_TIMEOUT
 from gradmesh.protocol.membership.members import (
     MAX_WORKER_COUNT,
     Amendment,
@@ -9,6 +24,10 @@ from gradmesh.protocol.membership.members import (
     Membership,
     Site,
 )
+from gradmesh.protocol.membership.roster import list_term_members
+from gradmesh.protocol.messages import compute_max_message_bytes, decode_message, encode_message
+from gradmesh.protocol.records import DurableState, create_state, recover_state
+from gradmesh.protocol.reporting import create_status
 from gradmesh.protocol.settings import (
     MAX_ALLOWANCE,
     Counter,
@@ -39,13 +58,20 @@ __all__ = [
     "LIMITED_WEIGHT",
     "MAX_ALLOWANCE",
     "MAX_WORKER_COUNT",
+    "MIN_SUM_BITS",
     "SIGNATURE_SIZE",
     "THROTTLE_REASON",
+    "TICKS_PER_TIMEOUT",
     "AccusationReason",
     "Amendment",
     "AmendmentAction",
     "AuditVerdict",
+    "Compute",
     "Counter",
+    "DurableState",
+    "EncodedTotal",
+    "Entry",
+    "FinalCertificate",
     "Finding",
     "FindingKind",
     "Generation",
@@ -54,18 +80,38 @@ __all__ = [
     "GradientSource",
     "GradientTask",
     "InfluenceConfig",
+    "Log",
     "Member",
     "MemberStatus",
     "Membership",
     "NetworkConfig",
+    "Persist",
     "ProtocolSettings",
+    "Push",
+    "QueueName",
     "ResetCause",
+    "RootInput",
     "RootOptimizer",
+    "Send",
     "Signer",
     "Site",
     "TrackingConfig",
+    "TreeCore",
     "Verdict",
+    "Version",
     "WorkerStateName",
     "WorkerStatus",
+    "compute_applied_weights",
+    "compute_dither",
+    "compute_max_message_bytes",
+    "create_state",
+    "create_status",
+    "decode_message",
+    "encode_message",
+    "find_missing_workers",
     "get_quarantine_weight",
+    "list_term_members",
+    "merge_pushes",
+    "recover_state",
+    "sum_shares",
 ]

@@ -5,6 +5,9 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 
 Counter = Annotated[int, Meta(ge=0, lt=2**31)]
+Count = Annotated[int, Meta(ge=0, lt=2**62)]
+Unsigned = Annotated[int, Meta(ge=0)]
+Quantity = Annotated[float, Meta(ge=0, le=1e15)]
 PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000_000)]
 Seconds = Annotated[float, Meta(ge=0, le=10_000_000)]
 Proportion = Annotated[float, Meta(gt=0, lt=1)]
@@ -63,10 +66,17 @@ class InfluenceConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
 
 class ProtocolSettings(Struct, frozen=True, kw_only=True):
-    """Everything that the protocol reads from a job. `rounds` includes `refinement_rounds`."""
+    """Everything that the protocol reads from a job.
+
+    Attributes:
+        rounds: Includes `refinement_rounds`.
+        validation_rounds: The rounds between two validations, or 0 for a job that runs in full.
+    """
 
     rounds: int
     refinement_rounds: int = 0
+    local_steps: int = 1
+    validation_rounds: int = 0
     seed: int = 0
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)

@@ -13,6 +13,8 @@ WorkerStateName = Literal[
 AccusationReason = Literal[
     "excessive_outflow", "false_statement", "withheld_statement", "protocol_violation"
 ]
+# No connected quorum; members that have not started; gradients; a worker that may be restarting.
+WaitReason = Literal["quorum", "start", "gradients", "restart"]
 # From the least to the most severe.
 Verdict = Literal["passed", "incomplete", "failed"]
 FindingKind = Literal["early_push", "early_receipt", "early_round", "lost_commits"]
@@ -47,6 +49,8 @@ class MemberStatus(Struct, frozen=True):
     Attributes:
         effective_weight: Below 1 if the member limits its gradient, so that its data counts less.
         commit_index: The number of its commits, of which each round that it computes has one.
+        applied_weight: Its weight in the model, as a fraction of what the objective gives it. None
+            for a member without rows, and with the gossip engine.
     """
 
     index: int
@@ -58,6 +62,7 @@ class MemberStatus(Struct, frozen=True):
     effective_weight: float = 1.0
     quarantine_reason: AccusationReason | None = None
     commit_index: int = 0
+    applied_weight: float | None = None
 
     @property
     def is_limited(self) -> bool:
@@ -94,6 +99,14 @@ class Finding(Struct, frozen=True):
         return self.kind != "lost_commits"
 
 
+class TermStatus(Struct, frozen=True):
+    """`wait_reason` is set once no version has arrived for a liveness timeout."""
+
+    name: str
+    leader: int
+    wait_reason: WaitReason | None = None
+
+
 class WorkerStatus(Struct, frozen=True):
     """One worker's report.
 
@@ -120,3 +133,4 @@ class WorkerStatus(Struct, frozen=True):
     clock: int = 0
     findings: tuple[Finding, ...] = ()
     correction_factor: float = 1.0
+    term: TermStatus | None = None

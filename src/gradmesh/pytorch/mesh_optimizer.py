@@ -18,7 +18,7 @@ from gradmesh.pytorch.batches import start_epoch
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.gossip.loop import GossipLoop
 from gradmesh.runtime.kit import load_kit
-from gradmesh.runtime.worker_loop import get_worker_index
+from gradmesh.worker.lifecycle import get_worker_index
 
 _SIGN_SAMPLE_SIZE = 256
 

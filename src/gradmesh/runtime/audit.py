@@ -3,18 +3,20 @@
 import time
 from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
 from msgspec.structs import asdict, replace
 
 from gradmesh.audit.offline import AuditReport, audit_states, describe_violations
+from gradmesh.audit.replay import audit_durable_states
 from gradmesh.gossip.clock import count_tolerated_liars
 from gradmesh.protocol import AuditVerdict, Finding
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.runtime.queries import Answer, Query, query_all_workers
 from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.runtime.states import read_member_states
+from gradmesh.runtime.states import read_durable_states, read_member_states
 from gradmesh.storage.lock import is_directory_locked
 
 DEFAULT_WAIT_SECONDS = 10.0
@@ -58,10 +60,14 @@ def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
     start_counts = run.process_table.rows["start_count"].copy()
     if not is_stopped() or any(map(run.process_table.find_pid, indexes)):
         return None
-    states, member_indexes = read_member_states(run, cluster.kit)
+    if cluster.kit.manifest.job.tracking.engine == "trees":
+        states, membership = read_durable_states(run, cluster.kit)
+        audit = partial(audit_durable_states, states, membership.members)
+    else:
+        audit = partial(audit_states, *read_member_states(run, cluster.kit))
     if not is_stopped() or (start_counts != run.process_table.rows["start_count"]).any():
         return None
-    return audit_states(states, member_indexes)
+    return audit()
 
 
 def _collect_answers(cluster: Cluster) -> list[Answer]:

@@ -5,19 +5,28 @@ from pathlib import Path
 import msgspec
 
 from gradmesh.arrays import FloatVector
+from gradmesh.audit.replay import select_newest_state
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.gossip.state import Progress
 from gradmesh.runtime.factory_path import allow_factory_import
-from gradmesh.runtime.kit import load_kit, read_manifest
+from gradmesh.runtime.kit import load_kit, read_manifest, read_membership
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.model_selection import has_trained_model, select_majority_worker
 from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.runtime.states import is_state_directory, iterate_states, read_state
+from gradmesh.runtime.states import (
+    is_state_directory,
+    iterate_states,
+    read_durable_state,
+    read_state,
+)
 from gradmesh.training.model_file import save_model
 from gradmesh.training.onnx_file import is_onnx_path, save_onnx_model
+from gradmesh.worker.publication import TrainedModel, describe_version
 
 
-def export_model(path: Path, output_path: Path, worker_index: int | None = None) -> Progress:
+def export_model(
+    path: Path, output_path: Path, worker_index: int | None = None
+) -> Progress | TrainedModel:
     """Export from a run or a state directory, and return the progress of the exported worker.
 
     The output is ONNX if `output_path` ends in ".onnx", and safetensors otherwise.
@@ -37,15 +46,24 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             f"{path} is not a run; name the --output-directory of `gradmesh train`, or, without "
             "--worker, the --state-directory of `gradmesh worker`"
         )
-    state = read_state(path)
-    if state is None or not has_trained_model(state.progress):
-        raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
-    save_worker_model(output_path, manifest, state.model, state.progress)
-    return state.progress
+    if manifest.job.tracking.engine == "trees":
+        if (durable := read_durable_state(path)) and durable.version.id.number:
+            membership = read_membership(path, durable.amendments)
+            trained = describe_version(durable.version, durable.final, membership)
+            save_trained_model(output_path, manifest, trained)
+            return trained
+    elif (state := read_state(path)) and has_trained_model(state.progress):
+        save_worker_model(output_path, manifest, state.model, state.progress)
+        return state.progress
+    raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
+
+
+def save_trained_model(path: Path, manifest: Manifest, trained: TrainedModel) -> None:
+    save_worker_model(path, manifest, trained.model, trained)
 
 
 def save_worker_model(
-    path: Path, manifest: Manifest, model: FloatVector, progress: Progress
+    path: Path, manifest: Manifest, model: FloatVector, progress: Progress | TrainedModel
 ) -> None:
     """The metadata values other than `job_id` are JSON."""
     fields = {
@@ -53,6 +71,8 @@ def save_worker_model(
         "is_final": progress.is_finished,
         "missing_workers": progress.missing_workers,
     }
+    if isinstance(progress, TrainedModel):
+        fields["applied_weights"] = {i: round(w, 4) for i, w in progress.applied_weights.items()}
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
     metadata["job_id"] = manifest.job_id
     save = save_onnx_model if is_onnx_path(path) else save_model
@@ -62,12 +82,16 @@ def save_worker_model(
 def _select_state_directory(run: RunDirectory, worker_index: int | None) -> Path:
     kit = load_kit(run.kits_directory)
     membership = kit.create_membership()
-    if worker_index is None:
+    if worker_index is None and kit.manifest.job.tracking.engine == "trees":
+        directories = map(run.get_state_directory, sorted(membership.members))
+        newest = select_newest_state(filter(None, map(read_durable_state, directories)))
+        worker_index = newest.owner.index if newest else None
+    elif worker_index is None:
         states = iterate_states(run, sorted(membership.members))
         tolerance = kit.manifest.job.tracking.consensus_tolerance
         worker_index = select_majority_worker(states, tolerance, kit.compute_secret_seed())
-        if worker_index is None:
-            raise GradmeshError(f"{run.path} has no trained model; retry once it is training")
+    if worker_index is None:
+        raise GradmeshError(f"{run.path} has no trained model; retry once it is training")
     if not 0 <= worker_index < membership.index_count:
         raise InputError(
             f"{run.path} has no worker {worker_index}; use an index from 0 to "

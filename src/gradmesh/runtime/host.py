@@ -7,6 +7,7 @@ from gradmesh.protocol import Member
 from gradmesh.runtime.load import Clock
 from gradmesh.runtime.topology import parse_address
 from gradmesh.transport.handshake import Address
+from gradmesh.worker.publication import WorkerProgress
 
 _ALL_INTERFACES = ""
 
@@ -53,6 +54,9 @@ class WorkerHost:
         self, published: Publication | None, round_number: int | None, now: float
     ) -> None:
         """Called after every commit and timer. Clients may see `round_number` from then on."""
+
+    def report_tree_progress(self, progress: WorkerProgress | None, now: float) -> None:
+        """As `report_progress`, for the tree engine. `progress` is None until it has caught up."""
 
     def report_unsettled_workers(self, indexes: set[int]) -> None:
         """Called before `report_progress`, with `WorkerCore.find_unsettled_workers`."""

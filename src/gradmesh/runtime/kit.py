@@ -40,12 +40,8 @@ class Kit:
     directory: Path | None = None
 
     def create_membership(self) -> Membership:
-        def verify_amendment(signed: bytes) -> Amendment:
-            return self._verify_record(signed).amendment
-
-        membership = Membership(self.manifest.sites, self.manifest.members, verify_amendment)
-        membership.apply_amendments(self.signed_amendments)
-        return membership
+        authority_pem = self.credentials.authority_pem
+        return _create_membership(self.manifest, authority_pem, self.signed_amendments)
 
     def get_row_count(self, index: int) -> int:
         """Return the signed row count of a worker."""
@@ -149,3 +145,21 @@ def read_kit_file(path: Path) -> bytes:
         raise InputError(
             f"{path}: {error.strerror}; name a complete kit from `gradmesh provision`"
         ) from None
+
+
+def read_membership(directory: Path, signed_amendments: tuple[bytes, ...]) -> Membership:
+    """Apply amendments to the manifest of a kit or a state directory."""
+    manifest = read_manifest(directory)
+    authority_pem = (directory / AUTHORITY_FILE_NAME).read_bytes()
+    return _create_membership(manifest, authority_pem, signed_amendments)
+
+
+def _create_membership(
+    manifest: Manifest, authority_pem: bytes, signed_amendments: tuple[bytes, ...]
+) -> Membership:
+    def verify_amendment(signed: bytes) -> Amendment:
+        return verify_document(authority_pem, signed, AmendmentRecord).amendment
+
+    membership = Membership(manifest.sites, manifest.members, verify_amendment)
+    membership.apply_amendments(signed_amendments)
+    return membership

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from gradmesh.gossip.commits import Publication
 from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.host import WorkerHost
 from gradmesh.runtime.kit import load_kit
@@ -31,5 +32,6 @@ def run_kit_worker(
         published = run_worker(
             kit, data_path, state_directory, host=host, thread_count=thread_count
         )
-    is_finished = published is not None and published.progress.is_finished
+    progress = published.progress if isinstance(published, Publication) else published
+    is_finished = progress is not None and progress.is_finished
     return state_directory / MODEL_FILE_NAME if is_finished else None

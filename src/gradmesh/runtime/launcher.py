@@ -6,16 +6,19 @@ import statistics
 import time
 from collections.abc import Collection
 from dataclasses import dataclass
+from typing import Any
 
 from gradmesh.errors import DivergenceError, GradmeshError, InputError
 from gradmesh.gossip.heartbeats import Phase
 from gradmesh.runtime.components import WorkerComponents
-from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.kit import load_kit, read_amendments
 from gradmesh.runtime.process_table import NO_EXIT_CODE, is_process_suspended
 from gradmesh.runtime.processes import WorkerProcesses
 from gradmesh.runtime.states import read_progress
 from gradmesh.runtime.stop import send_signal
+from gradmesh.runtime.worker_loop import create_default_driver
+from gradmesh.worker.driver import TreeComponents
+from gradmesh.worker.endpoint_driver import EndpointDriver
 
 # The run fails when a worker dies this many times in a row without completing a round.
 MAX_CONSECUTIVE_FAILURES = 10
@@ -62,9 +65,9 @@ class FaultInjector:
     digest = 0
     attacker_indexes: frozenset[int] = frozenset()
 
-    def create_driver(self, components: WorkerComponents) -> WorkerDriver:
+    def create_driver(self, components: WorkerComponents | TreeComponents) -> EndpointDriver[Any]:
         """Called in each worker process."""
-        return WorkerDriver(components)
+        return create_default_driver(components)
 
     def attach(self, processes: WorkerProcesses, listener: LaunchListener) -> None:
         """Called once, before any worker starts."""
@@ -142,7 +145,7 @@ class Launcher:
                 send_signal(pid, signal.SIGCONT)
                 self._restarts[index] = _Restart(int(row["step_index"]))
             else:
-                progress = read_progress(self._run.get_state_directory(index))
+                progress = read_progress(self._run.get_state_directory(index), self._job)
                 self._run.process_table.clear_row(index)
                 row["is_finished"], row["position"] = progress.is_finished, progress.position
         if self._restarts:

@@ -1,10 +1,11 @@
 """Moves a worker's state between its core and its commit log."""
 
-import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 
+from gradmesh import protocol
 from gradmesh.arrays import Buffer, FloatVector
-from gradmesh.errors import InputError
+from gradmesh.errors import GradmeshError
 from gradmesh.gossip.actions import Persist
 from gradmesh.gossip.ledger import Ledger
 from gradmesh.gossip.messages import Generation
@@ -12,9 +13,7 @@ from gradmesh.gossip.state import WorkerState, create_state, recover_state
 from gradmesh.packing import UnpackedRecords, pack_payload
 from gradmesh.runtime.observer import Observer
 from gradmesh.storage.log import CommitLog
-from gradmesh.storage.segments import CorruptLogError
-
-_logger = logging.getLogger(__name__)
+from gradmesh.worker.recovery import check_owner, recover_records
 
 
 def load_state(
@@ -25,13 +24,7 @@ def load_state(
     observer: Observer,
 ) -> WorkerState:
     """Recover the state. A corrupt log is set aside, and its ledger is lost."""
-    try:
-        records: Sequence[Buffer] = UnpackedRecords(log.recover())
-    except CorruptLogError as error:
-        _logger.warning("worker %d sets its log aside: %s", index, error)
-        log.discard()
-        records = []
-    observer.observe_start(records)
+    records = recover_records(log, index, observer)
     if records:
         return _recover_own_state(records, job_id, index)
     salvage = log.salvage()
@@ -48,7 +41,7 @@ def load_state(
     return state
 
 
-def persist_record(log: CommitLog, action: Persist, observer: Observer) -> None:
+def persist_record(log: CommitLog, action: Persist | protocol.Persist, observer: Observer) -> None:
     """Write and sync one record."""
     observer.observe_write(action.record, action.is_checkpoint)
     record = pack_payload(action.record)
@@ -59,11 +52,18 @@ def persist_record(log: CommitLog, action: Persist, observer: Observer) -> None:
     observer.observe_sync()
 
 
+@contextmanager
+def report_disk_errors(index: int) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise GradmeshError(
+            f"worker {index} cannot write or sync its log: {error.strerror}; "
+            "check the disk of its state directory and its free space, then restart it"
+        ) from error
+
+
 def _recover_own_state(records: Sequence[Buffer], job_id: str, index: int) -> WorkerState:
     state = recover_state(records)
-    if (state.job_id, state.ledger.index) != (job_id, index):
-        raise InputError(
-            f"the state directory belongs to worker {state.ledger.index} of job {state.job_id}, "
-            f"but this is worker {index} of job {job_id}; pass that worker's own directory"
-        )
+    check_owner(state.job_id, state.ledger.index, job_id, index)
     return state

@@ -22,6 +22,7 @@ from gradmesh.runtime.host import WorkerHost
 from gradmesh.runtime.load import Clock, DilatedClock
 from gradmesh.storage.lock import find_lock_holder
 from gradmesh.transport.handshake import Address
+from gradmesh.worker.publication import WorkerProgress
 
 LOOPBACK_HOST = "127.0.0.1"
 NO_EXIT_CODE = -1
@@ -135,10 +136,7 @@ class LocalHost(WorkerHost):
         self, published: Publication | None, round_number: int | None, now: float
     ) -> None:
         row = self._row
-        row["updated_at"] = now
-        if now >= self._release_time:
-            self._release_time = now + _RELEASE_INTERVAL_SECONDS
-            release_free_pages()
+        self._note_activity(now)
         if published is None:
             row["phase"] = Phase.RECOVERING
             return
@@ -148,6 +146,21 @@ class LocalHost(WorkerHost):
             row["position"], row["step_index"] = progress.position, progress.step_index
             row["round"], row["loss"] = round_number, progress.loss
         row["phase"] = published.phase
+
+    def report_tree_progress(self, progress: WorkerProgress | None, now: float) -> None:
+        row = self._row
+        self._note_activity(now)
+        if progress:
+            row["position"], row["step_index"] = progress.position, progress.step_index
+            row["round"], row["loss"] = progress.round, progress.loss
+            row["is_finished"] = progress.is_finished
+            row["phase"] = Phase.FINISHED if progress.is_finished else Phase.TRAINING
+
+    def _note_activity(self, now: float) -> None:
+        self._row["updated_at"] = now
+        if now >= self._release_time:
+            self._release_time = now + _RELEASE_INTERVAL_SECONDS
+            release_free_pages()
 
 
 def map_array(path: Path, dtype: np.dtype) -> np.ndarray:

@@ -19,9 +19,10 @@ from gradmesh.runtime.process_table import LocalHost, ProcessTable
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.stop import send_signal, stop_processes
 from gradmesh.runtime.worker import limit_threads, run_worker
-from gradmesh.runtime.worker_loop import DriverFactory, ObserverFactory
+from gradmesh.runtime.worker_loop import DriverFactory
 from gradmesh.storage.lock import DirectoryLockedError
 from gradmesh.transport.certificates import check_credentials
+from gradmesh.worker.lifecycle import ObserverFactory
 
 _KILL_POLL_SECONDS = 0.002
 # NumPy and uvloop import these at their first use, which would be in every worker.

@@ -9,16 +9,26 @@ from msgspec import Struct
 
 from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport, audit_states
+from gradmesh.audit.replay import audit_durable_states, select_newest_state
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
 from gradmesh.gossip.mixing import measure_distance
 from gradmesh.gossip.state import WorkerState
-from gradmesh.protocol import LIMITED_WEIGHT, AccusationReason, get_quarantine_weight
+from gradmesh.protocol import (
+    LIMITED_WEIGHT,
+    AccusationReason,
+    DurableState,
+    Membership,
+    get_quarantine_weight,
+)
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.model_selection import select_majority_worker
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.metrics import Metrics
 from gradmesh.training.scoring import evaluate_parameters
+from gradmesh.worker.publication import TrainedModel, describe_version
+
+_NO_RESULT_MESSAGE = "no worker has a final model; run the same command again to resume"
 
 
 class Reset(Struct, frozen=True):
@@ -85,7 +95,7 @@ def create_report(
         ((index, states[index]) for index in finished), tolerance, selection_seed
     )
     if result_worker is None:
-        raise GradmeshError("no worker has a final model; run the same command again to resume")
+        raise GradmeshError(_NO_RESULT_MESSAGE)
     result = states[result_worker]
     resets = {
         generation.number: Reset(generation.number, generation.cause, generation.worker)
@@ -109,6 +119,30 @@ def create_report(
             states[i].progress.min_correction_factor for i in finished
         ),
     )
+
+
+def create_tree_report(
+    states: Mapping[int, DurableState], membership: Membership
+) -> tuple[JobReport, TrainedModel]:
+    """As `create_report`, for the tree engine, whose final models must have equal bytes."""
+    result = select_newest_state(states.values())
+    if result is None or result.final is None:
+        raise GradmeshError(_NO_RESULT_MESSAGE)
+    trained = describe_version(result.version, result.final, membership)
+    models = (state.version.state for state in states.values() if state.final)
+    others = (s.model for s in models if s.model_digest != result.version.state.model_digest)
+    report = JobReport(
+        audit=audit_durable_states(states, membership.members),
+        result_worker=result.owner.index,
+        model_distance=max((measure_distance(m, trained.model) for m in others), default=0.0),
+        consensus_tolerance=0.0,
+        missing_workers=trained.missing_workers,
+        resets=(),
+        extension_rounds=result.final.header.progress.repeated_rounds,
+        restricted_workers=(),
+        min_correction_factor=1.0,
+    )
+    return report, trained
 
 
 def _find_restricted_workers(states: Mapping[int, WorkerState]) -> tuple[RestrictedWorker, ...]:

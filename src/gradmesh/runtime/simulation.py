@@ -6,13 +6,21 @@ from msgspec.structs import replace
 
 from gradmesh.gossip.steps import LocalSolver
 from gradmesh.runtime.preflight import check_job
-from gradmesh.runtime.report import JobReport, create_report, evaluate_holdout
-from gradmesh.runtime.worker import create_checked_trainer, create_sampler, create_worker_solver
+from gradmesh.runtime.report import JobReport, create_report, create_tree_report, evaluate_holdout
+from gradmesh.runtime.worker import (
+    create_checked_trainer,
+    create_sampler,
+    create_worker_learner,
+    create_worker_solver,
+)
+from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.simulation.tree_cluster import TreeSimulator
 from gradmesh.testing.attacks.labels import FlippedLabels
 from gradmesh.testing.faults import FaultPlan
 from gradmesh.testing.process_faults import load_fault_plan
 from gradmesh.testing.scenario import Scenario
 from gradmesh.testing.simulator import Simulator
+from gradmesh.worker.process import Learner
 
 
 def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0) -> JobReport:
@@ -32,24 +40,31 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
         source = FlippedLabels(samplers[index])
         return create_worker_solver(manifest, trainer, source, manifest.row_counts[index])
 
-    simulator = Simulator(
-        Scenario(
-            manifest.create_protocol_settings(),
-            manifest.sites,
-            manifest.members,
-            trainer.create_parameters(job.training.seed),
-            create_solver,
-            faults,
-            seed,
-            create_flipped_solver=create_flipped_solver,
+    def create_learner(index: int) -> Learner:
+        return create_worker_learner(manifest, trainer, samplers[index], manifest.row_counts[index])
+
+    model = trainer.create_parameters(job.training.seed)
+    inputs = (manifest.create_protocol_settings(), manifest.sites, manifest.members, model)
+    if job.tracking.engine == "trees":
+        cluster = TreeSimulator(TreeScenario(*inputs, create_learner, faults=faults, seed=seed))
+        cluster.run_until_finished()
+        report, trained = create_tree_report(cluster.read_states(), cluster.membership)
+        model = trained.model
+    else:
+        simulator = Simulator(
+            Scenario(
+                *inputs,
+                create_solver,
+                faults=faults,
+                seed=seed,
+                create_flipped_solver=create_flipped_solver,
+            )
         )
-    )
-    simulator.run()
-    states = simulator.read_states()
-    report = create_report(
-        manifest, states, simulator.membership.members, simulator.schedule.attacker_indexes
-    )
+        simulator.run()
+        states, attackers = simulator.read_states(), simulator.schedule.attacker_indexes
+        report = create_report(manifest, states, simulator.membership.members, attackers)
+        model = states[report.result_worker].model
     if job.data.holdout is None:
         return report
-    model, holdout_path = states[report.result_worker].model, job_path.parent / job.data.holdout
+    holdout_path = job_path.parent / job.data.holdout
     return replace(report, metrics=evaluate_holdout(manifest, model, holdout_path))

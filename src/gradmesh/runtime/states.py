@@ -5,6 +5,7 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
+from gradmesh import protocol
 from gradmesh.arrays import Buffer
 from gradmesh.gossip.state import (
     Progress,
@@ -13,11 +14,14 @@ from gradmesh.gossip.state import (
     decode_commit,
     recover_state,
 )
+from gradmesh.job import Job
 from gradmesh.packing import UnpackedRecords, unpack_payload
+from gradmesh.protocol import DurableState, Membership
 from gradmesh.runtime.kit import Kit
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.storage.log import scan_records
 from gradmesh.storage.segments import FILE_NAMES, CorruptLogError
+from gradmesh.worker.publication import WorkerProgress
 
 
 def is_state_directory(path: Path) -> bool:
@@ -47,11 +51,42 @@ def read_member_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, WorkerSta
     return {index: state for index, state in states.items() if index in members}, sorted(members)
 
 
-def read_progress(directory: Path) -> Progress:
-    """Return the progress of the last record, without replaying the ledger."""
+def read_durable_state(directory: Path) -> DurableState | None:
+    """As `read_state`, for the tree engine."""
+    with suppress(CorruptLogError, FileNotFoundError):
+        return scan_records(directory, _decode_durable_state)
+    return None
+
+
+def read_durable_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, DurableState], Membership]:
+    """As `read_member_states`, for the tree engine."""
+    directories = map(run.get_state_directory, range(kit.create_membership().index_count))
+    states = {i: state for i, state in enumerate(map(read_durable_state, directories)) if state}
+    logged = max((state.amendments for state in states.values()), key=len, default=())
+    membership = replace(kit, signed_amendments=logged).create_membership()
+    return {i: state for i, state in states.items() if i in membership.members}, membership
+
+
+def read_progress(directory: Path, job: Job) -> Progress | WorkerProgress:
+    """Return the progress of the last record."""
+    if job.tracking.engine == "trees":
+        state = read_durable_state(directory)
+        return _get_durable_progress(state) if state else WorkerProgress()
     with suppress(CorruptLogError, FileNotFoundError):
         return scan_records(directory, _decode_progress)
     return Progress()
+
+
+def _get_durable_progress(state: DurableState) -> WorkerProgress:
+    """The synced round may not be committed yet, so only that of the stored version is shown."""
+    progress, is_finished = state.version.header.progress, state.final is not None
+    round_number = state.round if is_finished else min(state.round, progress.committed_round)
+    step_index = state.version.get_step_index(state.owner.index)
+    return WorkerProgress(progress.position, round_number, step_index, state.loss, is_finished)
+
+
+def _decode_durable_state(records: Sequence[Buffer]) -> DurableState | None:
+    return protocol.recover_state(UnpackedRecords(records)) if records else None
 
 
 def _decode_state(records: Sequence[Buffer]) -> WorkerState | None:

@@ -148,7 +148,7 @@ def _add_local_processes(
         row = run.process_table.rows[index].copy()
         worker.round = max(worker.round, int(row["round"]))
         if worker.pid is None or row["phase"] < Phase.TRAINING:
-            progress = read_progress(run.get_state_directory(index))
+            progress = read_progress(run.get_state_directory(index), cluster.kit.manifest.job)
             worker.round, worker.loss = max(worker.round, progress.round), progress.loss or None
             idle_state: WorkerStateName = "stopped" if worker.pid is None else "recovering"
             worker.state = "finished" if progress.is_finished else idle_state

@@ -7,19 +7,20 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gradmesh.runtime.export import save_worker_model
+from gradmesh.arrays import FloatVector
+from gradmesh.runtime.export import save_trained_model, save_worker_model
 from gradmesh.runtime.factory_path import allow_factory_import
-from gradmesh.runtime.kit import load_kit
+from gradmesh.runtime.kit import Kit, load_kit
 from gradmesh.runtime.launcher import Launcher, LaunchListener
 from gradmesh.runtime.processes import WorkerProcesses
-from gradmesh.runtime.report import JobReport, create_report, evaluate_holdout
+from gradmesh.runtime.report import JobReport, create_report, create_tree_report, evaluate_holdout
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.run_setup import open_run
-from gradmesh.runtime.states import read_member_states
+from gradmesh.runtime.states import read_durable_states, read_member_states
 from gradmesh.runtime.stop_signals import list_stop_signals, preserve_stop_handlers
-from gradmesh.runtime.worker_loop import ObserverFactory, create_null_observer
 from gradmesh.runtime.worker_main import create_worker_command
 from gradmesh.testing.process_faults import create_fault_injector
+from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer
 
 
 def train_job(
@@ -56,21 +57,32 @@ def train_job(
             Launcher(processes, injector, listener or LaunchListener()).run()
         allow_factory_import(job.model.factory, job_path.parent)
         kit = load_kit(run.kits_directory)
-        states, member_indexes = read_member_states(run, kit)
-        report = create_report(
-            kit.manifest,
-            states,
-            member_indexes,
-            injector.attacker_indexes,
-            kit.compute_secret_seed(),
-        )
-        result = states[report.result_worker]
-        progress = replace(result.progress, missing_workers=report.missing_workers)
-        save_worker_model(run.model_path, kit.manifest, result.model, progress)
+        report, model = _save_result(run, kit, injector.attacker_indexes)
     if job.data.holdout is None:
         return report
     holdout_path = job_path.parent / job.data.holdout
-    return replace(report, metrics=evaluate_holdout(kit.manifest, result.model, holdout_path))
+    return replace(report, metrics=evaluate_holdout(kit.manifest, model, holdout_path))
+
+
+def _save_result(
+    run: RunDirectory, kit: Kit, attacker_indexes: frozenset[int]
+) -> tuple[JobReport, FloatVector]:
+    if kit.manifest.job.tracking.engine == "trees":
+        report, trained = create_tree_report(*read_durable_states(run, kit))
+        save_trained_model(run.model_path, kit.manifest, trained)
+        return report, trained.model
+    states, member_indexes = read_member_states(run, kit)
+    report = create_report(
+        kit.manifest,
+        states,
+        member_indexes,
+        attacker_indexes,
+        kit.compute_secret_seed(),
+    )
+    result = states[report.result_worker]
+    progress = replace(result.progress, missing_workers=report.missing_workers)
+    save_worker_model(run.model_path, kit.manifest, result.model, progress)
+    return report, result.model
 
 
 @contextmanager

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from threadpoolctl import ThreadpoolController
 
@@ -15,29 +15,28 @@ from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.errors import InputError
 from gradmesh.gossip.commits import Publication
 from gradmesh.gossip.steps import LocalSolver
-from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.event_log import EventLog
-from gradmesh.runtime.export import save_worker_model
+from gradmesh.runtime.export import save_trained_model, save_worker_model
 from gradmesh.runtime.host import WorkerHost
 from gradmesh.runtime.kit import (
     Kit,
 )
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.run_directory import MODEL_FILE_NAME
-from gradmesh.runtime.worker_loop import (
-    DriverFactory,
-    ObserverFactory,
-    create_null_observer,
-    get_worker_index,
-    run_solver,
-)
+from gradmesh.runtime.worker_loop import DriverFactory, create_default_driver, run_solver
 from gradmesh.training.factory import create_trainer
+from gradmesh.training.learner import create_gradient_source, create_optimizer
 from gradmesh.training.scaling import create_scaler
 from gradmesh.training.solver import create_solver
 from gradmesh.training.trainer import Trainer
+from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer, get_worker_index
+from gradmesh.worker.process import Learner, run_tree_worker
+from gradmesh.worker.publication import TrainedModel
 
 _CACHE_DIRECTORY_NAME = "cache"
 _SEED_STRIDE = 2**16
+
+Consumer = TypeVar("Consumer")
 
 
 def run_worker(
@@ -49,8 +48,8 @@ def run_worker(
     thread_count: int = 1,
     may_fork: bool = False,
     create_observer: ObserverFactory = create_null_observer,
-    create_driver: DriverFactory = WorkerDriver,
-) -> Publication | None:
+    create_driver: DriverFactory = create_default_driver,
+) -> Publication | TrainedModel | None:
     """Run until the job is over, the worker is removed, or SIGTERM or SIGINT arrives.
 
     Args:
@@ -60,27 +59,51 @@ def run_worker(
             may be called on another thread than the other methods.
 
     Returns:
-        The last durable state, or None if the worker never heard from a peer.
+        The last durable state, or None if the worker never heard from a peer. With the tree
+        engine, as for `run_tree_worker`.
     """
     index, manifest = get_worker_index(kit), kit.manifest
     trainer = create_checked_trainer(manifest)
     limit_threads(thread_count)
 
     @contextmanager
-    def open_solver(step_index: int, event_log: EventLog) -> Iterator[LocalSolver]:
+    def open_consumer(
+        create_consumer: Callable[[BatchSource], Consumer], step_index: int, event_log: EventLog
+    ) -> Iterator[Consumer]:
         create = partial(create_sampler, manifest, index, data_path, may_fork=may_fork)
         with closing(_open_shard(manifest, create, data_path, state_directory, event_log)) as shard:
             # A shard that does not fit the encoding must fail before the worker joins.
             shard.read_batch(step_index)
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
-            yield create_worker_solver(manifest, trainer, shard, kit.get_row_count(index))
+            yield create_consumer(shard)
 
+    create_model = partial(trainer.create_parameters, manifest.job.training.seed)
+    row_count = kit.get_row_count(index)
+    if manifest.job.tracking.engine == "trees":
+        create_learner = partial(
+            create_worker_learner,
+            manifest,
+            trainer,
+            row_count=row_count,
+            state_directory=state_directory,
+        )
+        return run_tree_worker(
+            kit,
+            state_directory,
+            create_model,
+            partial(open_consumer, create_learner),
+            partial(save_trained_model, state_directory / MODEL_FILE_NAME, manifest),
+            host=host,
+            create_observer=create_observer,
+            create_driver=create_driver,
+        )
+    create_solver = partial(create_worker_solver, manifest, trainer, row_count=row_count)
     return run_solver(
         kit,
         state_directory,
-        partial(trainer.create_parameters, manifest.job.training.seed),
-        open_solver,
+        create_model,
+        partial(open_consumer, create_solver),
         partial(_save_result, state_directory, manifest),
         host=host,
         create_observer=create_observer,
@@ -120,6 +143,18 @@ def create_worker_solver(
         manifest.job.model, trainer.layout, manifest.encoding, manifest.bucket_frequencies
     )
     return create_solver(trainer, sampler, manifest.job.training, weight, scaler)
+
+
+def create_worker_learner(
+    manifest: Manifest,
+    trainer: Trainer,
+    sampler: BatchSource,
+    row_count: int,
+    state_directory: Path | None = None,
+) -> Learner:
+    weight, training = manifest.compute_objective_weight(row_count), manifest.job.training
+    source = create_gradient_source(trainer, sampler, weight, training, state_directory)
+    return source, create_optimizer(trainer, training)
 
 
 def limit_threads(thread_count: int) -> None:

@@ -5,8 +5,8 @@ from pathlib import Path
 
 from gradmesh.runtime.processes import run_local_worker
 from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.runtime.worker_loop import create_null_observer
 from gradmesh.testing.process_faults import create_fault_injector
+from gradmesh.worker.lifecycle import create_null_observer
 
 
 def create_worker_command(run: RunDirectory, job_path: Path, faults_path: Path | None) -> list[str]:

@@ -6,6 +6,7 @@ import statistics
 import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import xxhash
@@ -18,7 +19,6 @@ from gradmesh.gossip.heartbeats import Phase
 from gradmesh.job import Job, load_job
 from gradmesh.protocol import Member
 from gradmesh.runtime.components import WorkerComponents
-from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.kit import read_manifest
 from gradmesh.runtime.launcher import FaultInjector, LaunchListener
 from gradmesh.runtime.processes import WorkerProcesses
@@ -38,7 +38,14 @@ from gradmesh.testing.faults import (
 )
 from gradmesh.testing.process_attacks import install_attacker
 from gradmesh.testing.process_disks import copy_log, corrupt_log, erase_directory
-from gradmesh.testing.process_worker import FaultyDriver, FollowedSchedule, SharedClock
+from gradmesh.testing.process_worker import (
+    FaultyDriver,
+    FaultyTreeDriver,
+    FollowedSchedule,
+    SharedClock,
+)
+from gradmesh.worker.driver import TreeComponents
+from gradmesh.worker.endpoint_driver import EndpointDriver
 
 _POLL_SECONDS = 0.005
 _PERIOD_WINDOW_SECONDS = 0.1
@@ -97,8 +104,10 @@ class ProcessFaultInjector(FaultInjector):
         self._positions: list[int] = []
         self._advanced_at = self._measured_at = time.monotonic()
 
-    def create_driver(self, components: WorkerComponents) -> WorkerDriver:
+    def create_driver(self, components: WorkerComponents | TreeComponents) -> EndpointDriver[Any]:
         schedule = self._follow_schedule()
+        if isinstance(components, TreeComponents):
+            return FaultyTreeDriver(components, schedule)
         if components.index in self.attacker_indexes:
             components = install_attacker(components, schedule, self._run)
         return FaultyDriver(components, schedule)

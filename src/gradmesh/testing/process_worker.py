@@ -13,12 +13,14 @@ import numpy as np
 
 from gradmesh.chunks import Chunks
 from gradmesh.gossip.steps import StepResult
+from gradmesh.protocol import Compute
 from gradmesh.runtime.components import WorkerComponents
 from gradmesh.runtime.driver import WorkerDriver
 from gradmesh.runtime.process_table import map_array
 from gradmesh.testing.fault_schedule import FaultSchedule
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.endpoint import Endpoint
+from gradmesh.worker.driver import TreeComponents, TreeDriver
 
 _CLOCK_TYPE = np.dtype([("boundary_count", "<i8"), ("round_seconds", "<f8")])
 _MIN_TIMER_SECONDS = 0.001
@@ -151,3 +153,27 @@ class FaultyDriver(WorkerDriver):
         # Timers have a resolution of about one round, so the next round makes up the difference.
         self._excess_seconds = self._released_at - due_time
         super().finish_round(result)
+
+
+class FaultyTreeDriver(TreeDriver):
+    """Each gradient of a slow worker takes `1 / speed` times as long."""
+
+    def __init__(self, components: TreeComponents, schedule: FollowedSchedule) -> None:
+        self._schedule = schedule
+        self._speed = 1.0
+        super().__init__(components)
+
+    def create_endpoint(self, create: Callable[..., Endpoint] = Endpoint) -> Endpoint:
+        return super().create_endpoint(partial(FaultyEndpoint, self._schedule))
+
+    def run_computation(self, action: Compute[Any]) -> Any:
+        started_at = time.monotonic()
+        result = super().run_computation(action)
+        if action.queue == "gradients" and (speed := self._speed) < 1:
+            time.sleep((time.monotonic() - started_at) * (1 / speed - 1))
+        return result
+
+    def _start_computation(self, action: Compute[Any]) -> None:
+        # Only the loop's thread may advance the schedule.
+        self._speed = self._schedule.get_current().get_speed(self.components.index)
+        super()._start_computation(action)

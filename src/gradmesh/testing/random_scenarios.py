@@ -24,9 +24,10 @@ from gradmesh.protocol import (
     ProtocolSettings,
     Site,
 )
+from gradmesh.simulation.scenario import Timing, decode_amendment
 from gradmesh.testing import faults
 from gradmesh.testing.quadratic import create_topology, create_weight_test
-from gradmesh.testing.scenario import Scenario, Timing, decode_amendment
+from gradmesh.testing.scenario import Scenario
 from gradmesh.testing.stall_scenarios import create_stall_scenario
 
 WindowType = TypeVar("WindowType", bound=faults.Window)

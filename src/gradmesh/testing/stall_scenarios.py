@@ -10,9 +10,10 @@ from functools import partial
 
 from gradmesh.gossip.clock import count_tolerated_liars
 from gradmesh.protocol import NetworkConfig, ProtocolSettings
+from gradmesh.simulation.scenario import Timing
 from gradmesh.testing import faults
 from gradmesh.testing.quadratic import create_default_solver, create_topology, create_weight_test
-from gradmesh.testing.scenario import Scenario, Timing
+from gradmesh.testing.scenario import Scenario
 
 _SMALL_WORKER_COUNT = 8
 # One seed in ten has enough workers for the limits on liars to be active.

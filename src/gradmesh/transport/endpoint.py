@@ -38,6 +38,9 @@ class Handler(Protocol):
     def handle_link_failure(self, peer: int, reason: str) -> None:
         """A dial failed, a dialed connection broke, or a connection from `peer` was refused."""
 
+    def handle_disconnection(self, peer: int) -> None:
+        """A connection from `peer` broke, and no newer one has replaced it."""
+
     def is_authorized(self, peer: int) -> bool:
         """Asked at each handshake. After a revocation, call `Endpoint.disconnect`."""
 
@@ -215,8 +218,12 @@ class Endpoint:
     async def _serve_requests(self, connection: Connection, peer: int) -> None:
         self._transient.transfer(connection, self._inbound, peer)
         handle_request = partial(self._handler.handle_request, peer)
-        # The dialer must reach its idle timeout first, or it would report a link failure.
-        await connection.serve(handle_request, 2 * self._limits.idle_seconds)
+        try:
+            # The dialer must reach its idle timeout first, or it would report a link failure.
+            await connection.serve(handle_request, 2 * self._limits.idle_seconds)
+        except LinkError:
+            self._handler.handle_disconnection(peer)
+            raise
 
     async def _serve_control(self, connection: Connection, identity: Identity) -> None:
         def answer_query(payload: Buffer) -> None:

@@ -168,10 +168,11 @@ BIND(add_share, "IbnnS") {
 }
 
 TASK(encode_share) {
-    encode_share(range, (uint8_t *)vectors[0].data, vectors[1], vectors[2], numbers[0], numbers[1]);
+    uint8_t *share = (uint8_t *)vectors[0].data;
+    encode_share(range, share, vectors[1], vectors[2], numbers[0], numbers[1], numbers[2]);
 }
 
-BIND(encode_share, "BfinnS") {
+BIND(encode_share, "BfinnnS") {
     Vector share = vectors[0], values = vectors[1], balance = vectors[2];
     double bits = numbers[1];
     REQUIRE(is_mantissa_width(bits) && values.size % BLOCK_SIZE == 0);

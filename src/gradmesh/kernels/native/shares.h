@@ -65,7 +65,8 @@ INLINE bool decode_block(uint64_t *restrict values, Share share, ptrdiff_t block
 
 /* Encode `scale * (values + balance)`, except for the width byte. `balance` is optional. */
 KERNEL void encode_share(
-    Range blocks, uint8_t *share, Vector values, Vector balance, double scale, int bits
+    Range blocks, uint8_t *share, Vector values, Vector balance, double scale, int bits,
+    double dither
 ) {
     ptrdiff_t block_count = count_blocks(values.size);
     double unit = get_power_of_two(-FIXED_POINT_BITS);
@@ -96,14 +97,15 @@ KERNEL void encode_share(
         int exponent = MAX(get_exponent(magnitude * exponent_scale), 0);
         double factor = get_power_of_two(FIXED_POINT_BITS - exponent);
         share[1 + block] = exponent;
+        FOR_EACH_LANE(i) sums[i] = sums[i] * factor + dither;
         if (bits <= 8) {
             uint8_t mantissas[BLOCK_SIZE];
-            FOR_EACH_LANE(i) mantissas[i] = round_to_integer(sums[i] * factor);
+            FOR_EACH_LANE(i) mantissas[i] = round_to_integer(sums[i]);
             store_small_integers(data, mantissas, bits);
         } else if (bits == 16) {
-            FOR_EACH_LANE(i) ((UnalignedInt16 *)data)[i] = round_to_integer(sums[i] * factor);
+            FOR_EACH_LANE(i) ((UnalignedInt16 *)data)[i] = round_to_integer(sums[i]);
         } else {
-            FOR_EACH_LANE(i) ((UnalignedInt64 *)data)[i] = llrint(sums[i] * factor);
+            FOR_EACH_LANE(i) ((UnalignedInt64 *)data)[i] = llrint(sums[i]);
         }
     }
 }

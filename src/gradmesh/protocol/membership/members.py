@@ -1,12 +1,13 @@
 """Who belongs to a job, and who may dial whom."""
 
 from collections.abc import Callable, Iterable, Mapping
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 MAX_WORKER_COUNT = 4096
 
+WorkerIndex = Annotated[int, Meta(ge=0, lt=MAX_WORKER_COUNT)]
 AmendmentAction = Literal["add", "remove", "revoke", "allow"]
 
 
@@ -66,6 +67,7 @@ class Membership:
         self.allowances: dict[int, float] = {}
         self.signed_amendments: list[bytes] = []
         self._verify_amendment = verify_amendment
+        self._history = [tuple(self.members.values())]
 
     @property
     def version(self) -> int:
@@ -97,8 +99,15 @@ class Membership:
             if amendment.action == "revoke":
                 self.revoked_indexes.add(index)
             self.signed_amendments.append(signed)
+            self._history.append(tuple(self.members.values()))
             applied.append(amendment)
         return applied
+
+    def copy_version(self, version: int) -> "Membership":
+        """Return the members and the dial rules after the first `version` amendments."""
+        copy = Membership(self.sites.values(), self._history[version], self._verify_amendment)
+        copy.signed_amendments = self.signed_amendments[:version]
+        return copy
 
     def get_allowance(self, index: int, job_allowances: Mapping[int, float]) -> float:
         """An amendment overrides the job file, which overrides the allowance from statistics."""
@@ -124,20 +133,14 @@ class Membership:
 
         The job can train if and only if the result is empty.
         """
-        groups = self.group_dialable_workers()
-        reachable = {name: self._find_reachable_sites(name, groups) for name in self.sites}
-
-        def find_excluded_sites(root: Member) -> list[str]:
-            return [
-                member.site
-                for member in self.members.values()
-                if member is not root
-                and not (root.is_dialable and root.site in reachable[member.site])
-            ]
-
-        roots = {(member.site, member.is_dialable): member for member in self.members.values()}
-        excluded_sites: list[str] = min(map(find_excluded_sites, roots.values()), key=len)
+        excluded_sites: list[str] = min(self._find_excluded_sites().values(), key=len)
         return sorted(set(excluded_sites))
+
+    def find_candidates(self) -> set[int]:
+        """Return the workers that the most members can reach along dial paths. They lead terms."""
+        counts = {key: len(sites) for key, sites in self._find_excluded_sites().items()}
+        fewest = min(counts.values())
+        return {i for i, m in self.members.items() if counts[m.site, m.is_dialable] == fewest}
 
     def find_root_workers(self) -> set[int]:
         """Return the workers that every member can reach along dial paths."""
@@ -145,6 +148,21 @@ class Membership:
         sites = {member.site for member in self.members.values()}
         reachable = [self._find_reachable_sites(site, groups) | {site} for site in sites]
         return {index for site in set.intersection(*reachable) for index in groups[site]}
+
+    def _find_excluded_sites(self) -> dict[tuple[str, bool], list[str]]:
+        """For each kind of root, return the site of every member that cannot reach it."""
+        groups = self.group_dialable_workers()
+        reachable = {name: self._find_reachable_sites(name, groups) for name in self.sites}
+        roots = {(member.site, member.is_dialable): member for member in self.members.values()}
+        return {
+            key: [
+                member.site
+                for member in self.members.values()
+                if member is not root
+                and not (root.is_dialable and root.site in reachable[member.site])
+            ]
+            for key, root in roots.items()
+        }
 
     def _find_reachable_sites(self, start: str, groups: dict[str, list[int]]) -> set[str]:
         reachable: set[str] = set()

@@ -1,0 +1,103 @@
+"""The offline audit of the tree engine.
+
+It takes the totals from the workers' own logs, sends them again through the tree that their entries
+describe, and compares the result with the input that the leader logged. That covers whole vectors
+for the latest step. Each version's header has the result of the checksums of all earlier ones.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+
+import numpy as np
+
+from gradmesh.audit.offline import AuditReport
+from gradmesh.kernels.sketches import compute_sketch
+from gradmesh.protocol import (
+    MIN_SUM_BITS,
+    DurableState,
+    Entry,
+    Push,
+    RootInput,
+    Verdict,
+    compute_applied_weights,
+    compute_dither,
+    find_missing_workers,
+    merge_pushes,
+    sum_shares,
+)
+
+
+def select_newest_state(states: Iterable[DurableState]) -> DurableState | None:
+    return max(states, key=lambda state: (state.final is not None, state.version.id), default=None)
+
+
+def audit_durable_states(
+    states: Mapping[int, DurableState], member_indexes: Collection[int]
+) -> AuditReport:
+    """A member without a state, or underweighted in the final model, makes it incomplete."""
+    missing, weights = set(member_indexes).difference(states), {}
+    violations, relative_error = _describe_version_faults(states), None
+    if newest := select_newest_state(states.values()):
+        weights = compute_applied_weights(newest.version.state.tally, member_indexes)
+        if newest.final:
+            missing.update(find_missing_workers(newest.version.state.tally, member_indexes))
+    if inputs := [state.root_input for state in states.values() if state.root_input]:
+        root_input = max(inputs, key=lambda root_input: root_input.parent)
+        relative_error = _replay_input(root_input, states)
+        if relative_error or not root_input.is_conserved:
+            number = root_input.parent.number + 1
+            violations.append(f"the input of version {number} is not the sum of the logged pushes")
+    verdict: Verdict = "failed" if violations else "incomplete" if missing else "passed"
+    return AuditReport(
+        passed=verdict == "passed",
+        verdict=verdict,
+        relative_error=relative_error,
+        generation=0,
+        missing_workers=tuple(sorted(missing)),
+        violations=tuple(violations),
+        applied_weights=weights,
+    )
+
+
+def _describe_version_faults(states: Mapping[int, DurableState]) -> list[str]:
+    numbers = {state.version.header.progress.failed_number for state in states.values()}
+    violations = [f"version {number} failed the online audit" for number in sorted(numbers - {0})]
+    if len({state.version.header.digest for state in states.values() if state.final}) > 1:
+        violations.append("the workers have different final models")
+    return violations
+
+
+def _replay_input(root_input: RootInput, states: Mapping[int, DurableState]) -> float | None:
+    """Return the relative error, or None if a log no longer has a total that the step used."""
+    own_pushes = {entry.index: _find_push(entry, states) for entry in root_input.entries}
+    pushes = {index: push for index, push in own_pushes.items() if push}
+    if len(pushes) < len(own_pushes):
+        return None
+    parameter_count = next(iter(states.values())).owner.parameter_count
+    bits = max(MIN_SUM_BITS, *(push.share[0] if push.share else 0 for push in pushes.values()))
+    children = defaultdict(list)
+    for entry in root_input.entries:
+        children[None if entry.parent == entry.index else entry.parent].append(entry)
+
+    def collect_pushes(entry: Entry) -> list[Push]:
+        return [pushes[entry.index], *map(aggregate_subtree, children[entry.index])]
+
+    def aggregate_subtree(entry: Entry) -> Push:
+        dither = compute_dither(entry.index, entry.version.number)
+        return merge_pushes(collect_pushes(entry), parameter_count, bits, dither)
+
+    top_pushes = [push for leader in children[None] for push in collect_pushes(leader)]
+    replayed = compute_sketch(sum_shares(top_pushes, parameter_count)[0])
+    if replayed == root_input.sketch:
+        return 0.0
+    difference = (replayed + -root_input.sketch).convert_values()
+    norms = [float(np.linalg.norm(values)) for values in (difference, replayed.convert_values())]
+    # The projections only estimate the norms, and can miss a difference that the checksum shows.
+    return norms[0] / norms[1] if all(norms) else 1.0
+
+
+def _find_push(entry: Entry, states: Mapping[int, DurableState]) -> Push | None:
+    if entry.total is None or entry.total.weight == 0:
+        return Push((entry,), None)
+    totals = states[entry.index].totals if entry.index in states else ()
+    return next((Push((entry,), t.share) for t in totals if t.total == entry.total), None)

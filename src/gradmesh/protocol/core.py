@@ -1,0 +1,334 @@
+"""The state machine of one worker. It connects the roles, each of which owns its state.
+
+After one or more events (`handle_*`, a `Compute.finish`, `request_stop`, or reaching `deadline`),
+the driver performs the actions that `poll` returns. `now` is monotonic time in seconds.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable
+from functools import partial
+
+from gradmesh.protocol.actions import Action, Compute, Log
+from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
+from gradmesh.protocol.exchange.blocks import check_share
+from gradmesh.protocol.exchange.contributor import Contributor
+from gradmesh.protocol.exchange.relay import Relay
+from gradmesh.protocol.exchange.root import Root, RootResult
+from gradmesh.protocol.exchange.stepping import Stepper
+from gradmesh.protocol.exchange.totals import EncodedTotal, Entry, Push
+from gradmesh.protocol.exchange.versions import NO_VERSION_ID, EncodedVersion, VersionId
+from gradmesh.protocol.learning import GradientSource, RootOptimizer
+from gradmesh.protocol.membership.admission import Admission
+from gradmesh.protocol.membership.certificates import FinalCertificate, TermCertificate, Verifier
+from gradmesh.protocol.membership.control import ControlPlane
+from gradmesh.protocol.membership.links import Link
+from gradmesh.protocol.membership.members import Membership
+from gradmesh.protocol.membership.roster import Rosters, encode_mask, format_term
+from gradmesh.protocol.messages import Message
+from gradmesh.protocol.outbox import Outbox
+from gradmesh.protocol.records import Committer, DurableState
+from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol.signatures import Signer
+
+_DURATION_SAMPLE_COUNT = 16
+_MIN_SAMPLE_COUNT = 3
+_INITIAL_ROUND_SECONDS = 0.02
+_MIN_RETRY_SECONDS = 0.002
+
+
+class TreeCore:
+    """One start of one worker.
+
+    Args:
+        state: From `create_state` for an empty disk, else from `recover_state`.
+        nonce: 63 random bits, not 0, and fresh for every start.
+    """
+
+    def __init__(
+        self,
+        settings: ProtocolSettings,
+        membership: Membership,
+        state: DurableState,
+        source: GradientSource,
+        optimizer: RootOptimizer,
+        signer: Signer,
+        nonce: int,
+        now: float,
+    ) -> None:
+        membership.apply_amendments(state.amendments)
+        self.index = index = state.owner.index
+        self.settings = settings
+        self.membership = membership
+        self._actions: list[Action] = []
+        self._stepper = Stepper(settings, optimizer, signer)
+        self._verifier = Verifier(Rosters(membership, settings.seed), signer)
+        self.committer = Committer(state)
+        self.admission = Admission(nonce, index, state.round)
+        self.contributor = Contributor(settings, index, source)
+        self.relay = Relay(state.version, self._handle_version, self._add_action)
+        self.control = control = ControlPlane(settings, state, self._verifier, self.relay, now)
+        self._outbox = Outbox(
+            control.links, control.election, self.relay, control.handover, control.completion, nonce
+        )
+        self.root: Root | None = None
+        self._term = control.election.term
+        self._report_key: tuple[int, VersionId, int] | None = None
+        self._reported_total: EncodedTotal | None = None
+        self._round_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
+        self._round_seconds = _INITIAL_ROUND_SECONDS
+        self._is_stopping = False
+        self._start_roles(now)
+        self.handle_amendments((), now)
+        if not self._is_stopping:
+            # An earlier process may have led this term, so this one does not.
+            control.start_term(now, may_lead=False)
+            if state.final:
+                self._handle_final(state.final, now)
+
+    @property
+    def deadline(self) -> float:
+        """The time at which the driver must call `poll`, unless another event comes first."""
+        if self._is_stopping:
+            return math.inf
+        role = self.root or self._aggregator
+        role_deadline = role.deadline if self._is_exchanging else math.inf
+        return min(self.control.deadline, self._outbox.deadline, role_deadline)
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether the final model is durable. The driver saves it before the next `poll`."""
+        return self.control.completion.is_finished
+
+    @property
+    def is_done(self) -> bool:
+        """Whether the process should exit: it was stopped or removed, or the job is over."""
+        return self._is_stopping and self.committer.is_idle
+
+    @property
+    def reported_round(self) -> int | None:
+        """The round that clients may see. It is None until the process has caught up."""
+        durable_round, committed_round = (
+            self.committer.durable.round,
+            self.admission.committed_round,
+        )
+        if self.is_finished:
+            return durable_round
+        return None if committed_round is None else min(durable_round, committed_round)
+
+    def request_stop(self) -> None:
+        """Sync the current version, so that a restart of the whole job loses no round."""
+        if not self._is_stopping:
+            self._is_stopping = True
+            self.committer.write_version(self.relay.version)
+            self.committer.write(finished=encode_mask(self.control.completion.finished_mask))
+
+    def handle_amendments(self, signed_amendments: Iterable[bytes], now: float) -> None:
+        """Apply an operator's amendments. Raise ValueError if a signature is invalid."""
+        self.membership.apply_amendments(signed_amendments)
+        if self.membership.version > len(self.committer.pending.amendments):
+            self.committer.write(amendments=tuple(self.membership.signed_amendments))
+        if self.index in self.membership.members:
+            self.control.election.update_term()
+            self._follow_term(now)
+        else:
+            self.request_stop()
+
+    def handle_message(self, peer: int, is_dialed: bool, message: Message, now: float) -> None:
+        """Raise ValueError at the first invalid attachment. The core remains usable."""
+        if self._is_stopping:
+            return
+        control = self.control
+        link = control.receive_message(peer, is_dialed, message, now)
+        try:
+            if message.amendments:
+                self.handle_amendments(message.amendments, now)
+            # The message with the amendments for the rest may have been lost.
+            if self._is_stopping or not self._verifier.rosters.has_roster(message.state.term):
+                return
+            if message.certificate:
+                control.election.receive_certificate(message.certificate)
+            control.election.receive_complaints(message.complaints)
+        finally:
+            self._follow_term(now)
+        if message.final and not control.completion.final:
+            self._verifier.verify_final(message.final)
+            self._handle_final(message.final, now)
+        if message.version:
+            self._receive_version(link, message.version)
+        if message.push:
+            self._receive_push(link, message.push, now)
+        state = message.optimizer_state
+        if self.root and state is not None and control.handover.accept_state(link):
+            self.root.optimizer_state = state
+
+    def handle_link_failure(self, peer: int, is_dialed: bool) -> None:
+        """Route around a connection that has failed, without waiting for a timeout."""
+        self.control.handle_link_failure(peer, is_dialed)
+
+    def handle_commit(self, now: float) -> None:
+        self.committer.handle_commit(now)
+
+    def poll(self, now: float) -> list[Action]:
+        if not self._is_stopping:
+            self._poll_control(now)
+            self._add_action(self.relay.poll())
+            if self._is_exchanging:
+                self._poll_roles(now)
+            retry_seconds = max(2 * self._round_seconds, _MIN_RETRY_SECONDS)
+            self._actions += self._outbox.poll(self.control.create_state, retry_seconds, now)
+            if now >= self.control.completion.exit_at:
+                self.request_stop()
+        self._add_action(self.committer.poll(self.relay.version))
+        actions, self._actions = self._actions, []
+        return actions
+
+    @property
+    def _is_exchanging(self) -> bool:
+        """The roles wait while a newer version is being decoded."""
+        return not self.control.completion.final and self.relay.received_id == self.relay.version.id
+
+    def _add_action(self, action: Action | None) -> None:
+        if action:
+            self._actions.append(action)
+
+    def _poll_control(self, now: float) -> None:
+        self.control.poll(self.root, now)
+        while self._follow_term(now):
+            self.control.poll(self.root, now)
+        self._inbox.keep_children(self.control.router.children)
+        if not self.control.is_leading:
+            self._end_leadership()
+
+    def _poll_roles(self, now: float) -> None:
+        version, contributor, control = self.relay.version, self.contributor, self.control
+        self._add_action(contributor.start_gradient(version, self._round_seconds, now))
+        key, total = (self._term, version.id, self.admission.nonce), contributor.get_total(version)
+        is_new = key != self._report_key or total is not self._reported_total
+        if is_new and contributor.is_ready(version):
+            self._report_key, self._reported_total = key, total
+            if (
+                version.header.is_proposal
+                or version.id.term > self.committer.pending.version.id.term
+            ):
+                self.committer.write_version(version)
+            self._log_push(version.id, total)
+        subtree_mask, parent = control.router.subtree_mask, control.router.push.parent
+        if self.root is None:
+            peer = parent.peer if parent else None
+            self._add_action(self._aggregator.poll(peer, subtree_mask, now))
+        elif not control.handover.predecessor:
+            self._actions += self.root.poll(version, subtree_mask, control.handover.next_term, now)
+
+    def _log_push(self, version_id: VersionId, encoded: EncodedTotal | None) -> None:
+        """The push enters the inbox, and so can be sent, only once it is durable."""
+        committer, term = self.committer, self._term
+        round_number = max(committer.pending.round, self.relay.version.header.progress.round)
+        total, share = (encoded.total, encoded.share) if encoded else (None, None)
+        entry = Entry(self.index, term, version_id, round_number, self.admission.nonce, total)
+        if encoded:
+            committer.write_total(encoded, self.relay.version.get_step_index(self.index))
+        committer.write(
+            partial(self._inbox.add_push, Push((entry,), share)),
+            term=term,
+            certificate=self.control.election.certificate,
+            round=round_number,
+        )
+
+    def _follow_term(self, now: float) -> bool:
+        """Start the roles of a new term, and return whether there was one."""
+        election = self.control.election
+        if election.term == self._term:
+            return False
+        self._term = election.term
+        self._end_leadership()
+        self._start_roles(now)
+        self.control.start_term(now, may_lead=True)
+        if self.control.is_leading:
+            handle_result = partial(self._handle_root_result, self._term)
+            arguments = (self._inbox, self._stepper, handle_result, self._handle_final)
+            self.root = Root(self._term, election.roster, *arguments)
+            self.root.optimizer_state = self.control.handover.state
+        # An aggregator needs an own entry, and must not wait for its own gradient.
+        self._log_push(NO_VERSION_ID, None)
+        if election.certificate.complaints and election.certificate.term == self._term:
+            message = f"worker {election.leader} leads term {format_term(self._term)}"
+            self._add_action(Log("election", message))
+        return True
+
+    def _start_roles(self, now: float) -> None:
+        version = self.relay.version
+        self._inbox = Inbox(self.index, version.id, self._round_seconds, now)
+        self._aggregator = Aggregator(
+            self._inbox,
+            self._stepper.signer,
+            len(version.state.model),
+            self.settings.tracking.share_bits,
+            self._outbox.set_push,
+        )
+
+    def _end_leadership(self) -> None:
+        if self.root:
+            self.root = None
+            release_state = partial(self._stepper.optimizer.load_state, None)
+            self._add_action(Compute("optimizer", release_state, lambda *_: None))
+
+    def _receive_push(self, link: Link, push: Push, now: float) -> None:
+        own, members = push.entries[0], self.control.election.roster.members
+        is_child = link.state.subtree and link.state.term == own.term == self._term
+        if link.is_dialed or not is_child or push.sequence <= link.held_push_sequence:
+            return
+        if (own.index, own.parent) != (link.peer, self.index):
+            raise ValueError(f"a push begins with the entry of worker {own.index} to {own.parent}")
+        if any(entry.term != own.term or entry.index not in members for entry in push.entries):
+            raise ValueError("a push has an entry of another term, or of no member")
+        if push.share is not None:
+            check_share(push.share, len(self.relay.version.state.model), (4, 8, 16, 64))
+        link.held_push_sequence = push.sequence
+        self._inbox.add_push(push, now)
+
+    def _receive_version(self, link: Link, encoded: EncodedVersion) -> None:
+        is_root = self.root and self.root.has_stepped and not self.control.completion.final
+        if not is_root and self.relay.is_needed(encoded.header):
+            self._verifier.verify_header(encoded.header)
+            link.needs_answer |= not self.relay.receive_version(encoded)
+
+    def _handle_root_result(self, term: int, result: RootResult, _: float) -> None:
+        if self.root and term == self._term and not self.control.completion.final:
+            version, handover = result.version, self.control.handover
+            handover.state, handover.state_term = result.optimizer_state, version.header.next_term
+            self.committer.write(
+                partial(self.relay.install_version, version),
+                version=version,
+                root_input=result.root_input or self.committer.pending.root_input,
+            )
+
+    def _handle_version(self, now: float) -> None:
+        version, election = self.relay.version, self.control.election
+        if self._inbox.version_id == version.header.parent:
+            self._time_round(now - self._inbox.started_at, version.header.max_age)
+        self._inbox.start_round(version.id, now)
+        self._add_action(self.admission.handle_version(version))
+        self.control.handle_version(now)
+        self._outbox.note_version()
+        if version.header.next_term and not self._is_stopping:
+            election.accept_certificate(TermCertificate(version.header))
+            self._follow_term(now)
+        if final := self.control.completion.final:
+            self._handle_final(final, now)
+
+    def _time_round(self, seconds: float, max_age: int) -> None:
+        """Rounds that wait for every worker include retries, whose delay depends on this value."""
+        durations = self._round_durations
+        if max_age or len(durations) < _MIN_SAMPLE_COUNT:
+            durations.append(seconds)
+            self._round_seconds = sorted(durations)[len(durations) // 4]
+
+    def _handle_final(self, final: FinalCertificate, _: float) -> None:
+        self.control.accept_final(final)
+        self.relay.final_digest = final.header.digest
+        if (version := self.relay.version).header.digest == final.header.digest:
+            round_number = max(self.committer.pending.round, final.header.progress.round)
+            self.committer.write(
+                self.control.finish, final=final, version=version, round=round_number
+            )

@@ -1,0 +1,160 @@
+"""The inner nodes of the push tree. A leaf is an aggregator with only its own push."""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+from functools import partial
+
+from msgspec.structs import replace
+
+from gradmesh.protocol.actions import Compute
+from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither
+from gradmesh.protocol.exchange.totals import Push, merge_pushes
+from gradmesh.protocol.exchange.versions import VersionId
+from gradmesh.protocol.signatures import Signer, sign_struct
+
+# A round's deadline is this multiple of the time that its pushes typically take.
+GRACE_FACTOR = 1.5
+# A child that sends nothing keeps its total in the sum for this many rounds.
+_HOLD_ROUNDS = 3
+_DELAY_SAMPLE_COUNT = 9
+_MAX_TIMED_ROUNDS = 64
+
+
+@dataclass(frozen=True, slots=True)
+class _HeldPush:
+    """`masks` has the workers of `push`, by the version that their entries name."""
+
+    push: Push
+    mask: int
+    masks: dict[VersionId, int]
+    round_index: int
+
+
+class Inbox:
+    """The latest push of each child in one term, and the worker's own.
+
+    Attributes:
+        change_count: Rises whenever the pushes do.
+        started_at: When this worker got the current version.
+        grace_seconds: How long after that a round waits for missing pushes. Late pushes count in
+            it, so a child that is always distant is waited for, and a single delay is not.
+    """
+
+    def __init__(self, index: int, version_id: VersionId, round_seconds: float, now: float) -> None:
+        self.index = index
+        self.version_id = version_id
+        self.change_count = 0
+        self.started_at = now
+        self.grace_seconds = GRACE_FACTOR * round_seconds
+        self._held: dict[int, _HeldPush] = {}
+        self._round_index = 0
+        self._start_times = {version_id: now}
+        self._delays = deque([round_seconds], _DELAY_SAMPLE_COUNT)
+        self._max_delay = 0.0
+
+    def start_round(self, version_id: VersionId, now: float) -> None:
+        self._delays.append(self._max_delay)
+        self.grace_seconds = GRACE_FACTOR * statistics.median_high(self._delays)
+        self.version_id, self.started_at, self._max_delay = version_id, now, 0.0
+        self._start_times[version_id] = now
+        if len(self._start_times) > _MAX_TIMED_ROUNDS:
+            del self._start_times[next(iter(self._start_times))]
+        self._round_index += 1
+        oldest = self._round_index - _HOLD_ROUNDS
+        self.keep_children([i for i, held in self._held.items() if held.round_index >= oldest])
+
+    def keep_children(self, children: Collection[int]) -> None:
+        for child in [i for i in self._held if i != self.index and i not in children]:
+            del self._held[child]
+            self.change_count += 1
+
+    def add_push(self, push: Push, now: float) -> None:
+        masks: dict[VersionId, int] = {}
+        mask = 0
+        for entry in push.entries:
+            masks[entry.version] = masks.get(entry.version, 0) | 1 << entry.index
+            mask |= 1 << entry.index
+        sender, newest = push.entries[0].index, max(masks)
+        previous = self._held.pop(sender, None)
+        if previous is None or newest not in previous.masks:
+            self._max_delay = max(self._max_delay, now - self._start_times.get(newest, now))
+        self._held[sender] = _HeldPush(push, mask, masks, self._round_index)
+        self.change_count += 1
+
+    def select_pushes(self) -> tuple[list[Push], int]:
+        """Return pushes that count no worker twice, and who in them has reported for this round.
+
+        The own push is the first, and without it there is none. If a worker has changed its
+        parent and is in two pushes, the one that arrived later counts.
+        """
+        pushes: list[Push] = []
+        mask = reported_mask = 0
+        if own := self._held.get(self.index):
+            for held in (own, *reversed(self._held.values())):
+                if not held.mask & mask:
+                    pushes.append(held.push)
+                    mask |= held.mask
+                    reported_mask |= held.masks.get(self.version_id, 0)
+        return pushes, reported_mask
+
+
+def sign_own_push(pushes: list[Push], parent: int, signer: Signer) -> list[Push]:
+    entry = sign_struct(signer, replace(pushes[0].entries[0], parent=parent))
+    return [replace(pushes[0], entries=(entry,)), *pushes[1:]]
+
+
+class Aggregator:
+    """Sums an inbox when the whole subtree has reported, or else at the end of a grace period.
+
+    Attributes:
+        deadline: The time at which `poll` must be called again.
+    """
+
+    def __init__(
+        self,
+        inbox: Inbox,
+        signer: Signer,
+        parameter_count: int,
+        share_bits: int,
+        send_push: Callable[[Push], None],
+    ) -> None:
+        self._inbox = inbox
+        self._signer = signer
+        self._parameter_count = parameter_count
+        self._bits = max(MIN_SUM_BITS, share_bits)
+        self._send_push = send_push
+        self._sent_content: object = None
+        self._sent_coverage: object = None
+        self._sent_at = -math.inf
+        self._is_summing = False
+        self.deadline = math.inf
+
+    def poll(self, parent: int | None, subtree_mask: int, now: float) -> Compute[Push] | None:
+        inbox, self.deadline = self._inbox, math.inf
+        content = (parent, inbox.change_count)
+        if parent is None or self._is_summing or content == self._sent_content:
+            return None
+        pushes, reported_mask = inbox.select_pushes()
+        if not pushes:
+            return None
+        coverage = (parent, inbox.version_id, reported_mask)
+        deadline = max(inbox.started_at, self._sent_at) + inbox.grace_seconds
+        if now < deadline and (subtree_mask & ~reported_mask or coverage == self._sent_coverage):
+            self.deadline = deadline
+            return None
+        self._sent_content, self._sent_coverage, self._sent_at = content, coverage, now
+        pushes = sign_own_push(pushes, parent, self._signer)
+        if len(pushes) == 1:
+            self._send_push(pushes[0])
+            return None
+        self._is_summing = True
+        dither = compute_dither(inbox.index, pushes[0].entries[0].version.number)
+        run = partial(merge_pushes, pushes, self._parameter_count, self._bits, dither)
+        return Compute("vectors", run, self._finish_sum)
+
+    def _finish_sum(self, push: Push, _: float) -> None:
+        self._is_summing = False
+        self._send_push(push)

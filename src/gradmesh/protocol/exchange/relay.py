@@ -1,0 +1,85 @@
+"""The nodes of the pull tree: each verifies the versions that it gets, and holds the newest."""
+
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from gradmesh.protocol.actions import Compute, Log
+from gradmesh.protocol.exchange.versions import (
+    EncodedVersion,
+    Header,
+    Version,
+    VersionId,
+    decode_version,
+)
+
+
+class Relay:
+    """`handle_version` is called with the time, after each change of `version`.
+
+    Attributes:
+        final_digest: Once set, the only version that is accepted, whether or not it is newer.
+    """
+
+    def __init__(
+        self,
+        version: Version,
+        handle_version: Callable[[float], None],
+        log: Callable[[Log], None],
+    ) -> None:
+        self.version = version
+        self.final_digest: bytes | None = None
+        self._handle_version = handle_version
+        self._log = log
+        self._queue: deque[EncodedVersion] = deque()
+        self._decoding_id: VersionId | None = None
+
+    @property
+    def received_id(self) -> VersionId:
+        """The version that this worker will have once it has decoded what has arrived."""
+        return self._queue[-1].header.id if self._queue else self._decoding_id or self.version.id
+
+    def is_needed(self, header: Header) -> bool:
+        return self._is_preferred(header, self.received_id)
+
+    def receive_version(self, encoded: EncodedVersion) -> bool:
+        """Queue a version with a verified header. Return False if its parent is missing."""
+        if encoded.delta is None:
+            self._queue.clear()
+        elif encoded.header.parent != self.received_id:
+            return False
+        self._queue.append(encoded)
+        return True
+
+    def install_version(self, version: Version, now: float) -> None:
+        if self._is_preferred(version.header, self.version.id):
+            self.version = version
+            self._handle_version(now)
+
+    def poll(self) -> Compute[Version | Log] | None:
+        if self._decoding_id or not self._queue:
+            return None
+        encoded = self._queue.popleft()
+        self._decoding_id = encoded.header.id
+        run = partial(_try_decoding, encoded, self.version)
+        return Compute("vectors", run, self._finish_decoding)
+
+    def _is_preferred(self, header: Header, held_id: VersionId) -> bool:
+        if self.final_digest is None:
+            return header.id > held_id
+        return header.digest == self.final_digest != self.version.header.digest
+
+    def _finish_decoding(self, result: Version | Log, now: float) -> None:
+        self._decoding_id = None
+        if isinstance(result, Version):
+            self.install_version(result, now)
+        else:
+            self._queue.clear()
+            self._log(result)
+
+
+def _try_decoding(encoded: EncodedVersion, current: Version) -> Version | Log:
+    try:
+        return decode_version(encoded, current)
+    except ValueError as error:
+        return Log("invalid_version", str(error), is_warning=True)

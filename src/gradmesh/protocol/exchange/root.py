@@ -1,0 +1,217 @@
+"""The leader of one term, which decides when each round closes.
+
+A round closes only with a quorum of entries that name this term and the current version. So the
+first version of a term continues from one that is at least as new as any that a quorum has synced.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from msgspec.structs import replace
+
+from gradmesh.arrays import Buffer
+from gradmesh.protocol.actions import Action, Compute, Log
+from gradmesh.protocol.exchange.aggregator import GRACE_FACTOR, Inbox, sign_own_push
+from gradmesh.protocol.exchange.schedule import compute_remaining_budget
+from gradmesh.protocol.exchange.stepping import ClosedRound, Stepper
+from gradmesh.protocol.exchange.tally import find_missing_workers, get_present_mask
+from gradmesh.protocol.exchange.totals import Entry, RootInput
+from gradmesh.protocol.exchange.versions import Progress, Version
+from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
+from gradmesh.protocol.membership.roster import TERMS_PER_VERSION, Roster, create_mask, list_indexes
+from gradmesh.protocol.status import WaitReason
+
+
+@dataclass(frozen=True, slots=True)
+class RootResult:
+    """`optimizer_state` is set only in the last result of a term."""
+
+    version: Version
+    root_input: RootInput | None
+    optimizer_state: Buffer | None
+
+
+class Root:
+    """After a result, it waits until that version is durable and has become the current one.
+
+    Attributes:
+        optimizer_state: What the previous leader has handed over, until the first step loads it.
+        wait_reason: Why the current round has not closed.
+        deadline: The time at which `poll` must be called again.
+    """
+
+    def __init__(
+        self,
+        term: int,
+        roster: Roster,
+        inbox: Inbox,
+        stepper: Stepper,
+        handle_result: Callable[[RootResult, float], None],
+        handle_final: Callable[[FinalCertificate, float], None],
+    ) -> None:
+        self._term = term
+        self._roster = roster
+        self._inbox = inbox
+        self._stepper = stepper
+        self._settings = stepper.settings
+        self._handle_result = handle_result
+        self._handle_final = handle_final
+        self._closed_version: Version | None = None
+        self._closed_count = 0
+        self._excused_nonces = {0}
+        self._quorum_at = self._ready_at = math.inf
+        self._previous_mask = 0
+        self.optimizer_state: Buffer | None = None
+        self.wait_reason: WaitReason = "quorum"
+        self.deadline = math.inf
+
+    @property
+    def has_stepped(self) -> bool:
+        return self._closed_count > 0
+
+    def poll(
+        self, version: Version, connected_mask: int, next_term: int | None, now: float
+    ) -> list[Action]:
+        """`next_term` is a term whose leader is ready to take over, if there is one."""
+        self.deadline = math.inf
+        if version is self._closed_version:
+            return []
+        pushes, reported_mask = self._inbox.select_pushes()
+        self.wait_reason = "gradients" if self._roster.is_quorum(connected_mask) else "quorum"
+        if not self._roster.is_quorum(reported_mask):
+            return []
+        if not self._closed_count:
+            self._previous_mask = get_present_mask(version.state.tally) & self._roster.mask
+        entries = {entry.index: entry for push in pushes for entry in push.entries}
+        current = [entry for entry in entries.values() if entry.version == version.id]
+        actions: list[Action] = []
+        if not (
+            self._has_newest_version(version, entries)
+            and self._has_trusted_quorum(current, now, actions)
+            and self._has_fresh_totals(version, current, connected_mask)
+            and self._is_waiting_over(version, connected_mask, reported_mask, now)
+        ):
+            return actions
+        pushes = sign_own_push(pushes, self._inbox.index, self._stepper.signer)
+        entries[self._inbox.index] = pushes[0].entries[0]
+        if version.header.is_proposal and self._closed_count:
+            self._certify_proposal(version, entries, now)
+            return actions
+        self._closed_count += 1
+        is_last = self._closed_count >= self._settings.network.reroute_rounds
+        progress = self._add_times(version, connected_mask, now)
+        closed = ClosedRound(
+            self._term,
+            version,
+            pushes,
+            entries,
+            connected_mask,
+            progress,
+            # A restarted worker needs two versions of one term to catch up.
+            next_term if is_last and self._closed_count > 1 else None,
+        )
+        run = partial(self._compute_result, closed, self._closed_count == 1, self.optimizer_state)
+        self._closed_version, self._previous_mask = version, connected_mask
+        self._ready_at, self.optimizer_state = math.inf, None
+        return [*actions, Compute("optimizer", run, self._handle_result)]
+
+    def _has_newest_version(self, version: Version, entries: dict[int, Entry]) -> bool:
+        """The first round waits for a newer version that is on its way up the tree."""
+        return bool(self._closed_count) or all(e.version <= version.id for e in entries.values())
+
+    def _has_trusted_quorum(self, entries: list[Entry], now: float, actions: list[Action]) -> bool:
+        """A process that has not caught up may have an old disk, so its vote does not count.
+
+        If the others are no quorum, it counts once all members have reported, or after the start
+        timeout. The first start of a job is such a case.
+        """
+        roster = self._roster
+        trusted_mask = create_mask(e.index for e in entries if e.nonce in self._excused_nonces)
+        if not roster.is_quorum(trusted_mask):
+            self._quorum_at = min(self._quorum_at, now)
+            if absent := list_indexes(roster.mask & ~create_mask(e.index for e in entries)):
+                timeout = self._settings.network.start_timeout_seconds
+                if not self._has_passed(self._quorum_at + timeout, "start", now):
+                    return False
+                message = (
+                    f"workers {absent} did not report within {timeout:g} s; the others continue "
+                    "from their newest version, which may be older than those workers'"
+                )
+                actions.append(Log("start_timeout", message, is_warning=True))
+            self._excused_nonces.update(entry.nonce for entry in entries)
+        self._quorum_at = math.inf
+        return True
+
+    def _has_fresh_totals(self, version: Version, entries: list[Entry], mask: int) -> bool:
+        """Half of the connected workers with rows must have computed at this version."""
+        totals = [entry.total for entry in entries if entry.total]
+        fresh_count = sum(t.weight > 0 and t.version_number == version.id.number for t in totals)
+        worker_count = mask.bit_count() - sum(total.weight == 0 for total in totals)
+        return version.header.is_proposal or 2 * fresh_count >= max(1, worker_count)
+
+    def _is_waiting_over(
+        self, version: Version, connected_mask: int, reported_mask: int, now: float
+    ) -> bool:
+        self._ready_at = min(self._ready_at, now)
+        header, settings = version.header, self._settings
+        if header.is_proposal:
+            return True
+        # In the first round, distant workers of the previous term may not have connected yet.
+        expected_mask = connected_mask | (0 if self._closed_count else self._previous_mask)
+        grace_end = self._compute_grace_end()
+        budget_end = grace_end + max(0.0, compute_remaining_budget(settings, header.progress))
+        if expected_mask & ~reported_mask:
+            is_synchronous = header.max_age == 0 and connected_mask & ~reported_mask
+            if not self._has_passed(budget_end if is_synchronous else grace_end, "gradients", now):
+                return False
+        if header.progress.position < settings.rounds:
+            return True
+        missing = find_missing_workers(version.state.tally, self._roster.members)
+        if not create_mask(missing) & ~connected_mask:
+            return True
+        absent_seconds = header.progress.elapsed_seconds - header.progress.departure_seconds
+        end = self._inbox.started_at + settings.network.start_timeout_seconds - absent_seconds
+        return self._has_passed(min(end, budget_end), "restart", now)
+
+    def _compute_grace_end(self) -> float:
+        inbox = self._inbox
+        ready_seconds = self._ready_at - inbox.started_at
+        return inbox.started_at + max(inbox.grace_seconds, GRACE_FACTOR * ready_seconds)
+
+    def _has_passed(self, deadline: float, reason: WaitReason, now: float) -> bool:
+        if now < deadline:
+            self.deadline, self.wait_reason = deadline, reason
+        return now >= deadline
+
+    def _add_times(self, version: Version, connected_mask: int, now: float) -> Progress:
+        progress, seconds = version.header.progress, now - self._inbox.started_at
+        overtime = seconds if progress.repeated_rounds else now - self._compute_grace_end()
+        elapsed_seconds = progress.elapsed_seconds + seconds
+        # An added member gets as long to start as a killed one gets to restart.
+        is_amended = version.header.term // TERMS_PER_VERSION < self._term // TERMS_PER_VERSION
+        has_departure = is_amended or self._previous_mask & ~connected_mask
+        return replace(
+            progress,
+            elapsed_seconds=elapsed_seconds,
+            overtime_seconds=progress.overtime_seconds + max(0.0, overtime),
+            departure_seconds=elapsed_seconds if has_departure else progress.departure_seconds,
+        )
+
+    def _certify_proposal(self, version: Version, entries: dict[int, Entry], now: float) -> None:
+        signer = self._stepper.signer
+        valid = list_acknowledgements(version.header, entries.values(), signer)
+        if self._roster.is_quorum(create_mask(entry.index for entry in valid)):
+            self._closed_version = version
+            self._handle_final(FinalCertificate(version.header, valid), now)
+
+    def _compute_result(
+        self, closed: ClosedRound, is_first: bool, inherited_state: Buffer | None
+    ) -> RootResult:
+        optimizer = self._stepper.optimizer
+        if is_first:
+            optimizer.load_state(inherited_state)
+        version, root_input = self._stepper.create_version(closed)
+        state = optimizer.export_state() if version.header.next_term else None
+        return RootResult(version, root_input, state)

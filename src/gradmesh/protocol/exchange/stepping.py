@@ -1,0 +1,190 @@
+"""The leader's computation: from the pushes of a closed round to the next version."""
+
+import dataclasses
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.errors import DivergenceError
+from gradmesh.kernels.shares import MAX_SHARE_VALUE, convert_balance
+from gradmesh.kernels.sketches import compute_sketch
+from gradmesh.protocol.exchange import schedule
+from gradmesh.protocol.exchange.blocks import (
+    MIN_SUM_BITS,
+    compute_dither,
+    encode_vector,
+    is_within_limit,
+)
+from gradmesh.protocol.exchange.stopping import judge_version
+from gradmesh.protocol.exchange.tally import CONTRIBUTION_TYPE, Presence, compute_applied_weights
+from gradmesh.protocol.exchange.totals import (
+    Entry,
+    Push,
+    RootInput,
+    Total,
+    sum_rounding_checksums,
+    sum_shares,
+)
+from gradmesh.protocol.exchange.versions import Delta, Header, Progress, Version, apply_delta
+from gradmesh.protocol.learning import RootOptimizer
+from gradmesh.protocol.membership.roster import list_indexes
+from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol.signatures import Signer, has_valid_signature, sign_struct
+
+# At most the slowest quarter of the workers counts as slow, so most of a sum is always fresh.
+_COMPUTE_TIME_QUANTILE = 0.75
+
+
+@dataclass(frozen=True, slots=True)
+class ClosedRound:
+    """What the leader has decided before it computes.
+
+    Attributes:
+        entries: Those of `pushes`, by worker index.
+        connected_mask: The workers that have a path to the leader.
+        progress: That of `parent`, with the times of this round.
+    """
+
+    term: int
+    parent: Version
+    pushes: list[Push]
+    entries: dict[int, Entry]
+    connected_mask: int
+    progress: Progress
+    next_term: int | None
+
+    @property
+    def row_count(self) -> int:
+        row_counts = len(self.parent.state.tally), self.connected_mask.bit_length()
+        return max(*row_counts, max(self.entries) + 1)
+
+
+@dataclass(frozen=True, slots=True)
+class Stepper:
+    """Apart from the optimizer's state, its results depend only on its arguments."""
+
+    settings: ProtocolSettings
+    optimizer: RootOptimizer
+    signer: Signer
+
+    def create_version(self, closed: ClosedRound) -> tuple[Version, RootInput | None]:
+        """Return the signed version, and its input if it took a step."""
+        parent, root_input = closed.parent, None
+        totals = {index: entry.total for index, entry in closed.entries.items() if entry.total}
+        delta, progress, is_proposal = Delta(), closed.progress, parent.header.is_proposal
+        if not is_proposal:
+            delta = Delta(*judge_version(self.settings, parent, totals, closed.row_count))
+            progress = self._select_position(closed, delta)
+            if progress.position < self.settings.rounds:
+                delta, root_input = self._add_step(delta, closed, totals, progress.position)
+                progress = replace(progress, position=progress.position + 1)
+            else:
+                # A quorum must have a version of this term first. A leader that then loses its
+                # disk learns from that version that it must not propose again in the term.
+                is_proposal = parent.header.term == closed.term and not delta.restores_best
+        header = self._create_header(closed, totals, progress, root_input, is_proposal)
+        version = apply_delta(parent, header, delta)
+        header = sign_struct(self.signer, replace(header, digest=version.compute_digest()))
+        return dataclasses.replace(version, header=header), root_input
+
+    def _select_position(self, closed: ClosedRound, delta: Delta) -> Progress:
+        progress, rounds = closed.progress, self.settings.rounds
+        if delta.keeps_parent:
+            progress = replace(progress, best_position=progress.position)
+        if delta.restores_best:
+            return replace(progress, position=rounds)
+        has_budget = schedule.compute_remaining_budget(self.settings, progress) > 0
+        if progress.position < rounds or not has_budget:
+            return progress
+        connected = list_indexes(closed.connected_mask)
+        weights = compute_applied_weights(closed.parent.state.tally, connected)
+        if (deficit := 1 - min(weights.values(), default=1)) <= schedule.MAX_FINAL_DEFICIT:
+            return progress
+        start = schedule.find_repeat_position(
+            self.settings, self.optimizer.get_rate_factor, deficit
+        )
+        repeated_rounds = progress.repeated_rounds + rounds - start
+        return replace(progress, position=start, repeated_rounds=repeated_rounds)
+
+    def _add_step(
+        self, delta: Delta, closed: ClosedRound, totals: dict[int, Total], position: int
+    ) -> tuple[Delta, RootInput]:
+        parent = closed.parent
+        tracker, _ = sum_shares(closed.pushes, len(parent.state.model))
+        root_input = RootInput(
+            parent.id,
+            tuple(closed.entries.values()),
+            compute_sketch(tracker),
+            sum_rounding_checksums(closed.pushes),
+        )
+        gradient = convert_balance(tracker, parent.state.model)
+        del tracker
+        gradient /= sum(total.weight for total in totals.values())
+        rate_factor = self.optimizer.get_rate_factor(position)
+        delta = replace(
+            delta,
+            contributions=_encode_contributions(closed, totals),
+            discount=schedule.compute_discount(self.settings, rate_factor),
+            step=self._compute_step(parent, gradient, position),
+        )
+        return delta, root_input
+
+    def _compute_step(self, parent: Version, gradient: FloatVector, position: int) -> Buffer:
+        step = self.optimizer.compute_step(parent.state.model, gradient, position)
+        if not is_within_limit(step, MAX_SHARE_VALUE):
+            raise DivergenceError(
+                f"the optimizer's step in round {position} is non-finite or above "
+                f"{MAX_SHARE_VALUE:g}; lower the learning rate, and start a new job"
+            )
+        bits = max(MIN_SUM_BITS, self.settings.tracking.share_bits)
+        return encode_vector(step, bits, compute_dither(0, parent.header.number))
+
+    def _create_header(
+        self,
+        closed: ClosedRound,
+        totals: dict[int, Total],
+        progress: Progress,
+        root_input: RootInput | None,
+        is_proposal: bool,
+    ) -> Header:
+        entries, number = closed.entries.values(), closed.parent.header.number + 1
+        if root_input and not progress.failed_number and not self._audit_input(root_input):
+            progress = replace(progress, failed_number=number)
+        progress = replace(
+            progress,
+            round=max(progress.position, *(entry.round for entry in entries)),
+            committed_round=progress.round,
+        )
+        seconds = sorted(total.seconds for total in totals.values() if total.weight) or [0.0]
+        return Header(
+            term=closed.term,
+            number=number,
+            parent=closed.parent.id,
+            progress=progress,
+            max_age=schedule.compute_max_age(self.settings, progress),
+            compute_seconds=seconds[math.ceil(_COMPUTE_TIME_QUANTILE * len(seconds)) - 1],
+            nonces=tuple(entry.nonce for entry in entries if entry.nonce),
+            is_proposal=is_proposal,
+            next_term=closed.next_term if progress.position < self.settings.rounds else None,
+        )
+
+    def _audit_input(self, root_input: RootInput) -> bool:
+        """Check the tracker sum, and the signature of one entry, which that sum selects."""
+        entries = root_input.entries
+        entry = entries[(root_input.sketch.checksum + root_input.parent.number) % len(entries)]
+        return root_input.is_conserved and has_valid_signature(self.signer, entry.index, entry)
+
+
+def _encode_contributions(closed: ClosedRound, totals: dict[int, Total]) -> bytes:
+    rows = [(closed.connected_mask >> index & 1, 0, 0, 0.0) for index in range(closed.row_count)]
+    for index, total in totals.items():
+        # A repeated total begins before the data position, and must not advance it again.
+        is_new = total.step_index == closed.parent.get_step_index(index)
+        step_count = (total.next_step_index - total.step_index) % 2**32 if is_new else 0
+        presence = Presence.CONTRIBUTING if total.weight else Presence.EMPTY
+        round_number = min(closed.entries[index].round, closed.progress.committed_round)
+        rows[index] = (presence.value, step_count, round_number, total.loss)
+    return np.array(rows, CONTRIBUTION_TYPE).tobytes()

@@ -1,0 +1,86 @@
+"""Who has contributed to a model: each worker's applied weight and data position.
+
+The tally is part of every version, so it always describes the model beside it, whichever leader
+or checkpoint that came from.
+"""
+
+from collections.abc import Iterable
+from enum import IntEnum
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradmesh.protocol.membership.roster import create_mask
+
+# A worker whose applied weight is further below the largest one is named as missing.
+WEIGHT_TOLERANCE = 0.02
+
+
+class Presence(IntEnum):
+    """A worker's part in one round."""
+
+    ABSENT = 0
+    CONNECTED = 1  # Has a path to the leader, but no total in the sum.
+    EMPTY = 2  # Reported that its shard has no rows.
+    CONTRIBUTING = 3
+
+
+CONTRIBUTION_TYPE = np.dtype(
+    [("presence", "u1"), ("step_count", "<u4"), ("round", "<i4"), ("loss", "<f4")]
+)
+TALLY_TYPE = np.dtype(
+    [
+        ("weight", "<f8"),  # The discounted sum of its shares of the rounds.
+        ("step_index", "<i8"),
+        ("total_count", "<i8"),  # The different totals that have been applied.
+        ("round", "<i4"),  # A committed round that it had synced at its latest contribution.
+        ("loss", "<f4"),
+        ("validation_loss", "<f4"),
+        ("presence", "u1"),
+        ("is_empty", "?"),
+    ]
+)
+
+Tally = NDArray[np.void]
+
+
+def resize_tally(tally: Tally, row_count: int) -> Tally:
+    """Return a copy with zero rows for added workers."""
+    return np.frombuffer(bytearray(tally.data).ljust(row_count * tally.itemsize, b"\0"), TALLY_TYPE)
+
+
+def add_contributions(tally: Tally, contributions: NDArray[np.void], discount: float) -> Tally:
+    tally, presence = resize_tally(tally, len(contributions)), contributions["presence"]
+    is_contributing = presence == Presence.CONTRIBUTING.value
+    has_reported = presence >= Presence.EMPTY.value
+    share = discount / max(1, int(np.count_nonzero(is_contributing)))
+    tally["weight"] = tally["weight"] * (1 - discount) + is_contributing * share
+    tally["step_index"] += contributions["step_count"]
+    tally["total_count"] += contributions["step_count"] > 0
+    tally["presence"] = presence
+    np.copyto(tally["round"], contributions["round"], where=has_reported)
+    np.copyto(tally["loss"], contributions["loss"], where=has_reported)
+    np.copyto(tally["is_empty"], ~is_contributing, where=has_reported)
+    return tally
+
+
+def get_present_mask(tally: Tally) -> int:
+    return create_mask(np.flatnonzero(tally["presence"]).tolist())
+
+
+def compute_applied_weights(tally: Tally, member_indexes: Iterable[int]) -> dict[int, float]:
+    """Return the weight of each member with rows, as a fraction of what the objective gives it.
+
+    Weights are relative to the largest, so those within a tolerance of 1 are also within that
+    tolerance of each other.
+    """
+    indexes = sorted(member_indexes)
+    rows = resize_tally(tally, indexes[-1] + 1)[indexes]
+    weights = rows["weight"] / (rows["weight"].max() or 1.0)
+    columns = zip(indexes, weights.tolist(), rows["is_empty"].tolist(), strict=True)
+    return {index: weight for index, weight, is_empty in columns if not is_empty}
+
+
+def find_missing_workers(tally: Tally, member_indexes: Iterable[int]) -> tuple[int, ...]:
+    weights = compute_applied_weights(tally, member_indexes)
+    return tuple(index for index, weight in weights.items() if weight < 1 - WEIGHT_TOLERANCE)

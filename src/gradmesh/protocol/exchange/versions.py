@@ -1,0 +1,225 @@
+"""Versions: what travels down the pull tree.
+
+A version is a signed header and the state that its digest covers: the model, a tally with a row
+for each worker, and the best validated model so far. A worker that has the previous version gets
+a `Delta`, and derives the same bytes as the leader did. Any other worker gets a snapshot.
+"""
+
+import hashlib
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Annotated, NamedTuple
+
+import numpy as np
+from msgspec import Meta, Struct
+
+from gradmesh.arrays import Buffer, FloatVector, view_bytes
+from gradmesh.buffers import allocate_like
+from gradmesh.protocol.exchange.blocks import check_share, subtract_share
+from gradmesh.protocol.exchange.tally import (
+    CONTRIBUTION_TYPE,
+    TALLY_TYPE,
+    Tally,
+    add_contributions,
+    resize_tally,
+)
+from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
+
+
+class VersionId(NamedTuple):
+    """A greater identifier is a newer version. `tag` is taken from the signature."""
+
+    term: Count = 0
+    number: Count = 0
+    tag: Unsigned = 0
+
+
+NO_VERSION_ID = VersionId()
+INITIAL_VERSION_ID = VersionId(tag=1)
+
+
+class Progress(Struct, frozen=True, array_like=True):
+    """The state of the schedule, which each leader passes to the next.
+
+    Attributes:
+        position: The steps of the schedule that the model has taken. It falls when the last part
+            is repeated, and when a term continues from an older checkpoint.
+        round: The highest position that the job is known to have reached.
+        committed_round: A round that a quorum has synced, so that workers may publish it.
+        repeated_rounds: The rounds that were added to restore equal weights.
+        elapsed_seconds: The time for which the job has had a leader, from its first version.
+        overtime_seconds: The part of it that the end of the job has spent for late workers.
+        departure_seconds: `elapsed_seconds` when a worker last became absent.
+        best_position: The position of the best validated model.
+        failed_number: The first version whose input failed the audit, or 0.
+    """
+
+    position: Counter = 0
+    round: Counter = 0
+    committed_round: Counter = 0
+    repeated_rounds: Count = 0
+    elapsed_seconds: Quantity = 0.0
+    overtime_seconds: Quantity = 0.0
+    departure_seconds: Quantity = 0.0
+    best_position: Counter = 0
+    failed_number: Count = 0
+
+
+class Header(Struct, frozen=True, array_like=True):
+    """What the leader of `term` signs.
+
+    Attributes:
+        max_age: By how many versions a total may be older than this one. With 0, the leader waits
+            for every worker.
+        compute_seconds: The time within which three quarters of the workers compute a gradient.
+        nonces: Those of the entries that the leader had.
+        is_proposal: Whether this is the final version, if a quorum acknowledges it in `term`.
+        next_term: Set in the last version of a term that ends on schedule.
+    """
+
+    term: Count = 0
+    number: Count = 0
+    parent: VersionId = INITIAL_VERSION_ID
+    progress: Progress = Progress()
+    max_age: Counter = 0
+    compute_seconds: Quantity = 0.0
+    nonces: tuple[Unsigned, ...] = ()
+    is_proposal: bool = False
+    next_term: Count | None = None
+    digest: bytes = b""
+    signature: bytes = b""
+
+    @property
+    def id(self) -> VersionId:
+        return VersionId(self.term, self.number, int.from_bytes(self.signature[:8]))
+
+
+class Delta(Struct, frozen=True, array_like=True):
+    """The change from one version to the next. Its parts apply in the order of the fields.
+
+    Attributes:
+        validation_losses: Each worker's loss at the previous version, as float32.
+        keeps_parent: Whether the previous version becomes the best one.
+        restores_best: Whether the model and the weights return to those of the best version.
+        contributions: An array of `CONTRIBUTION_TYPE`.
+        discount: The fraction of the applied weights that `contributions` replace.
+        step: A share, which is subtracted from the model.
+    """
+
+    validation_losses: bytes = b""
+    keeps_parent: bool = False
+    restores_best: bool = False
+    contributions: bytes = b""
+    discount: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    step: Buffer | None = None
+
+
+class Snapshot(Struct, frozen=True, array_like=True):
+    model: Buffer
+    tally: bytes
+
+
+class EncodedVersion(Struct, frozen=True, array_like=True):
+    """Has either `delta`, or the snapshots of the current state and of the best one, if any."""
+
+    header: Header
+    delta: Delta | None = None
+    snapshots: Annotated[tuple[Snapshot, ...], Meta(max_length=2)] = ()
+
+    @property
+    def vector_bytes(self) -> int:
+        step = self.delta.step if self.delta else None
+        return len(step or b"") + sum(len(snapshot.model) for snapshot in self.snapshots)
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class ModelState:
+    """A model, and what each worker has contributed to it. Neither array is ever modified."""
+
+    model: FloatVector
+    model_digest: bytes
+    tally: Tally
+
+
+@dataclass(frozen=True, eq=False)
+class Version:
+    """`delta` is None if this worker did not derive the version from the previous one."""
+
+    header: Header
+    state: ModelState
+    best: ModelState | None = None
+    delta: Delta | None = None
+
+    @cached_property
+    def id(self) -> VersionId:
+        return self.header.id
+
+    def compute_digest(self) -> bytes:
+        states = filter(None, (self.state, self.best))
+        return hashlib.sha256(b"".join(s.model_digest + s.tally.tobytes() for s in states)).digest()
+
+    def get_step_index(self, index: int) -> int:
+        """Return the data position of a worker: the minibatches that this model has applied."""
+        tally = self.state.tally
+        return int(tally["step_index"][index]) if index < len(tally) else 0
+
+
+def create_initial_version(model: FloatVector) -> Version:
+    header = Header(signature=INITIAL_VERSION_ID.tag.to_bytes())
+    return Version(header, ModelState(model, b"", np.zeros(0, TALLY_TYPE)))
+
+
+def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
+    """Raise ValueError if `delta` is malformed."""
+    state, best = parent.state, parent.best
+    if delta.validation_losses:
+        losses = np.frombuffer(delta.validation_losses, "<f4")
+        state = replace(state, tally=resize_tally(state.tally, len(losses)))
+        state.tally["validation_loss"] = losses
+    if delta.keeps_parent:
+        best = state
+    if delta.restores_best and best:
+        tally = state.tally.copy()
+        tally["weight"] = resize_tally(best.tally, len(tally))["weight"]
+        state, best = replace(best, tally=tally), None
+    if delta.contributions:
+        rows = np.frombuffer(delta.contributions, CONTRIBUTION_TYPE)
+        state = replace(state, tally=add_contributions(state.tally, rows, delta.discount))
+    if delta.step is not None:
+        check_share(delta.step, len(state.model), (16, 64))
+        state = _create_state(subtract_share(state.model, delta.step), state.tally)
+    return Version(header, state, best, delta)
+
+
+def encode_version(version: Version, receiver_id: VersionId | None) -> EncodedVersion:
+    """Encode `version` for a receiver that has the version `receiver_id`."""
+    # Initial models can differ in their last bits between machines, so no delta refers to one.
+    if version.delta and version.header.parent == receiver_id != INITIAL_VERSION_ID:
+        return EncodedVersion(version.header, version.delta)
+    states = filter(None, (version.state, version.best))
+    snapshots = (Snapshot(view_bytes(state.model), state.tally.tobytes()) for state in states)
+    return EncodedVersion(version.header, None, tuple(snapshots))
+
+
+def decode_version(encoded: EncodedVersion, current: Version) -> Version:
+    """Raise ValueError unless the result has the digest that its header names."""
+    header = encoded.header
+    if encoded.delta:
+        version = apply_delta(current, header, encoded.delta)
+    else:
+        state, *others = (_decode_snapshot(s, current.state.model) for s in encoded.snapshots)
+        version = Version(header, state, others[0] if others else None)
+    if version.compute_digest() != header.digest:
+        raise ValueError(f"version {header.number} does not have the digest that its leader signed")
+    return version
+
+
+def _decode_snapshot(snapshot: Snapshot, template: FloatVector) -> ModelState:
+    # The copy aligns the model, and releases the message that it arrived in.
+    model = allocate_like(template)
+    view_bytes(model)[:] = snapshot.model
+    return _create_state(model, np.frombuffer(snapshot.tally, TALLY_TYPE))
+
+
+def _create_state(model: FloatVector, tally: Tally) -> ModelState:
+    return ModelState(model, hashlib.sha256(view_bytes(model)).digest(), tally)

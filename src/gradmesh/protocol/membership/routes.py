@@ -1,0 +1,148 @@
+"""The choice of parents, among the workers that this one can dial right now.
+
+A worker trusts the plan until a planned ancestor fails or reports that it has no path. It then
+takes any peer with a path that does not lead through itself, as in path-vector routing.
+"""
+
+import math
+from collections.abc import Iterator
+from itertools import cycle, islice
+
+from gradmesh.protocol.exchange.trees import TreePlan
+from gradmesh.protocol.membership.links import Link, LinkTable
+from gradmesh.protocol.membership.roster import Roster, decode_mask
+from gradmesh.protocol.messages import Path
+
+_SEARCH_WIDTH = 3
+
+
+class Route:
+    """This worker's position in one tree of one term. `path` is None while it has no parent."""
+
+    def __init__(
+        self,
+        index: int,
+        term: int,
+        roster: Roster,
+        present_mask: int,
+        links: LinkTable,
+        *,
+        is_pull: bool,
+    ) -> None:
+        self._index = index
+        self._term = term
+        self._members = roster.members
+        self._links = links
+        self._is_pull = is_pull
+        self._lost_at = -math.inf
+        ancestors = TreePlan(roster, term, present_mask, is_pull=is_pull).list_ancestors(index)
+        self.ancestors = [peer for peer in ancestors if roster.membership.can_dial(index, peer)]
+        self.parent: Link | None = None
+        self.path: Path = None
+
+    def update_parent(self, now: float) -> None:
+        if self.parent is None or self._get_path(self.parent, now) is None:
+            if self.parent:
+                self._lost_at = now
+            self.parent = self._find_planned_parent(now) or self._find_other_parent(now)
+        self.path = self._get_path(self.parent, now) if self.parent else None
+
+    def _get_path(self, link: Link, now: float) -> Path:
+        if not self._links.is_responsive(link.peer, now):
+            return None
+        if link.state.term != self._term:
+            return (link.peer,)
+        path = link.state.pull_path if self._is_pull else link.state.push_path
+        return None if path is None or self._index in path else (link.peer, *path)
+
+    def _find_planned_parent(self, now: float) -> Link | None:
+        """An ancestor that answers has tried those above it, so their timeouts do not add up."""
+        for peer in self.ancestors:
+            if self._links.is_responsive(peer, now):
+                link = self._links.get_link(peer)
+                return link if self._get_path(link, now) else None
+        return None
+
+    def _find_other_parent(self, now: float) -> Link | None:
+        """A path that was announced before the own one broke has probably broken with it."""
+        site = self._members[self._index].site
+        ranks = {
+            link: (self._members[link.peer].site != site, len(path))
+            for link in self._links.recent_links
+            if link.is_dialed and link.state.term == self._term and link.heard_at > self._lost_at
+            if link.peer in self._members and (path := self._get_path(link, now))
+        }
+        return min(ranks, key=ranks.__getitem__, default=None)
+
+
+class Router:
+    """Both routes of a worker, its children, and the probes that find other workers.
+
+    Attributes:
+        subtree_mask: This worker, and all that push through it.
+    """
+
+    def __init__(self, index: int, links: LinkTable) -> None:
+        self._index = index
+        self._links = links
+        self._roster: Roster | None = None
+        self._search_order: Iterator[int] = iter(())
+        self._probe_order: Iterator[int] = iter(())
+        self._searched_peers: list[int] = []
+        self.children: set[int] = set()
+        self.subtree_mask = 1 << index
+
+    @property
+    def has_parents(self) -> bool:
+        return self._is_leader or bool(self.push.parent and self.pull.parent)
+
+    def start_term(self, term: int, next_term: int, roster: Roster, present_mask: int) -> None:
+        index, links = self._index, self._links
+        if roster is not self._roster:
+            peers = [peer for peer in roster.members if roster.membership.can_dial(index, peer)]
+            # Each worker has its own order, so that together they soon try every peer.
+            peers.sort(key=lambda peer: hash((index, peer)))
+            self._search_order, self._probe_order = cycle(peers), cycle(peers)
+        self._term, self._roster = term, roster
+        self._is_leader = roster.get_leader(term) == index
+        self.push = Route(index, term, roster, present_mask, links, is_pull=False)
+        self.pull = Route(index, term, roster, present_mask, links, is_pull=True)
+        # This link hides the next term's handshake, and carries complaints if the leader fails.
+        upcoming = Route(index, next_term, roster, present_mask, links, is_pull=False)
+        routes = (self.push, self.pull, upcoming)
+        self._planned_peers = [peer for route in routes for peer in route.ancestors[:1]]
+
+    def update_routes(self, now: float) -> None:
+        if not self._is_leader:
+            self.push.update_parent(now)
+            self.pull.update_parent(now)
+        if self.has_parents:
+            self._searched_peers = []
+        elif not self._searched_peers:
+            self._search_parents()
+        self.children, self.subtree_mask = set(), 1 << self._index
+        assert self._roster is not None
+        for link in self._links.recent_links:
+            if link.state.subtree and link.state.term == self._term and not link.is_dialed:
+                self.children.add(link.peer)
+                self.subtree_mask |= decode_mask(link.state.subtree) & self._roster.mask
+
+    def list_kept_links(self) -> list[Link]:
+        links = map(self._links.get_link, self._planned_peers + self._searched_peers)
+        return [*filter(None, (self.push.parent, self.pull.parent)), *links]
+
+    def probe_peers(self, absent_mask: int, now: float) -> None:
+        """Continue the search for a parent, and take a turn at probing the absent and the failed.
+
+        Those probes bring terms and the final version to workers that can dial nobody.
+        """
+        if self._searched_peers:
+            self._search_parents()
+        for peer in islice(self._probe_order, 1):
+            if absent_mask >> peer & 1 or not self._links.is_responsive(peer, now):
+                self._links.request_probe(self._links.get_link(peer))
+
+    def _search_parents(self) -> None:
+        self._searched_peers = list(islice(self._search_order, _SEARCH_WIDTH))
+        for link in self.list_kept_links():
+            self._links.request_probe(link)

@@ -1,0 +1,99 @@
+"""What workers send to each other.
+
+There is one kind of message. It states what its sender has, and attaches what the receiver lacks,
+so any message may be lost, duplicated or reordered.
+"""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from gradmesh.arrays import Buffer
+from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks, encode_payload
+from gradmesh.decoding import create_checked_decoder
+from gradmesh.protocol.exchange.totals import Push
+from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, EncodedVersion, VersionId
+from gradmesh.protocol.membership.certificates import Complaint, FinalCertificate, TermCertificate
+from gradmesh.protocol.membership.members import MAX_WORKER_COUNT, WorkerIndex
+from gradmesh.protocol.settings import Count, Unsigned
+from gradmesh.protocol.status import WaitReason
+
+# Two float64 snapshots, or an optimizer's state of up to eight float32 vectors, beside a push.
+_MAX_BYTES_PER_PARAMETER = 48
+_MAX_CONTROL_BYTES = 2**23
+
+Mask = Annotated[bytes, Meta(max_length=MAX_WORKER_COUNT // 8)]
+Path = tuple[WorkerIndex, ...] | None
+
+
+class LinkState(Struct, frozen=True, array_like=True):
+    """What a worker tells the other end of a link whenever it changes. That is rare in a term.
+
+    Attributes:
+        inherited: The newest version of an earlier term that the sender has held.
+        complainers: The workers whose complaints about `term` it has.
+        finished: The workers that it knows to have saved the final model.
+        subtree: The workers that push through it. Empty unless the receiver is its push parent.
+        push_path: Its ancestors in the push tree, or None if it cannot reach the leader.
+        is_kept: Whether it has dialed this link, and probes it in every tick.
+        is_pulling: Whether it asks for the receiver's versions.
+        is_handing_over: Whether it offers an optimizer's state, or, as the leader, awaits one.
+    """
+
+    term: Count
+    inherited: VersionId = INITIAL_VERSION_ID
+    complainers: Mask = b""
+    has_final: bool = False
+    finished: Mask = b""
+    subtree: Mask = b""
+    push_path: Path = None
+    pull_path: Path = None
+    wait_reason: WaitReason | None = None
+    is_kept: bool = False
+    is_pulling: bool = False
+    is_handing_over: bool = False
+
+
+class Message(Struct, array_like=True, omit_defaults=True):
+    """One message on one link.
+
+    Attributes:
+        nonce: Identifies the sender's process, within which `sequence` rises.
+        acknowledged: The highest `sequence` that has arrived without overtaking another.
+        version_id: The newest version that the sender has received.
+        push_receipt: The `sequence` of the receiver's push that the sender holds.
+        is_probe: Asks for a message with `is_answer`.
+        is_overtaking: Set by the driver if an earlier, large message is still being sent.
+    """
+
+    nonce: Unsigned
+    sequence: Count
+    acknowledged: Count
+    state: LinkState
+    version_id: VersionId
+    push_receipt: Count = 0
+    is_probe: bool = False
+    is_answer: bool = False
+    is_overtaking: bool = False
+    push: Push | None = None
+    version: EncodedVersion | None = None
+    certificate: TermCertificate | None = None
+    complaints: tuple[Complaint, ...] = ()
+    amendments: tuple[bytes, ...] = ()
+    final: FinalCertificate | None = None
+    optimizer_state: Buffer | None = None
+
+
+decode_message = create_checked_decoder(msgspec.msgpack.Decoder(Message))
+
+
+def encode_message(message: Message) -> bytes | Chunks:
+    push, version = message.push, message.version
+    byte_count = len((push and push.share) or b"") + len(message.optimizer_state or b"")
+    byte_count += version.vector_bytes if version else 0
+    return encode_payload(message, is_large=byte_count >= MIN_CHUNK_BYTES)
+
+
+def compute_max_message_bytes(parameter_count: int) -> int:
+    return _MAX_BYTES_PER_PARAMETER * parameter_count + _MAX_CONTROL_BYTES

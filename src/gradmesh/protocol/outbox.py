@@ -1,0 +1,169 @@
+"""Composes the messages of a worker from the difference between what it and each peer have."""
+
+import math
+from collections.abc import Callable, Iterator
+
+from msgspec.structs import replace
+
+from gradmesh.protocol.actions import Send
+from gradmesh.protocol.exchange.relay import Relay
+from gradmesh.protocol.exchange.totals import Push
+from gradmesh.protocol.exchange.versions import VersionId, encode_version
+from gradmesh.protocol.membership.completion import Completion
+from gradmesh.protocol.membership.handover import Handover
+from gradmesh.protocol.membership.links import UNKNOWN_STATE, Link, LinkTable
+from gradmesh.protocol.membership.roster import TERMS_PER_VERSION, decode_mask
+from gradmesh.protocol.membership.terms import Election
+from gradmesh.protocol.messages import LinkState, Message
+
+# A slow link carries at most this many unacknowledged vectors, and skips those in between.
+_WINDOW_SIZE = 4
+
+
+class Outbox:
+    """A peer acknowledges only with its own messages, and when it is probed.
+
+    The next round replaces a lost push or version, so a link is probed only if no round follows.
+
+    Attributes:
+        deadline: No later than the next such probe.
+    """
+
+    def __init__(
+        self,
+        links: LinkTable,
+        election: Election,
+        relay: Relay,
+        handover: Handover,
+        completion: Completion,
+        nonce: int,
+    ) -> None:
+        self._links = links
+        self._election = election
+        self._relay = relay
+        self._handover = handover
+        self._completion = completion
+        self._nonce = nonce
+        self._push: Push | None = None
+        self.deadline = math.inf
+
+    def set_push(self, push: Push) -> None:
+        self._push = replace(push, sequence=self._push.sequence + 1 if self._push else 1)
+        self._links.due_links[self._links.get_link(push.entries[0].parent)] = None
+
+    def note_version(self) -> None:
+        links = self._links
+        links.due_links.update((link, None) for link in links.open_links if link.state.is_pulling)
+
+    def poll(
+        self, create_state: Callable[[Link], LinkState], retry_seconds: float, now: float
+    ) -> Iterator[Send]:
+        links = self._links
+        if now >= self.deadline:
+            self._probe_unacknowledged_links(now)
+        due_links, links.due_links = links.due_links, {}
+        for link in due_links:
+            link.own_state = link.own_state or create_state(link)
+            if message := self._create_message(link, link.own_state, now):
+                if link.awaited_sequence == message.sequence:
+                    link.retry_seconds, link.retry_at = retry_seconds, now + retry_seconds
+                    self.deadline = min(self.deadline, link.retry_at)
+                yield Send(link.peer, link.is_dialed, message)
+
+    def _probe_unacknowledged_links(self, now: float) -> None:
+        self.deadline = math.inf
+        for link in self._links.open_links:
+            if link.awaited_sequence > link.acknowledged:
+                if now >= link.retry_at:
+                    self._links.request_probe(link)
+                    link.retry_seconds *= 2
+                    link.retry_at = now + link.retry_seconds
+                self.deadline = min(self.deadline, link.retry_at)
+
+    def _create_message(self, link: Link, state: LinkState, now: float) -> Message | None:
+        message = Message(
+            self._nonce,
+            link.sequence + 1,
+            link.ordered_sequence,
+            state,
+            self._relay.received_id,
+            link.held_push_sequence,
+            link.needs_probe,
+            link.needs_answer,
+        )
+        has_news = state != link.sent_state
+        if link.state is UNKNOWN_STATE:
+            message.is_probe |= state.is_kept and link.asked_at == math.inf
+            has_news &= message.is_probe
+        else:
+            has_news |= self._attach_vectors(link, message)
+            has_news |= self._attach_evidence(link, message)
+        if not (has_news or message.is_probe or message.is_answer):
+            return None
+        link.sequence, link.sent_state = message.sequence, state
+        link.needs_probe = link.needs_answer = False
+        if has_news:
+            link.awaited_sequence = message.sequence
+        if message.is_probe:
+            link.asked_at = min(link.asked_at, now)
+        return message
+
+    def _attach_vectors(self, link: Link, message: Message) -> bool:
+        if len(link.vector_sequences) >= _WINDOW_SIZE:
+            return False
+        if message.state.subtree and (push := self._push) and push.sequence != link.push_receipt:
+            entry = push.entries[0]
+            is_current = (entry.term, entry.parent) == (self._election.term, link.peer)
+            if is_current and link.start_transfer("push", push.sequence):
+                message.push = push
+        if link.state.is_pulling:
+            sent_id = link.find_transfer("version")
+            peer_id = sent_id if isinstance(sent_id, VersionId) else link.version_id
+            version = self._relay.version
+            if self._lacks_version(link, peer_id) and link.start_transfer("version", version.id):
+                message.version = encode_version(version, peer_id)
+        is_handover = link.is_dialed and link.state.is_handing_over & message.state.is_handing_over
+        if is_handover and link.start_transfer("optimizer", self._election.term):
+            message.optimizer_state = self._handover.state
+        if not (message.push or message.version or message.optimizer_state is not None):
+            return False
+        link.vector_sequences.append(message.sequence)
+        message.is_probe |= len(link.vector_sequences) >= _WINDOW_SIZE - 1
+        return True
+
+    def _lacks_version(self, link: Link, peer_id: VersionId) -> bool:
+        own_id = self._relay.version.id
+        if self._completion.is_finished:
+            return own_id != peer_id and not decode_mask(link.state.finished) >> link.peer & 1
+        # Against the direction of the trees, only an inherited version travels.
+        may_send = not link.is_dialed or own_id.term < self._election.term
+        return may_send and own_id > max(peer_id, link.version_id) and not link.state.has_final
+
+    def _attach_evidence(self, link: Link, message: Message) -> bool:
+        election, peer_state, final = self._election, link.state, self._completion.final
+        if final and not peer_state.has_final and link.start_transfer("final", True):
+            message.final = final
+        if peer_state.term < election.term:
+            self._attach_term(link, message)
+        elif peer_state.term == election.term and election.complaint_mask:
+            known_mask, sent = decode_mask(peer_state.complainers), link.find_transfer("complaints")
+            if isinstance(sent, tuple) and sent[0] == election.term:
+                known_mask |= sent[1]
+            if election.complaint_mask & ~known_mask:
+                link.start_transfer("complaints", (election.term, election.complaint_mask))
+                complaints = election.complaints.values()
+                message.complaints = tuple(c for c in complaints if not known_mask >> c.index & 1)
+        return any((message.final, message.amendments, message.certificate, message.complaints))
+
+    def _attach_term(self, link: Link, message: Message) -> None:
+        election, certificate = self._election, self._election.certificate
+        amendments = election.roster.membership.signed_amendments
+        if missing := amendments[link.state.term // TERMS_PER_VERSION :]:
+            is_due = link.start_transfer("amendments", len(amendments))
+            message.amendments = tuple(missing) if is_due else ()
+        # A handover normally arrives with its version. Sent ahead of that, it would make the peer
+        # begin the term at an outdated version.
+        is_needed = message.push or message.version or message.is_probe or message.is_answer
+        is_due = link.state.term < certificate.term and bool(is_needed or certificate.complaints)
+        if is_due and link.start_transfer("certificate", certificate.term):
+            message.certificate = certificate

@@ -1,0 +1,198 @@
+"""A worker's durable state, and the records of its commit log.
+
+A checkpoint record has the whole state, and any other record the fields that have changed.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field, replace
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.chunks import MIN_CHUNK_BYTES, encode_payload
+from gradmesh.protocol.actions import Persist
+from gradmesh.protocol.exchange.totals import EncodedTotal, RootInput
+from gradmesh.protocol.exchange.versions import (
+    EncodedVersion,
+    Version,
+    create_initial_version,
+    decode_version,
+    encode_version,
+)
+from gradmesh.protocol.membership.certificates import FinalCertificate, TermCertificate
+
+# A checkpoint replaces the records once they have this many times the size of the model.
+_MODELS_PER_SEGMENT = 8
+_MIN_SEGMENT_BYTES = 15_000
+_RECORD_OVERHEAD_BYTES = 16
+
+
+class Owner(Struct, frozen=True):
+    """Whose log it is, and the shape of its model."""
+
+    job_id: str
+    index: int
+    parameter_count: int
+    dtype: str
+
+
+class Record(Struct, frozen=True, omit_defaults=True):
+    """A checkpoint has `owner` and `format_version`. Format 1 is that of the gossip engine.
+
+    An integer in `totals` is the index of a total in the previous state.
+    """
+
+    term: int
+    round: int
+    format_version: Literal[2] | None = None
+    owner: Owner | None = None
+    amendments: tuple[bytes, ...] | None = None
+    certificate: TermCertificate | None = None
+    totals: tuple[EncodedTotal | int, ...] | None = None
+    version: EncodedVersion | None = None
+    root_input: RootInput | None = None
+    final: FinalCertificate | None = None
+    finished: bytes | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class DurableState:
+    """What a worker keeps across a restart.
+
+    Attributes:
+        version: The latest that it had to sync: one that it signed or acknowledged as a proposal,
+            or the one at a checkpoint or at the start of a term.
+        term: The highest term in which it may have pushed.
+        round: The highest round that it has seen. It publishes none above it.
+        totals: The latest total that a version has applied, for the offline audit, and any later.
+        root_input: That of the latest step that it took as a leader.
+        final: Set only together with the final version.
+        finished: The workers that it knew to have the final model when it exited.
+    """
+
+    owner: Owner
+    version: Version
+    term: int = 0
+    round: int = 0
+    amendments: tuple[bytes, ...] = ()
+    certificate: TermCertificate = field(default_factory=TermCertificate)
+    totals: tuple[EncodedTotal, ...] = ()
+    root_input: RootInput | None = None
+    final: FinalCertificate | None = None
+    finished: bytes = b""
+
+    @property
+    def loss(self) -> float:
+        """That of the latest total, or 0."""
+        return self.totals[-1].total.loss if self.totals else 0.0
+
+
+_REPLACED_FIELDS = ("amendments", "certificate", "root_input", "final", "finished")
+
+decode_record = msgspec.msgpack.Decoder(Record).decode
+
+
+def create_state(job_id: str, index: int, model: FloatVector) -> DurableState:
+    owner = Owner(job_id, index, len(model), model.dtype.str)
+    return DurableState(owner, create_initial_version(model))
+
+
+def recover_state(records: Iterable[Buffer]) -> DurableState:
+    """Replay a checkpoint and the records after it. The model of version 0 is not stored."""
+    state = None
+    for record in map(decode_record, records):
+        if owner := record.owner:
+            model = np.zeros(owner.parameter_count, owner.dtype)
+            state = DurableState(owner, create_initial_version(model))
+        assert state is not None
+        values = ((name, getattr(record, name)) for name in _REPLACED_FIELDS)
+        changes = {name: value for name, value in values if value is not None}
+        if record.version:
+            changes["version"] = decode_version(record.version, state.version)
+        if record.totals:
+            old = state.totals
+            changes["totals"] = tuple(old[t] if isinstance(t, int) else t for t in record.totals)
+        state = replace(state, term=record.term, round=record.round, **changes)
+    assert state is not None
+    return state
+
+
+class Committer:
+    """Collects changes while a commit is in flight, and writes them with one sync.
+
+    Attributes:
+        durable: The state that is on the disk.
+        pending: That state, with all changes that have been requested since.
+    """
+
+    def __init__(self, state: DurableState) -> None:
+        self.durable = self.pending = self._written = state
+        self._callbacks: list[Callable[[float], None]] = []
+        self._written_callbacks: list[Callable[[float], None]] = []
+        model_bytes = state.version.state.model.nbytes
+        self._is_large = model_bytes >= MIN_CHUNK_BYTES
+        # The first commit of a process is a checkpoint.
+        self._free_bytes = 0
+
+    @property
+    def is_idle(self) -> bool:
+        return self.pending is self.durable
+
+    def write(self, callback: Callable[[float], None] | None = None, **changes: Any) -> None:
+        """Change fields of the state. `callback` gets the time at which they are durable."""
+        self.pending = replace(self.pending, **changes)
+        if callback:
+            self._callbacks.append(callback)
+
+    def write_total(self, total: EncodedTotal, step_index: int) -> None:
+        """`step_index` is the data position in the current version."""
+        totals = self.pending.totals
+        if not totals or totals[-1] is not total:
+            applied = [old for old in totals if old.total.next_step_index <= step_index]
+            self.write(totals=(*applied[-1:], total))
+
+    def write_version(self, version: Version) -> None:
+        if version.id > self.pending.version.id and not self.pending.final:
+            self.write(version=version)
+
+    def poll(self, current_version: Version) -> Persist | None:
+        if self.is_idle or self._written is not self.durable:
+            return None
+        payload = encode_payload(self._create_record(self.durable), is_large=self._is_large)
+        is_checkpoint = len(payload) + _RECORD_OVERHEAD_BYTES > self._free_bytes
+        if is_checkpoint:
+            self.write_version(current_version)
+            payload = encode_payload(self._create_record(None), is_large=self._is_large)
+            state = self.pending.version.state
+            version_bytes = state.model.nbytes + state.tally.nbytes
+            self._free_bytes = max(_MIN_SEGMENT_BYTES, _MODELS_PER_SEGMENT * version_bytes)
+        self._free_bytes -= len(payload) + _RECORD_OVERHEAD_BYTES
+        self._written, self._written_callbacks, self._callbacks = self.pending, self._callbacks, []
+        return Persist(payload, is_checkpoint, self.pending.round)
+
+    def handle_commit(self, now: float) -> None:
+        self.durable, callbacks, self._written_callbacks = (
+            self._written,
+            self._written_callbacks,
+            [],
+        )
+        for callback in callbacks:
+            callback(now)
+
+    def _create_record(self, base: DurableState | None) -> Record:
+        """Return the difference from `base` to the pending state, or a checkpoint."""
+        state = self.pending
+        fields = {name: getattr(state, name) for name in _REPLACED_FIELDS}
+        totals: tuple[EncodedTotal | int, ...] = state.totals
+        if base:
+            fields = {name: new for name, new in fields.items() if new is not getattr(base, name)}
+            indexes = {id(total): index for index, total in enumerate(base.totals)}
+            totals = tuple(indexes.get(id(total), total) for total in totals)
+        else:
+            fields |= {"format_version": 2, "owner": state.owner}
+        if state.version.id.number and not (base and base.version is state.version):
+            fields["version"] = encode_version(state.version, base.version.id if base else None)
+        return Record(state.term, state.round, totals=totals, **fields)

@@ -1,0 +1,97 @@
+"""A worker's status. What it says of the other members comes from its latest version."""
+
+import math
+
+from gradmesh.protocol.core import TreeCore
+from gradmesh.protocol.exchange.tally import (
+    compute_applied_weights,
+    find_missing_workers,
+    resize_tally,
+)
+from gradmesh.protocol.exchange.versions import Header
+from gradmesh.protocol.membership.roster import format_term, list_term_members
+from gradmesh.protocol.status import (
+    AuditVerdict,
+    MemberStatus,
+    TermStatus,
+    WorkerStateName,
+    WorkerStatus,
+)
+
+
+def create_status(core: TreeCore) -> WorkerStatus:
+    version, control, election = core.relay.version, core.control, core.control.election
+    members, final = _list_members(core), control.completion.final
+    header = final.header if final and core.is_finished else version.header
+    final_members = list_term_members(core.membership, header.term)
+    missing = find_missing_workers(version.state.tally, final_members) if core.is_finished else ()
+    absent = tuple(member.index for member in members if member.state == "unreachable")
+    parents = filter(None, (control.router.push.parent, control.router.pull.parent))
+    return WorkerStatus(
+        index=core.index,
+        state=_get_own_state(core),
+        round=core.reported_round,
+        step_index=version.get_step_index(core.index),
+        loss=_get_finite_loss(core.committer.durable.loss),
+        neighbors=tuple(sorted({link.peer for link in parents})),
+        membership_version=core.membership.version,
+        generations=(),
+        audit=create_verdict(header, missing if core.is_finished else absent),
+        missing_workers=missing,
+        members=members,
+        clock=header.progress.position,
+        findings=core.admission.findings,
+        term=TermStatus(format_term(election.term), election.leader, control.wait_reason),
+    )
+
+
+def create_verdict(header: Header, missing_workers: tuple[int, ...]) -> AuditVerdict:
+    """Leaders check the tracker sum of every round, and a failure stays in all later headers."""
+    if header.progress.failed_number:
+        return AuditVerdict("failed", header.progress.failed_number, 0, None, missing_workers)
+    if not header.number:
+        return AuditVerdict(missing_workers=missing_workers)
+    return AuditVerdict(
+        "incomplete" if missing_workers else "passed", header.number, 0, 0.0, missing_workers
+    )
+
+
+def _get_own_state(core: TreeCore) -> WorkerStateName:
+    if core.is_finished:
+        return "finished"
+    return "recovering" if core.reported_round is None else "training"
+
+
+def _get_finite_loss(loss: float) -> float:
+    return loss if math.isfinite(loss) else 0.0
+
+
+def _list_members(core: TreeCore) -> tuple[MemberStatus, ...]:
+    members, control = core.membership.members, core.control
+    tally = resize_tally(core.relay.version.state.tally, core.membership.index_count)
+    weights = compute_applied_weights(tally, members)
+    rows = tally[["presence", "round", "loss", "total_count"]].tolist()
+    # Without a quorum, the latest version says nothing about who is reachable now.
+    reachable_mask = control.find_reachable_workers() if control.wait_reason else None
+    statuses = []
+    for index, member in sorted(members.items()):
+        presence, round_number, loss, total_count = rows[index]
+        is_present = presence if reachable_mask is None else reachable_mask >> index & 1
+        state: WorkerStateName = "training" if is_present else "unreachable"
+        if index == core.index:
+            state, round_number = _get_own_state(core), core.reported_round or 0
+        elif control.completion.finished_mask >> index & 1:
+            state, round_number = "finished", core.settings.rounds
+        statuses.append(
+            MemberStatus(
+                index=index,
+                site=member.site,
+                round=round_number,
+                state=state,
+                generation=0,
+                loss=_get_finite_loss(loss),
+                commit_index=total_count,
+                applied_weight=weights.get(index),
+            )
+        )
+    return tuple(statuses)

@@ -1,0 +1,1 @@
+"""A whole cluster in one process, on simulated time, network and disks."""

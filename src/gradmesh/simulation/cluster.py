@@ -1,0 +1,188 @@
+"""A whole cluster in one process, on simulated time. A seed reproduces a run exactly."""
+
+import random
+import statistics
+from collections.abc import Callable
+from functools import partial
+from typing import Any, Generic, TypeVar
+
+from gradmesh.errors import GradmeshError
+from gradmesh.simulation.machine import ScenarioType, SimulatedMachine
+from gradmesh.testing.event_queue import EventQueue
+from gradmesh.testing.fault_schedule import FaultSchedule
+from gradmesh.testing.faults import DiskCorruption, DiskFault, DiskRollback, Kill, PowerLoss
+from gradmesh.testing.simulated_disk import SimulatedDisk
+
+# If faults hold the clock still for this many liveness timeouts, the next fault boundary is due.
+_STALL_TIMEOUTS = 4
+_GIVE_UP_TIMEOUTS = 200
+
+Worker = TypeVar("Worker", bound=SimulatedMachine[Any, Any])
+
+
+class SimulationError(GradmeshError):
+    """A worker broke a dial rule, or the job stopped making progress."""
+
+
+class SimulatedCluster(Generic[Worker, ScenarioType]):
+    """The network, the faults and the operator of a scenario.
+
+    Attributes:
+        progress: The fraction of the rounds that the typical worker has passed.
+        sent_bytes: The size of all messages, as sent.
+    """
+
+    worker_type: type[Worker]
+
+    def __init__(self, scenario: ScenarioType) -> None:
+        self.scenario = scenario
+        self.queue = EventQueue()
+        self.schedule = FaultSchedule(scenario.faults, scenario.members)
+        self.membership = scenario.create_membership()
+        self.workers: dict[int, Worker] = {}
+        self.progress = -1.0
+        self.sent_bytes = 0
+        self._rng = random.Random(scenario.seed)
+        self._sites = {member.index: member.site for member in scenario.members}
+        self._dial_rules = scenario.create_membership()
+        self._arrival_times: dict[tuple[int, int, bool], float] = {}
+        self._connections: dict[tuple[int, int], object] = {}
+        self._backups: dict[tuple[DiskRollback, int], SimulatedDisk] = {}
+        self._advanced_at = 0.0
+        for member in scenario.members:
+            self._add_worker(member.index)
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether every member that a fault does not hold back for good has finished."""
+        if self.schedule.next_boundary is not None:
+            return False
+        members = self.membership.members
+        workers = [self.workers[index] for index in members if not self.schedule.is_attacker(index)]
+        finished = [w for w in workers if w.has_final_model()]
+        return bool(finished) and all(
+            worker in finished or not self._can_reach_result(worker, finished) for worker in workers
+        )
+
+    def run_until_finished(self, after_step: Callable[[], None] = lambda: None) -> None:
+        """Run until `is_finished`. `after_step` is called about once a round."""
+        while not self.is_finished:
+            self.step()
+            after_step()
+
+    def step(self) -> None:
+        self.queue.run_for(self.scenario.timing.round_seconds)
+        self._update_progress()
+        for boundary in self.schedule.advance(self.progress):
+            self._apply_faults(boundary)
+        self._issue_amendments()
+
+    def transmit(self, sender: int, receiver: int, is_request: bool, payload: bytes) -> None:
+        link = dialer, target = (sender, receiver) if is_request else (receiver, sender)
+        if not self._dial_rules.can_dial(dialer, target):
+            raise SimulationError(f"worker {dialer} used a link to {target}, which it may not dial")
+        self.sent_bytes += len(payload)
+        latency = self._get_latency(sender, receiver)
+        latency *= 1 + self.scenario.timing.jitter * self._rng.uniform(-1, 1)
+        if self.schedule.sample_cut(self._rng):
+            return
+        # A connection delivers in order, unless a fault delays a message.
+        direction, now = (sender, receiver, is_request), self.queue.now
+        arrival_time = max(now + latency, self._arrival_times.get(direction, 0) + 1e-9)
+        self._arrival_times[direction], self._connections[link] = arrival_time, None
+        for delay in self.schedule.sample_delays(sender, receiver, self._rng):
+            deliver = partial(self._deliver_message, sender, receiver, is_request, payload)
+            self.queue.schedule(arrival_time - now + delay, deliver)
+
+    def close_connections(self, index: int, *, is_silent: bool) -> None:
+        """The kernel tells the peers of a process that has ended, unless it has lost power."""
+        for dialer, target in [link for link in self._connections if index in link]:
+            del self._connections[dialer, target]
+            peer = target if dialer == index else dialer
+            if not is_silent and not self.schedule.is_blocked(index, peer):
+                last_arrival = self._arrival_times.get((index, peer, dialer == index), 0)
+                delay = max(self._get_latency(index, peer), last_arrival + 1e-9 - self.queue.now)
+                close = self.workers[peer].close_connection
+                self.queue.schedule(delay, partial(close, index, is_dialed=dialer == peer))
+
+    def _get_latency(self, sender: int, receiver: int) -> float:
+        timing, is_local = self.scenario.timing, self._sites[sender] == self._sites[receiver]
+        return timing.local_latency_seconds if is_local else timing.remote_latency_seconds
+
+    def _can_reach_result(self, worker: Worker, finished: list[Worker]) -> bool:
+        index, is_blocked = worker.index, self.schedule.is_blocked
+        if worker.is_paused or worker.disk.is_full or self.schedule.is_held_down(index):
+            return False
+        return any(
+            not is_blocked(index, w.index) and not is_blocked(w.index, index) for w in finished
+        )
+
+    def _add_worker(self, index: int) -> None:
+        self.workers[index] = self.worker_type(
+            index, self.scenario, self.membership.version, self.queue, self.schedule, self
+        )
+        self.workers[index].schedule_start()
+
+    def _update_progress(self) -> None:
+        positions = [p for w in self.workers.values() if (p := w.get_position()) is not None]
+        progress = (
+            statistics.median_low(positions or [-1]) / self.scenario.settings.published_rounds
+        )
+        timeout = self.scenario.settings.network.liveness_timeout_seconds
+        timeout *= 1 + len(self.workers) // 128
+        stalled_timeouts = (self.queue.now - self._advanced_at) / timeout
+        boundary = self.schedule.next_boundary
+        if boundary is not None and self.progress >= 0 and stalled_timeouts > _STALL_TIMEOUTS:
+            progress = max(progress, boundary)
+        if progress > self.progress and progress >= 0:
+            self.progress, self._advanced_at = progress, self.queue.now
+        elif stalled_timeouts > _GIVE_UP_TIMEOUTS:
+            reached = {index: worker.get_position() for index, worker in self.workers.items()}
+            raise SimulationError(f"the job made no progress after {self.progress:.0%}: {reached}")
+
+    def _apply_faults(self, boundary: float) -> None:
+        for rollback, index in self.schedule.iterate_targets(DiskRollback):
+            if min(rollback.backup, rollback.start) == boundary:
+                self._backups[rollback, index] = self.workers[index].disk.copy()
+        for kill, index in self.schedule.iterate_targets(Kill):
+            if kill.start == boundary:
+                self.workers[index].kill(is_power_loss=isinstance(kill, PowerLoss))
+        for fault, index in self.schedule.iterate_targets(DiskFault):
+            if fault.start == boundary:
+                self._damage_disk(fault, self.workers[index])
+        for worker in self.workers.values():
+            worker.update_faults()
+
+    def _damage_disk(self, fault: DiskFault, worker: Worker) -> None:
+        worker.kill(is_power_loss=True)
+        if isinstance(fault, DiskRollback):
+            worker.disk = self._backups.pop((fault, worker.index))
+        elif isinstance(fault, DiskCorruption):
+            worker.disk.corrupt()
+        else:
+            worker.disk.erase()
+
+    def _issue_amendments(self) -> None:
+        """Act as the operator, who hands every amendment to one running member until it has it."""
+        amendments = self.scenario.amendments
+        version = self.membership.version
+        if version < len(amendments) and amendments[version][0] <= self.progress:
+            self.membership = self.scenario.create_membership(version + 1)
+            amendment = amendments[version][1]
+            if amendment.action == "add":
+                member = amendment.member
+                self._dial_rules.members[member.index] = member
+                self._sites[member.index] = member.site
+                self._add_worker(member.index)
+        if signed := self.membership.signed_amendments:
+            self.workers[min(self.membership.members)].apply_amendments(signed)
+
+    def _deliver_message(
+        self, sender: int, receiver: int, is_request: bool, payload: bytes
+    ) -> None:
+        worker = self.workers[receiver]
+        if worker.core:
+            worker.receive(sender, is_request, payload)
+        elif is_request and not self.schedule.find_active(PowerLoss, receiver):
+            # The machine refuses the connection. Without power, it would not answer at all.
+            self.workers[sender].fail_link(receiver)

@@ -1,0 +1,85 @@
+"""The inputs of a simulation."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass, field
+
+import msgspec
+
+from gradmesh.arrays import FloatVector
+from gradmesh.protocol import (
+    Amendment,
+    GradientSource,
+    Member,
+    Membership,
+    ProtocolSettings,
+    RootOptimizer,
+    Site,
+    TreeCore,
+)
+from gradmesh.runtime.observer import Observer
+from gradmesh.testing.faults import FaultPlan
+
+# The simulator does not sign amendments.
+decode_amendment = msgspec.msgpack.Decoder(Amendment).decode
+
+
+@dataclass(frozen=True, slots=True)
+class Timing:
+    """Mean durations in simulated seconds. Each sample is within `jitter` of its mean.
+
+    A round takes `round_seconds`, and `step_seconds` for each of its local steps. A sum, an
+    optimizer's step and the decoding of a version each take `vector_seconds`.
+    """
+
+    round_seconds: float = 0.01
+    sync_seconds: float = 0.001
+    local_latency_seconds: float = 0.0005
+    remote_latency_seconds: float = 0.01
+    restart_seconds: float = 0.1
+    jitter: float = 0.3
+    step_seconds: float = 0.0
+    vector_seconds: float = 0.0001
+
+
+@dataclass(frozen=True, slots=True)
+class BaseScenario:
+    """A job, its faults and its environment. `seed` determines every random choice.
+
+    Attributes:
+        create_observer: Called with the worker index at every start.
+        amendments: Membership changes, each with the fraction of the run at which it is issued.
+    """
+
+    settings: ProtocolSettings
+    sites: Sequence[Site]
+    members: Sequence[Member]
+    initial_model: FloatVector
+    _: KW_ONLY
+    faults: FaultPlan = field(default_factory=FaultPlan)
+    seed: int = 0
+    timing: Timing = field(default_factory=Timing)
+    create_observer: Callable[[int], Observer] = lambda _: Observer()
+    amendments: Sequence[tuple[float, Amendment]] = ()
+
+    def create_membership(self, amendment_count: int = 0) -> Membership:
+        """Return the membership after some amendments."""
+        membership = Membership(self.sites, self.members, decode_amendment)
+        membership.apply_amendments(
+            msgspec.msgpack.encode(amendment) for _, amendment in self.amendments[:amendment_count]
+        )
+        return membership
+
+
+@dataclass(frozen=True, slots=True)
+class TreeScenario(BaseScenario):
+    """A job of the tree engine.
+
+    Attributes:
+        create_learner: Called with the worker index at every start.
+        core_type: Replaced by tests that plant bugs.
+        core_types: The workers that run another core than `core_type`, by index.
+    """
+
+    create_learner: Callable[[int], tuple[GradientSource, RootOptimizer]]
+    core_type: Callable[..., TreeCore] = TreeCore
+    core_types: Mapping[int, Callable[..., TreeCore]] = field(default_factory=dict)

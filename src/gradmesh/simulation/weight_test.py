@@ -1,0 +1,57 @@
+"""The weight test: worker `i` has the loss `|x - e_i|**2 / 2`, so the model shows the weights."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from gradmesh.arrays import FloatVector
+from gradmesh.optimizers import create_root_optimizer
+from gradmesh.protocol import (
+    Gradient,
+    GradientSource,
+    GradientTask,
+    Member,
+    ProtocolSettings,
+    RootOptimizer,
+    Site,
+)
+from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.training.config import TrainingConfig
+from gradmesh.training.defaults import resolve_tree_defaults
+from gradmesh.training.layout import ParameterLayout, TensorSpec
+
+
+@dataclass(frozen=True, slots=True)
+class QuadraticSource:
+    """`center` is None for a worker without rows."""
+
+    center: FloatVector | None
+
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        values = None if self.center is None else task.model - self.center
+        loss = 0.0 if values is None else float(values @ values) / 2
+        return Gradient(values, loss, task.step_index + task.step_count)
+
+
+def create_tree_weight_test(
+    settings: ProtocolSettings,
+    topology: tuple[list[Site], list[Member]],
+    training: TrainingConfig | None = None,
+    empty_workers: Collection[int] = (),
+    added_worker_count: int = 0,
+    **options: Any,
+) -> TreeScenario:
+    """Without `training`, the job has the default optimizer and schedule."""
+    sites, members = topology
+    centers = np.eye(len(members) + added_worker_count, dtype=np.float32)
+    layout = ParameterLayout([TensorSpec("weights", (len(centers),))])
+    config = training or resolve_tree_defaults(TrainingConfig(rounds=settings.rounds), ["rounds"])
+
+    def create_learner(index: int) -> tuple[GradientSource, RootOptimizer]:
+        source = QuadraticSource(None if index in empty_workers else centers[index])
+        return source, create_root_optimizer(layout, config)
+
+    model = np.zeros(len(centers), np.float32)
+    return TreeScenario(settings, sites, members, model, create_learner, **options)

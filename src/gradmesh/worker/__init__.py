@@ -1,0 +1,1 @@
+"""One worker as a process, with real sockets, files and time."""

@@ -1,0 +1,193 @@
+"""Drives a `TreeCore` with real sockets, files and time."""
+
+import logging
+import time
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, get_args
+
+from gradmesh.arrays import Buffer
+from gradmesh.packing import pack_payload, unpack_payload
+from gradmesh.protocol import (
+    Compute,
+    Persist,
+    QueueName,
+    Send,
+    TreeCore,
+    WorkerStatus,
+    create_status,
+    decode_message,
+    encode_message,
+)
+from gradmesh.runtime.persistence import persist_record, report_disk_errors
+from gradmesh.runtime.query_handler import answer_query
+from gradmesh.transport.certificates import Identity
+from gradmesh.worker.endpoint_driver import EndpointDriver, ProcessResources
+from gradmesh.worker.publication import TrainedModel, WorkerProgress, describe_version
+
+# journal/worker-process.md has the measurements behind this limit.
+_MAX_INLINE_SECONDS = 0.005
+
+
+@dataclass(frozen=True, kw_only=True)
+class TreeComponents(ProcessResources):
+    core: TreeCore
+    save_result: Callable[[TrainedModel], None]
+
+
+class TreeDriver(EndpointDriver[TreeComponents]):
+    """`result` is the final model, once it has been saved."""
+
+    def __init__(self, components: TreeComponents) -> None:
+        super().__init__(components)
+        self._core = components.core
+        self._commits = self._create_executor("commits", _MAX_INLINE_SECONDS)
+        self._queue_executors = {
+            # Any gradient may stall in the user's code or on the shard's disk, so none is inline.
+            "gradients": self._create_executor("gradients", -1.0),
+            "vectors": self._create_executor("vectors", _MAX_INLINE_SECONDS),
+            "optimizer": self._create_executor("optimizer", _MAX_INLINE_SECONDS),
+        }
+        self._queues: dict[QueueName, deque[Compute[Any]]] = {
+            name: deque() for name in get_args(QueueName)
+        }
+        self._is_poll_scheduled = False
+        self.result: TrainedModel | None = None
+
+    def request_stop(self) -> None:
+        self._core.request_stop()
+        self._advance_core()
+
+    def get_status(self) -> WorkerStatus:
+        status = create_status(self._core)
+        self.components.observer.observe_status(status.round)
+        return status
+
+    def apply_amendments(self, signed_amendments: tuple[bytes, ...]) -> None:
+        self._core.handle_amendments(signed_amendments, self._read_time())
+        self._advance_core()
+
+    def handle_request(self, peer: int, payload: Buffer) -> None:
+        self._receive_message(peer, payload, is_dialed=False)
+
+    def handle_reply(self, peer: int, payload: Buffer) -> None:
+        self._receive_message(peer, payload, is_dialed=True)
+
+    def handle_link_failure(self, peer: int, reason: str) -> None:
+        if not self._core.is_finished:
+            self.components.event_log.write_peer_warning("link_failure", peer, reason)
+        self._core.handle_link_failure(peer, is_dialed=True)
+        self._advance_core()
+
+    def handle_disconnection(self, peer: int) -> None:
+        self._core.handle_link_failure(peer, is_dialed=False)
+        self._advance_core()
+
+    def handle_control(self, identity: Identity, payload: bytes) -> bytes:
+        if self._outcome.done():
+            return b""
+        return answer_query(self, identity, payload, len(self._core.committer.durable.amendments))
+
+    def run_computation(self, action: Compute[Any]) -> Any:
+        """Called on the thread of `action.queue`, or on the loop."""
+        return action.run()
+
+    def _receive_message(self, peer: int, payload: Buffer, *, is_dialed: bool) -> None:
+        try:
+            payload = unpack_payload(payload, self.components.max_message_bytes)
+            self.components.observer.observe_receive(peer, payload)
+            self._core.handle_message(peer, is_dialed, decode_message(payload), self._read_time())
+        except ValueError as error:
+            self._report_invalid_message(peer, error)
+        self._advance_core()
+
+    def _advance_core(self) -> None:
+        """One poll follows all events of an iteration of the loop."""
+        if not self._is_poll_scheduled:
+            self._is_poll_scheduled = True
+            self._loop.call_soon(self._poll_core)
+
+    def _poll_core(self) -> None:
+        self._is_poll_scheduled = False
+        if self._outcome.done():
+            return
+        core, now = self._core, self._read_time()
+        for action in core.poll(now):
+            if isinstance(action, Send):
+                self._send_message(action)
+            elif isinstance(action, Compute):
+                self._enqueue_computation(action)
+            elif isinstance(action, Persist):
+                self._commits.submit(partial(self._write_record, action), self._finish_commit)
+            else:
+                level = logging.WARNING if action.is_warning else logging.INFO
+                self.components.event_log.write_event(action.event, action.message, level)
+        self._disconnect_revoked_peers()
+        if core.is_done:
+            # The file must exist before queries fail, or a report would find neither.
+            self.components.history_recorder.write_history()
+            self._outcome.set_result(None)
+        else:
+            self._set_timer(core.deadline, now)
+
+    def _send_message(self, action: Send) -> None:
+        peer, message = action.peer, action.message
+        payload = encode_message(message)
+        if isinstance(payload, bytes) and self._endpoint.has_bulk_frame(
+            peer, is_request=action.is_dialed
+        ):
+            message.is_overtaking = True
+            payload = encode_message(message)
+        self.components.observer.observe_send(peer, payload)
+        send = self._endpoint.send_request if action.is_dialed else self._endpoint.send_reply
+        send(peer, pack_payload(payload))
+
+    def _enqueue_computation(self, action: Compute[Any]) -> None:
+        queue = self._queues[action.queue]
+        queue.append(action)
+        if len(queue) == 1:
+            self._start_computation(action)
+
+    def _start_computation(self, action: Compute[Any]) -> None:
+        self._queue_executors[action.queue].submit(
+            partial(self.run_computation, action), partial(self._finish_computation, action.queue)
+        )
+
+    def _finish_computation(self, name: QueueName, result: Any) -> None:
+        queue = self._queues[name]
+        queue.popleft().finish(result, self._read_time())
+        if queue and not self._outcome.done():
+            self._start_computation(queue[0])
+        self._advance_core()
+
+    def _write_record(self, action: Persist) -> None:
+        with report_disk_errors(self.components.index):
+            persist_record(self.components.commit_log, action, self.components.observer)
+
+    def _finish_commit(self, _: None) -> None:
+        core, components = self._core, self.components
+        core.handle_commit(self._read_time())
+        if core.is_finished and self.result is None:
+            durable = core.committer.durable
+            result = describe_version(durable.version, durable.final, components.membership)
+            components.save_result(result)
+            self.result = result
+        components.history_recorder.record_if_due(core.reported_round)
+        self._report_progress()
+        self._advance_core()
+
+    def _report_progress(self) -> None:
+        core, progress = self._core, None
+        self.components.observer.observe_status(round_number := core.reported_round)
+        if round_number is not None:
+            version = core.relay.version
+            progress = WorkerProgress(
+                version.header.progress.position,
+                round_number,
+                version.get_step_index(core.index),
+                core.committer.durable.loss,
+                core.is_finished,
+            )
+        self.components.host.report_tree_progress(progress, time.monotonic())

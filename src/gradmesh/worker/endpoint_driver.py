@@ -1,0 +1,155 @@
+"""Runs a core on an event loop, with its connections and its timer."""
+
+import asyncio
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+from gradmesh.monitoring.recorder import HistoryRecorder
+from gradmesh.protocol import Membership, WorkerStatus
+from gradmesh.runtime.certificate_watcher import CertificateWatcher
+from gradmesh.runtime.event_log import EventLog
+from gradmesh.runtime.executor import AdaptiveExecutor
+from gradmesh.runtime.host import WorkerHost
+from gradmesh.runtime.kit import Kit
+from gradmesh.runtime.load import Clock
+from gradmesh.runtime.observer import Observer
+from gradmesh.storage.log import CommitLog
+from gradmesh.transport.endpoint import Endpoint
+from gradmesh.transport.handshake import Address
+
+# uvloop rounds a delay to milliseconds, and a shorter one would spin until the deadline.
+_MIN_TIMER_SECONDS = 0.001
+
+
+@dataclass(frozen=True, kw_only=True)
+class ProcessResources:
+    """What a worker process creates at its start. Its core updates `membership`."""
+
+    index: int
+    kit: Kit
+    membership: Membership
+    commit_log: CommitLog
+    event_log: EventLog
+    observer: Observer
+    host: WorkerHost
+    clock: Clock
+    max_message_bytes: int
+    history_recorder: HistoryRecorder
+
+
+Components = TypeVar("Components", bound=ProcessResources)
+
+
+class EndpointDriver(ABC, Generic[Components]):
+    """The `Handler` of a worker's endpoint. Create it on the running loop.
+
+    Any exception on the loop ends `run`, because the core may then be ahead of its log.
+    """
+
+    def __init__(self, components: Components) -> None:
+        self.components = components
+        self._read_time = components.clock.read_time
+        self._loop = asyncio.get_running_loop()
+        self._outcome: asyncio.Future[None] = self._loop.create_future()
+        self._endpoint = self.create_endpoint()
+        self.certificate_watcher = CertificateWatcher(
+            components.kit, self._endpoint.replace_credentials, components.event_log
+        )
+        self._executors: list[AdaptiveExecutor] = []
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = math.inf
+        self._membership_version = components.membership.version
+
+    def create_endpoint(self, create: Callable[..., Endpoint] = Endpoint) -> Endpoint:
+        kit, max_bytes = self.components.kit, self.components.max_message_bytes
+        hello = kit.manifest.create_hello()
+        return create(self.components.index, kit.credentials, hello, max_bytes, self)
+
+    async def run(self) -> None:
+        """Return once the core is done."""
+        self._loop.set_exception_handler(self._handle_exception)
+        try:
+            self.certificate_watcher.start()
+            await self._start_listening()
+            self._advance_core()
+            await self._outcome
+        finally:
+            self.certificate_watcher.close()
+            self._endpoint.close()
+            for executor in self._executors:
+                executor.close()
+
+    @abstractmethod
+    def request_stop(self) -> None: ...
+
+    @abstractmethod
+    def get_status(self) -> WorkerStatus:
+        """Its round counts as published."""
+
+    @abstractmethod
+    def apply_amendments(self, signed_amendments: tuple[bytes, ...]) -> None: ...
+
+    def get_address(self, peer: int) -> Address | None:
+        membership = self.components.membership
+        if not membership.can_dial(self.components.index, peer):
+            return None
+        return self.components.host.get_address(membership.members[peer])
+
+    def is_authorized(self, peer: int) -> bool:
+        """Admit an unknown index too: its first messages carry the amendment that adds it."""
+        return peer not in self.components.membership.revoked_indexes
+
+    @abstractmethod
+    def _advance_core(self) -> None:
+        """Perform what the core asks for after an event."""
+
+    @abstractmethod
+    def _report_progress(self) -> None: ...
+
+    def _create_executor(self, name: str, max_inline_seconds: float) -> AdaptiveExecutor:
+        executor = AdaptiveExecutor(name, max_inline_seconds, self.components.clock.load_meter)
+        self._executors.append(executor)
+        return executor
+
+    async def _start_listening(self) -> None:
+        host = self.components.host
+        member = self.components.membership.members.get(self.components.index)
+        if member and member.is_dialable and (address := host.get_listen_address(member)):
+            host.report_port(await self._endpoint.listen(*address))
+
+    def _report_invalid_message(self, peer: int, error: ValueError) -> None:
+        problem = f"worker {peer}: {error}"
+        self.components.event_log.write_peer_warning("invalid_message", peer, problem)
+
+    def _disconnect_revoked_peers(self) -> None:
+        membership = self.components.membership
+        if self._membership_version != membership.version:
+            self._membership_version = membership.version
+            for peer in membership.revoked_indexes:
+                self._endpoint.disconnect(peer)
+
+    def _set_timer(self, deadline: float, now: float) -> None:
+        if deadline >= self._timer_deadline:
+            return
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_deadline = deadline
+        # `status` takes a local worker without a recent timer or commit for unreachable.
+        max_delay = self.components.kit.manifest.job.network.liveness_timeout_seconds / 2
+        delay = min((deadline - now) * self.components.clock.dilation, max_delay)
+        delay = max(delay, _MIN_TIMER_SECONDS)
+        self._timer = self._loop.call_later(delay, self._expire_timer)
+
+    def _expire_timer(self) -> None:
+        self._timer, self._timer_deadline = None, math.inf
+        self._report_progress()
+        self._advance_core()
+
+    def _handle_exception(self, _: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        if not self._outcome.done():
+            self._outcome.set_exception(
+                context.get("exception") or RuntimeError(context["message"])
+            )

@@ -1,0 +1,88 @@
+"""Recovers a worker's state and runs it, with any source of gradients."""
+
+import secrets
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from functools import partial
+from pathlib import Path
+
+from gradmesh.arrays import FloatVector
+from gradmesh.monitoring.recorder import HistoryRecorder
+from gradmesh.protocol import (
+    TICKS_PER_TIMEOUT,
+    GradientSource,
+    RootOptimizer,
+    TreeCore,
+    compute_max_message_bytes,
+    create_status,
+)
+from gradmesh.runtime.event_log import EventLog
+from gradmesh.runtime.host import WorkerHost
+from gradmesh.runtime.kit import Kit, write_manifest
+from gradmesh.runtime.signer import CertificateSigner
+from gradmesh.worker.driver import TreeComponents, TreeDriver
+from gradmesh.worker.lifecycle import (
+    ObserverFactory,
+    create_null_observer,
+    get_worker_index,
+    open_state_directory,
+    run_driver,
+)
+from gradmesh.worker.publication import TrainedModel
+from gradmesh.worker.recovery import load_durable_state
+
+Learner = tuple[GradientSource, RootOptimizer]
+
+
+def run_tree_worker(
+    kit: Kit,
+    state_directory: Path,
+    create_initial_model: Callable[[], FloatVector],
+    open_learner: Callable[[int, EventLog], AbstractContextManager[Learner]],
+    save_result: Callable[[TrainedModel], None],
+    *,
+    host: WorkerHost | None = None,
+    create_observer: ObserverFactory = create_null_observer,
+    create_driver: Callable[[TreeComponents], TreeDriver] = TreeDriver,
+) -> TrainedModel | None:
+    """Return the final model, or None if the worker was stopped or removed before it had one.
+
+    Args:
+        open_learner: Receives the data position of the last checkpoint. The first task may have a
+            later one.
+    """
+    index, manifest, host = get_worker_index(kit), kit.manifest, host or WorkerHost()
+    job_id, settings = manifest.job_id, manifest.create_protocol_settings()
+    with open_state_directory(kit, state_directory) as (commit_log, event_log):
+        observer, membership = create_observer(index), kit.create_membership()
+        state = load_durable_state(commit_log, job_id, index, create_initial_model, observer)
+        write_manifest(state_directory, kit)
+        step_index = state.version.get_step_index(index)
+        with open_learner(step_index, event_log) as learner:
+            host.wait_for_start()
+            clock = host.create_clock(settings.network.liveness_timeout_seconds / TICKS_PER_TIMEOUT)
+            signer = CertificateSigner(job_id, kit.credentials, membership)
+            nonce = 1 + secrets.randbits(63)
+            core = TreeCore(settings, membership, state, *learner, signer, nonce, clock.read_time())
+            components = TreeComponents(
+                index=index,
+                kit=kit,
+                membership=membership,
+                commit_log=commit_log,
+                event_log=event_log,
+                observer=observer,
+                host=host,
+                clock=clock,
+                max_message_bytes=compute_max_message_bytes(state.owner.parameter_count),
+                history_recorder=HistoryRecorder(
+                    state_directory, job_id, partial(create_status, core)
+                ),
+                core=core,
+                save_result=save_result,
+            )
+            # This frame would keep the recovered model in memory for the whole job.
+            del state
+            event_log.write_event("start", f"step {step_index}, job {job_id}")
+            driver = run_driver(partial(create_driver, components))
+        event_log.write_event("exit", f"at round {core.committer.durable.round}")
+    return driver.result

@@ -1,0 +1,52 @@
+"""What a worker shows to its machine, and stores in a model file."""
+
+from msgspec import Struct
+
+from gradmesh.arrays import FloatVector
+from gradmesh.protocol import (
+    FinalCertificate,
+    Membership,
+    Version,
+    compute_applied_weights,
+    find_missing_workers,
+    list_term_members,
+)
+
+
+class WorkerProgress(Struct, frozen=True):
+    """`position` is that of the schedule, which can fall, and `round` never does."""
+
+    position: int = 0
+    round: int = 0
+    step_index: int = 0
+    loss: float = 0.0
+    is_finished: bool = False
+
+
+class TrainedModel(Struct, frozen=True):
+    """A version as users get it. All workers have equal values for the final one.
+
+    Attributes:
+        applied_weights: Each member's weight, as a fraction of what the objective gives it.
+        missing_workers: The members whose applied weight is outside the tolerance.
+    """
+
+    model: FloatVector
+    round: int
+    is_finished: bool
+    applied_weights: dict[int, float]
+    missing_workers: tuple[int, ...]
+
+
+def describe_version(
+    version: Version, final: FinalCertificate | None, membership: Membership
+) -> TrainedModel:
+    header, tally = final.header if final else version.header, version.state.tally
+    members = list_term_members(membership, header.term)
+    return TrainedModel(
+        version.state.model,
+        header.progress.position,
+        final is not None,
+        compute_applied_weights(tally, members),
+        find_missing_workers(tally, members),
+    )

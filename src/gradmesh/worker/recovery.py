@@ -1,0 +1,55 @@
+"""Reads a worker's state from its commit log."""
+
+import logging
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+
+from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.errors import InputError
+from gradmesh.packing import UnpackedRecords
+from gradmesh.protocol import DurableState, create_state, recover_state
+from gradmesh.runtime.observer import Observer
+from gradmesh.storage.log import CommitLog
+from gradmesh.storage.segments import CorruptLogError
+
+_logger = logging.getLogger(__name__)
+
+
+def recover_records(log: CommitLog, index: int, observer: Observer) -> Sequence[Buffer]:
+    """A corrupt log is set aside, and counts as empty."""
+    try:
+        records: Sequence[Buffer] = UnpackedRecords(log.recover())
+    except CorruptLogError as error:
+        _logger.warning("worker %d sets its log aside: %s", index, error)
+        log.discard()
+        records = []
+    observer.observe_start(records)
+    return records
+
+
+def check_owner(stored_job_id: str, stored_index: int, job_id: str, index: int) -> None:
+    if (stored_job_id, stored_index) != (job_id, index):
+        raise InputError(
+            f"the state directory belongs to worker {stored_index} of job {stored_job_id}, "
+            f"but this is worker {index} of job {job_id}; pass that worker's own directory"
+        )
+
+
+def load_durable_state(
+    log: CommitLog,
+    job_id: str,
+    index: int,
+    create_model: Callable[[], FloatVector],
+    observer: Observer,
+) -> DurableState:
+    """The intact part of a corrupt log is an old disk, which every start must expect anyway."""
+    records, salvage = recover_records(log, index, observer), None
+    if not records and (salvage := log.salvage()):
+        records = UnpackedRecords(salvage.records)
+    state = recover_state(records) if records else None
+    if state:
+        check_owner(state.owner.job_id, state.owner.index, job_id, index)
+    if state is None or not state.version.id.number:
+        initial = create_state(job_id, index, create_model())
+        state = replace(state, version=initial.version) if state else initial
+    return replace(state, round=max(state.round, salvage.watermark)) if salvage else state

@@ -1,0 +1,66 @@
+"""Simulated weight tests on the tree engine."""
+
+import msgspec
+import numpy as np
+
+from gradmesh.protocol import NetworkConfig, ProtocolSettings, TrackingConfig
+from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.weight_test import create_tree_weight_test
+from gradmesh.testing.faults import FaultPlan
+from gradmesh.testing.quadratic import create_topology
+
+TOPOLOGIES = {
+    "single": create_topology([1]),
+    "pair": create_topology([2]),
+    "flat": create_topology([6]),
+    "outbound_only": create_topology([6], outbound_only=[0, 1, 2, 3, 4]),
+    "two_levels": create_topology([30]),
+    "six_sites": create_topology([4] * 6),
+    "one_way": create_topology([8, 8], {0: [0], 1: [0, 1]}),
+    "chain": create_topology([4, 4, 4, 4], {0: [0], 1: [0, 1], 2: [1, 2], 3: [2]}),
+    "ring": create_topology([5, 5, 5], {0: [1], 1: [2], 2: [0]}),
+    "neutral_zone": create_topology([3] + [4] * 6, {i: [0, i] for i in range(7)}),
+}
+
+
+def create_settings(rounds, share_bits=16, **network):
+    return ProtocolSettings(
+        rounds=rounds,
+        local_steps=2,
+        network=NetworkConfig(**network),
+        tracking=TrackingConfig(engine="trees", share_bits=share_bits),
+    )
+
+
+def create_simulator(topology, rounds=300, faults=(), messages=None, network=None, **options):
+    plan = msgspec.convert({"faults": list(faults), "messages": messages or {}}, FaultPlan)
+    settings = options.pop("settings", None) or create_settings(rounds, **(network or {}))
+    topology = TOPOLOGIES[topology] if isinstance(topology, str) else topology
+    return TreeSimulator(create_tree_weight_test(settings, topology, faults=plan, **options))
+
+
+def run_simulator(*arguments, **options):
+    simulator = create_simulator(*arguments, **options)
+    simulator.run_until_finished()
+    return simulator
+
+
+def list_events(simulator, name):
+    workers = simulator.workers.values()
+    return [log.message for worker in workers for _, log in worker.events if log.event == name]
+
+
+def get_final_header(simulator):
+    return next(state.final.header for state in simulator.read_states().values() if state.final)
+
+
+def assert_equal_weights(simulator, missing=(), excluded=()):
+    """`missing` workers must be named by the audit, and `excluded` ones have no rows."""
+    models = list(simulator.get_final_models().values())
+    assert len({model.tobytes() for model in models}) == 1
+    weights = np.delete(models[0], [*missing, *excluded])
+    np.testing.assert_allclose(weights / weights.mean(), 1, atol=0.02)
+    assert abs(models[0].sum() - 1) < 0.02
+    audit = simulator.audit()
+    assert (audit.violations, audit.missing_workers) == ((), tuple(missing))
+    assert not list_events(simulator, "invalid_message") + list_events(simulator, "invalid_version")
