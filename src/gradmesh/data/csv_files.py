@@ -74,9 +74,10 @@ def _read_file_blocks(file: Path, header: _Header) -> Iterator[pa.RecordBatch]:
     row_count, are_quotes_checked = 0, False
     try:
         for block in _parse_blocks(file, header, open_decompressed(file)):
-            if any(map(_has_backslash, block.columns)) and _has_escapes(file, header):
+            contents = [bytes(values.buffers()[2] or b"") for values in block.columns]
+            if any(map(_has_backslash, block.columns, contents)) and _has_escapes(file, header):
                 break
-            if not are_quotes_checked and _has_value_like_rows(block, header.delimiter):
+            if not are_quotes_checked and _has_value_like_rows(block, contents, header.delimiter):
                 _check_quotes_closed(file, header)
                 are_quotes_checked = True
             yield block
@@ -109,9 +110,8 @@ def _read_range_blocks(
         yield from _parse_blocks(file, header, pa.BufferReader(content), header.line_index + 1)
 
 
-def _has_backslash(values: pa.Array) -> bool:
+def _has_backslash(values: pa.Array, characters: bytes) -> bool:
     """The null marker of database exports is the same in both dialects, and does not count."""
-    characters = bytes(values.buffers()[2] or b"")
     return b"\\" in characters and characters.count(b"\\") > pc.equal(values, "\\N").true_count
 
 
@@ -233,10 +233,9 @@ def _parse_blocks(
         raise
 
 
-def _has_value_like_rows(block: pa.RecordBatch, delimiter: str) -> bool:
+def _has_value_like_rows(block: pa.RecordBatch, contents: list[bytes], delimiter: str) -> bool:
     """Return whether a value has a line break, and as many delimiters as a row."""
-    for values in block.columns:
-        characters = bytes(values.buffers()[2] or b"")
+    for values, characters in zip(block.columns, contents, strict=True):
         if b"\n" in characters or b"\r" in characters:
             multiline = values.filter(pc.match_substring_regex(values, "[\r\n]"))
             if (pc.count_substring(multiline, delimiter).to_numpy() >= block.num_columns - 1).any():
