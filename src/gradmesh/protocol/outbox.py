@@ -63,7 +63,8 @@ class Outbox:
             self._probe_unacknowledged_links(now)
         due_links, links.due_links = links.due_links, {}
         for link in due_links:
-            link.own_state = link.own_state or create_state(link)
+            if link.own_state is None or link not in links.open_links:
+                link.own_state = create_state(link)
             if message := self._create_message(link, link.own_state, now):
                 if link.awaited_sequence == message.sequence:
                     link.retry_seconds, link.retry_at = retry_seconds, now + retry_seconds
