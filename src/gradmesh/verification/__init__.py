@@ -1,0 +1,1 @@
+"""Checks of the promises that do not rely on the protocol's own audit."""

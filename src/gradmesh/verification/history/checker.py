@@ -1,0 +1,50 @@
+"""Checks a whole history."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from gradmesh.verification.history.conservation import check_conservation
+from gradmesh.verification.history.events import Event
+from gradmesh.verification.history.evidence import Evidence
+from gradmesh.verification.history.files import read_histories
+from gradmesh.verification.history.recorder import History
+from gradmesh.verification.history.report import HistoryReport
+from gradmesh.verification.history.versions import check_result, check_versions
+from gradmesh.verification.history.worker import WorkerChecker
+
+_decode_event = msgspec.msgpack.Decoder(Event).decode
+
+
+def check_history(
+    history: History | Iterable[Path | str],
+    *,
+    damaged_disks: Iterable[int] = (),
+    may_lose_rounds: bool = False,
+    expect_final: bool = False,
+) -> HistoryReport:
+    """Check every start of every worker, from empty disks on.
+
+    Args:
+        history: A simulation's history, or the directories of `FileRecorder`s. If a worker moved
+            to another machine, its earlier directory must come first.
+        damaged_disks: The workers whose disk the test erased, corrupted or rolled back.
+        may_lose_rounds: Whether the job had to continue without an intact disk from every quorum.
+            Only then may a worker with a damaged disk publish a lower round than before.
+        expect_final: Whether the job ran to its end.
+    """
+    events = (
+        history.events if isinstance(history, History) else read_histories(history, _decode_event)
+    )
+    evidence, report, damaged = Evidence(), HistoryReport(), frozenset(damaged_disks)
+    report.counts["workers"] = len(events)
+    for index in sorted(events):
+        checker = WorkerChecker(
+            index, evidence, report, is_damaged=index in damaged, may_lose_rounds=may_lose_rounds
+        )
+        checker.check_events(events[index])
+    check_conservation(evidence, report)
+    check_versions(evidence, damaged, report)
+    check_result(evidence, report, expect_final=expect_final)
+    return report

@@ -1,0 +1,84 @@
+"""Each identifier has one version, the job has one result, and that has used each row once."""
+
+from gradmesh.verification.history.evidence import Evidence
+from gradmesh.verification.history.formats import VersionId
+from gradmesh.verification.history.report import HistoryReport
+
+
+def check_versions(
+    evidence: Evidence, damaged_disks: frozenset[int], report: HistoryReport
+) -> None:
+    report.counts["versions"] = len(evidence.versions)
+    report.counts["terms"] = len({term for term, _, _ in evidence.versions})
+    first_ids: dict[tuple[int, int], VersionId] = {}
+    leaders: dict[int, int | None] = {}
+    for version_id, forms in evidence.versions.items():
+        (term, number, _), author = version_id, evidence.authors.get(version_id)
+        headers = {form.header for form in forms}
+        models = {form.model_digest for form in forms} - {None}
+        steps = {form.step_digest for form in forms} - {None}
+        if max(len(headers), len(models), len(steps)) > 1:
+            report.add_finding("version_identity", f"version {version_id} has several contents")
+        if author is None or leaders.setdefault(term, author) != author:
+            message = f"version {version_id} was not created by the one leader of its term"
+            report.add_finding("version_identity", message)
+        if first_ids.setdefault((term, number), version_id) != version_id:
+            message = f"worker {author} signed two versions {number} in term {term}"
+            report.add_finding("version_identity", message, is_exempt=author in damaged_disks)
+        if steps and version_id not in evidence.root_inputs:
+            report.add_finding("conservation", f"the step of {version_id} has no logged input")
+        if headers.pop().is_proposal and (indexes := evidence.unsynced_versions.get(version_id)):
+            message = f"workers {sorted(indexes)} acknowledged {version_id} before their sync"
+            report.add_finding("final_durability", message)
+
+
+def check_result(evidence: Evidence, report: HistoryReport, *, expect_final: bool) -> None:
+    """In an unfinished job, the newest version stands in for the final one."""
+    report.counts["finished workers"] = len(set().union(*evidence.finals.values()))
+    if expect_final and not evidence.finals:
+        report.add_finding("final_agreement", "no worker has synced a final model")
+    if len({final.header.digest for final in evidence.finals}) > 1:
+        groups = {final.header.id: sorted(indexes) for final, indexes in evidence.finals.items()}
+        report.add_finding("final_agreement", f"the workers have different final models: {groups}")
+    version_ids = [final.header.id for final in evidence.finals] or list(evidence.versions)
+    if version_ids:
+        _check_data_positions(list_lineage(max(version_ids), evidence), evidence, report)
+
+
+def list_lineage(version_id: VersionId, evidence: Evidence) -> list[VersionId]:
+    """Return the ancestors, oldest first, and `version_id`. The first is in no worker's history."""
+    lineage = [version_id]
+    while forms := evidence.versions.get(lineage[-1]):
+        lineage.append(next(iter(forms)).header.parent)
+    return lineage[::-1]
+
+
+def _check_data_positions(
+    lineage: list[VersionId], evidence: Evidence, report: HistoryReport
+) -> None:
+    """A total starts at its worker's data position, or repeats the rows that end there.
+
+    A repeated total must have been computed at a version that had not applied those rows.
+    """
+    if [number for _, number, _ in lineage] != list(range(len(lineage))):
+        report.add_finding("lineage", f"the lineage from {lineage[0]} to {lineage[-1]} has gaps")
+    forked_numbers = {number for _, number, _ in evidence.versions.keys() - set(lineage)}
+    # Each worker's data position, and the number of the version that advanced it.
+    positions: dict[int, tuple[int, int]] = {}
+    for version_id in filter(evidence.root_inputs.__contains__, lineage):
+        for entry in evidence.root_inputs[version_id].entries:
+            if (total := entry.total) is None or not total.weight:
+                continue
+            position, number = positions.get(entry.index, (0, 0))
+            is_stale = total.version_number < number or total.version_number in forked_numbers
+            if total.step_index == position:
+                report.counts["applied totals"] += 1
+                positions[entry.index] = total.next_step_index, version_id[1]
+            elif total.next_step_index == position and is_stale:
+                report.counts["repeated totals"] += 1
+            else:
+                message = (
+                    f"version {version_id} applies minibatches {total.step_index} to "
+                    f"{total.next_step_index} of worker {entry.index} at data position {position}"
+                )
+                report.add_finding("data_position", message)
