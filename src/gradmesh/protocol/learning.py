@@ -5,7 +5,10 @@ the same time. Neither may modify a model that it is given.
 """
 
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Protocol, runtime_checkable
+
+import numpy as np
+from numpy.typing import NDArray
 
 from gradmesh.arrays import Buffer, FloatVector
 
@@ -72,3 +75,13 @@ class RootOptimizer(Protocol):
     def load_state(self, state: Buffer | None) -> None:
         """Continue from another worker's `export_state`, or release all state if given None."""
         ...
+
+
+@runtime_checkable
+class ExactStepOptimizer(Protocol):
+    """A `RootOptimizer` whose step is neither rounded nor limited at `exact_indexes`.
+
+    Statistics such as BatchNorm's variances can differ by too much to share an exponent.
+    """
+
+    exact_indexes: NDArray[np.intp]

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gradmesh.arrays import BLOCK_SIZE, Buffer, FloatVector
 from gradmesh.buffers import allocate_array, allocate_like
@@ -13,6 +14,7 @@ from gradmesh.kernels.support import DENSE
 MIN_SUM_BITS = 16
 _GOLDEN_RATIO = (5**0.5 - 1) / 2
 _BLOCKS_PER_SLICE = 1024
+_EXACT_VALUE_TYPE = np.dtype([("index", "<u4"), ("value", "<f4")])
 
 
 def compute_padded_size(parameter_count: int) -> int:
@@ -58,6 +60,22 @@ def subtract_share(values: FloatVector, share: Buffer) -> FloatVector:
         decoded *= units[rows]
         np.subtract(values[part], decoded.ravel()[: len(values[part])], out=result[part])
     return result
+
+
+def extract_exact_values(values: FloatVector, indexes: NDArray[np.intp]) -> bytes:
+    """Encode the finite, nonzero `values` at `indexes` as float32, and set them to zero."""
+    indexes = indexes[np.isfinite(values[indexes]) & (values[indexes] != 0)]
+    rows = np.empty(len(indexes), _EXACT_VALUE_TYPE)
+    rows["index"], rows["value"], values[indexes] = indexes, values[indexes], 0
+    return rows.tobytes()
+
+
+def subtract_exact_values(values: FloatVector, encoded: bytes) -> None:
+    """Subtract the result of `extract_exact_values` in place. Raise ValueError if it is invalid."""
+    rows = np.frombuffer(encoded, _EXACT_VALUE_TYPE)
+    if not ((rows["index"] < len(values)) & np.isfinite(rows["value"])).all():
+        raise ValueError(f"an exact value is non-finite, or its index is not below {len(values)}")
+    values[rows["index"]] -= rows["value"]
 
 
 def _iterate_slices(block_count: int) -> Iterator[tuple[slice, slice]]:

@@ -16,6 +16,7 @@ from gradmesh.protocol.exchange.blocks import (
     MIN_SUM_BITS,
     compute_dither,
     encode_vector,
+    extract_exact_values,
     is_within_limit,
 )
 from gradmesh.protocol.exchange.stopping import judge_version
@@ -29,7 +30,7 @@ from gradmesh.protocol.exchange.totals import (
     sum_shares,
 )
 from gradmesh.protocol.exchange.versions import Delta, Header, Progress, Version, apply_delta
-from gradmesh.protocol.learning import RootOptimizer
+from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer
 from gradmesh.protocol.membership.roster import list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, has_valid_signature, sign_struct
@@ -123,24 +124,31 @@ class Stepper:
         gradient = convert_balance(tracker, parent.state.model)
         del tracker
         gradient /= sum(total.weight for total in totals.values())
+        step, exact_step = self._compute_step(parent, gradient, position)
         rate_factor = self.optimizer.get_rate_factor(position)
         delta = replace(
             delta,
             contributions=_encode_contributions(closed, totals),
             discount=schedule.compute_discount(self.settings, rate_factor),
-            step=self._compute_step(parent, gradient, position),
+            step=step,
+            exact_step=exact_step,
         )
         return delta, root_input
 
-    def _compute_step(self, parent: Version, gradient: FloatVector, position: int) -> Buffer:
+    def _compute_step(
+        self, parent: Version, gradient: FloatVector, position: int
+    ) -> tuple[Buffer, bytes]:
         step = self.optimizer.compute_step(parent.state.model, gradient, position)
+        exact_step = b""
+        if isinstance(self.optimizer, ExactStepOptimizer):
+            exact_step = extract_exact_values(step, self.optimizer.exact_indexes)
         if not is_within_limit(step, MAX_SHARE_VALUE):
             raise DivergenceError(
                 f"the optimizer's step in round {position} is non-finite or above "
                 f"{MAX_SHARE_VALUE:g}; lower the learning rate, and start a new job"
             )
         bits = max(MIN_SUM_BITS, self.settings.tracking.share_bits)
-        return encode_vector(step, bits, compute_dither(0, parent.header.number))
+        return encode_vector(step, bits, compute_dither(0, parent.header.number)), exact_step
 
     def _create_header(
         self,

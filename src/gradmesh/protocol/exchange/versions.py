@@ -15,7 +15,7 @@ from msgspec import Meta, Struct
 
 from gradmesh.arrays import Buffer, FloatVector, view_bytes
 from gradmesh.buffers import allocate_like
-from gradmesh.protocol.exchange.blocks import check_share, subtract_share
+from gradmesh.protocol.exchange.blocks import check_share, subtract_exact_values, subtract_share
 from gradmesh.protocol.exchange.tally import (
     CONTRIBUTION_TYPE,
     TALLY_TYPE,
@@ -104,6 +104,7 @@ class Delta(Struct, frozen=True, array_like=True):
         contributions: An array of `CONTRIBUTION_TYPE`.
         discount: The fraction of the applied weights that `contributions` replace.
         step: A share, which is subtracted from the model.
+        exact_step: The values of the step that are not in the share.
     """
 
     validation_losses: bytes = b""
@@ -112,6 +113,7 @@ class Delta(Struct, frozen=True, array_like=True):
     contributions: bytes = b""
     discount: Annotated[float, Meta(ge=0, le=1)] = 0.0
     step: Buffer | None = None
+    exact_step: bytes = b""
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
@@ -187,7 +189,10 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
         state = replace(state, tally=add_contributions(state.tally, rows, delta.discount))
     if delta.step is not None:
         check_share(delta.step, len(state.model), (16, 64))
-        state = _create_state(subtract_share(state.model, delta.step), state.tally)
+        model = subtract_share(state.model, delta.step)
+        if delta.exact_step:
+            subtract_exact_values(model, delta.exact_step)
+        state = _create_state(model, state.tally)
     return Version(header, state, best, delta)
 
 
