@@ -2,6 +2,8 @@ import importlib.util
 
 import pytest
 
+from gradmesh.runtime.provision import provision_job
+
 if importlib.util.find_spec("torch") is None:
     collect_ignore_glob = ["test_*.py"]
 
@@ -20,3 +22,21 @@ def device(request):
     if request.param == "cuda" and not torch.cuda.is_available():
         pytest.skip("no CUDA device")
     return request.param
+
+
+@pytest.fixture
+def engine():
+    return "trees"
+
+
+@pytest.fixture
+def provision_kits(workspace, engine):
+    def provision_external_job(directory, worker_count, training):
+        addresses = workspace.reserve_addresses(worker_count)
+        (directory / "job.toml").write_text(
+            f'[model]\nkind = "external"\n[training]\n{training}\n[tracking]\nengine = "{engine}"\n'
+            f'[[sites]]\nname = "local"\nworkers = {worker_count}\naddresses = {addresses}\n'
+        )
+        provision_job(directory / "job.toml", directory / "kits")
+
+    return provision_external_job

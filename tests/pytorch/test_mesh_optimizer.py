@@ -13,7 +13,6 @@ from torch.utils.data import DataLoader
 
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.pytorch import MeshOptimizer
-from gradmesh.runtime.provision import provision_job
 from gradmesh.runtime.simulation import simulate_job
 from gradmesh.runtime.status import get_job_status
 from tests.pytorch.models import MixedModule, create_sparse_optimizers
@@ -22,17 +21,9 @@ from tests.training.problems import create_batch, create_encoding
 EXAMPLE = Path(__file__).parents[2] / "examples/own_loop.py"
 
 
-@pytest.fixture
-def provision_kits(workspace):
-    def provision_external_job(directory, worker_count, training):
-        addresses = workspace.reserve_addresses(worker_count)
-        (directory / "job.toml").write_text(
-            f'[model]\nkind = "external"\n[training]\n{training}\n'
-            f'[[sites]]\nname = "local"\nworkers = {worker_count}\naddresses = {addresses}\n'
-        )
-        provision_job(directory / "job.toml", directory / "kits")
-
-    return provision_external_job
+@pytest.fixture(params=["gossip", "trees"])
+def engine(request):
+    return request.param
 
 
 def create_model(seed=0, device="cpu"):
@@ -157,10 +148,19 @@ def test_finished_job_gives_its_model_to_a_later_start(provision_kits, tmp_path)
 
 
 def test_empty_loader_takes_part_until_the_job_ends(provision_kits, tmp_path):
-    provision_kits(tmp_path, 1, "rounds = 5")
-    optimizer = start_worker(tmp_path, 0, create_model())
-    assert list(optimizer.iterate_batches(DataLoader([]))) == []
-    assert optimizer.is_finished
+    provision_kits(tmp_path, 2, "rounds = 150")
+
+    def run_worker(index):
+        optimizer = start_worker(tmp_path, index, model := create_model())
+        for target in optimizer.iterate_batches(DataLoader([3.0] * index)):
+            (model["shared"] - target).square().sum().backward()
+            optimizer.step()
+        assert optimizer.is_finished
+        return model["shared"].tolist()
+
+    with ThreadPoolExecutor(2) as executor:
+        for values in executor.map(run_worker, range(2)):
+            assert values == pytest.approx([3] * 4, abs=0.01)
 
 
 def test_other_initial_model_is_refused_at_a_restart(provision_kits, tmp_path):

@@ -20,9 +20,14 @@ _Result = TypeVar("_Result")
 
 
 class BackgroundWorker(Generic[_Task, _Result]):
-    """Passes each task from `run_task`, on a thread of the worker, to `wait_for_task`."""
+    """Passes each task from `run_task`, on a thread of the worker, to `wait_for_task`.
 
-    def __init__(self) -> None:
+    Args:
+        release_threads: Called by `close`, to wake the worker's threads that wait for the caller.
+    """
+
+    def __init__(self, release_threads: Callable[[], None] = lambda: None) -> None:
+        self._release_threads = release_threads
         self._events: SimpleQueue[_Task | FloatVector | Exception] = SimpleQueue()
         self._results: SimpleQueue[_Result | None] = SimpleQueue()
         self._is_closed = False
@@ -50,6 +55,7 @@ class BackgroundWorker(Generic[_Task, _Result]):
         """Abandon the round in progress. A restart resumes from the last durable round."""
         self._is_closed = True
         self._results.put(None)
+        self._release_threads()
         # The loop is closed if the worker has already exited.
         with suppress(RuntimeError):
             self._request_stop()

@@ -29,7 +29,7 @@ class FlatModule:
             TensorSpec(name, tuple(tensor.shape), tensor.requires_grad and tensor.dim() > 1)
             for name, tensor in tensors.items()
         )
-        self._sizes = [tensor.numel() for tensor in tensors.values()]
+        self.sizes = [tensor.numel() for tensor in tensors.values()]
         # A module may assign a new tensor to a buffer, so tensors are looked up by attribute.
         paths = (name.rpartition(".") for name in tensors)
         self._attributes = [(module.get_submodule(owner), name) for owner, _, name in paths]
@@ -65,7 +65,7 @@ class FlatModule:
 
     def split_tensor(self, flat_tensor: Tensor) -> list[Tensor]:
         """Return views of `flat_tensor` in layout order."""
-        parts = flat_tensor[: self.layout.parameter_count].split_with_sizes(self._sizes)
+        parts = flat_tensor[: self.layout.parameter_count].split_with_sizes(self.sizes)
         specs = self.layout.tensors
         return [part.view(spec.shape) for part, spec in zip(parts, specs, strict=True)]
 

@@ -19,13 +19,13 @@ class GradientSum:
     def __init__(self, flat_module: FlatModule, model: FloatVector) -> None:
         flat_module.load_vector(model)
         self._flat_module = flat_module
-        self._model = model
+        self.model = model
         self._values = allocate_like(model)
         self._host_sum = self._sum = torch.from_numpy(self._values)
         if flat_module.device.type != "cpu":
             self._sum = torch.empty_like(self._host_sum, device=flat_module.device)
         self._views = flat_module.split_tensor(self._sum.zero_())
-        self._minibatch_count = 0
+        self.minibatch_count = 0
 
     def add_gradients(self) -> set[Tensor]:
         """Consume each parameter's `grad`, and return the parameters that had one.
@@ -38,7 +38,7 @@ class GradientSum:
                 view.add_(tensor.grad.detach())
                 tensor.grad = None
                 parameters.add(tensor)
-        self._minibatch_count += 1
+        self.minibatch_count += 1
         return parameters
 
     @torch.no_grad()
@@ -48,14 +48,14 @@ class GradientSum:
         tensors = self._flat_module.get_tensors()
         for spec, tensor, view in zip(specs, tensors, self._views, strict=True):
             if l2 and spec.is_penalized:
-                view.add_(tensor, alpha=l2 * self._minibatch_count)
+                view.add_(tensor, alpha=l2 * self.minibatch_count)
                 squared_norm += float(tensor.flatten().dot(tensor.flatten()))
         return 0.5 * l2 * squared_norm
 
     def compute_mean(self) -> FloatVector:
         """Return the mean gradient, with the change of each buffer in that buffer's range."""
-        self._host_sum.copy_(self._sum.div_(self._minibatch_count))
-        before, views = map(self._flat_module.layout.split_vector, (self._model, self._values))
+        self._host_sum.copy_(self._sum.div_(self.minibatch_count))
+        before, views = map(self._flat_module.layout.split_vector, (self.model, self._values))
         for name, buffer in self._flat_module.get_float_buffers().items():
             views[name][...] = encode_buffer_change(name, before[name], buffer.numpy(force=True))
         return self._values

@@ -17,6 +17,7 @@ from gradmesh.errors import GradmeshError, InputError
 from gradmesh.pytorch.batches import start_epoch
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.gossip.loop import GossipLoop
+from gradmesh.pytorch.tree_loop import TreeLoop
 from gradmesh.runtime.kit import load_kit
 from gradmesh.worker.lifecycle import get_worker_index
 
@@ -36,6 +37,8 @@ class MeshOptimizer:
         kit: This worker's directory from `gradmesh provision`.
         state_directory: The durable log. Name the same directory again to resume.
         scheduler: Takes one step for each round. Do not call its `step`.
+        max_gradient_norm: Clips the mean gradient of all workers, as `clip_grad_norm_` does after
+            the backward pass of `DistributedDataParallel`.
 
     Attributes:
         round: The round of the schedule. It can skip, and it goes back when rounds are repeated.
@@ -51,6 +54,7 @@ class MeshOptimizer:
         kit: Path | str,
         state_directory: Path | str,
         scheduler: LRScheduler | Sequence[LRScheduler] = (),
+        max_gradient_norm: float | None = None,
     ) -> None:
         worker_kit, state_path = load_kit(Path(kit)), Path(state_directory)
         job = worker_kit.manifest.job
@@ -72,7 +76,10 @@ class MeshOptimizer:
         layout = _compute_model_fingerprint(flat_module)
         manifest = msgspec.structs.replace(worker_kit.manifest, model_layout=layout)
         worker_kit = dataclasses.replace(worker_kit, manifest=manifest)
-        self._loop = GossipLoop(flat_module, self._optimizers, schedulers, worker_kit, state_path)
+        loop_type = TreeLoop if job.tracking.engine == "trees" else GossipLoop
+        self._loop = loop_type(
+            flat_module, self._optimizers, schedulers, max_gradient_norm, worker_kit, state_path
+        )
         self._start_round()
 
     def __enter__(self) -> Self:

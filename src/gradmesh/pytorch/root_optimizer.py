@@ -31,6 +31,8 @@ class BufferAveragingOptimizer:
     def __init__(self, flat_module: FlatModule, optimizer: RootOptimizer) -> None:
         self._layout = flat_module.layout
         self._buffer_names = list(flat_module.get_float_buffers())
+        is_buffer = [tensor.name in self._buffer_names for tensor in self._layout.tensors]
+        self.exact_indexes = np.flatnonzero(np.repeat(is_buffer, flat_module.sizes))
         self._optimizer = optimizer
         self.get_rate_factor = optimizer.get_rate_factor
         self.export_state = optimizer.export_state

@@ -40,6 +40,8 @@ class TreeComponents(ProcessResources):
 class TreeDriver(EndpointDriver[TreeComponents]):
     """`result` is the final model, once it has been saved."""
 
+    max_inline_step_seconds = _MAX_INLINE_SECONDS
+
     def __init__(self, components: TreeComponents) -> None:
         super().__init__(components)
         self._core = components.core
@@ -48,7 +50,7 @@ class TreeDriver(EndpointDriver[TreeComponents]):
             # Any gradient may stall in the user's code or on the shard's disk, so none is inline.
             "gradients": self._create_executor("gradients", -1.0),
             "vectors": self._create_executor("vectors", _MAX_INLINE_SECONDS),
-            "optimizer": self._create_executor("optimizer", _MAX_INLINE_SECONDS),
+            "optimizer": self._create_executor("optimizer", self.max_inline_step_seconds),
         }
         self._queues: dict[QueueName, deque[Compute[Any]]] = {
             name: deque() for name in get_args(QueueName)

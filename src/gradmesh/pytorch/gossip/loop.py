@@ -8,6 +8,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from gradmesh.arrays import FloatVector
+from gradmesh.errors import InputError
 from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
 from gradmesh.pytorch.background_worker import BackgroundWorker, record_layout
 from gradmesh.pytorch.flat_module import FlatModule
@@ -31,9 +32,12 @@ class GossipLoop:
         flat_module: FlatModule,
         optimizers: Sequence[Optimizer],
         schedulers: Sequence[LRScheduler],
+        max_gradient_norm: float | None,
         kit: Kit,
         state_directory: Path,
     ) -> None:
+        if max_gradient_norm is not None:
+            raise InputError('max_gradient_norm needs tracking.engine = "trees"; set that')
         self._flat_module = flat_module
         step_count = kit.manifest.job.training.min_local_steps
         self._steps = LocalSteps(flat_module, optimizers, schedulers, step_count)

@@ -1,0 +1,83 @@
+"""A leader whose own loop is not at the round that it steps."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.optim.lr_scheduler import LambdaLR
+
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.pytorch.flat_module import FlatModule
+from gradmesh.pytorch.loop_optimizer import LoopOptimizer
+
+
+def create_leader():
+    module = nn.ParameterList([torch.zeros(1), torch.zeros(1)])
+    sgd = torch.optim.SGD([module[0]], lr=1.0, momentum=0.5)
+    scheduler = LambdaLR(sgd, lambda position: 0.5**position)
+    return module, sgd, LoopOptimizer(FlatModule(module), [sgd], [scheduler], None)
+
+
+def compute_step(leader, position, edit_flag=0.0):
+    gradient = np.array([1, 1, edit_flag], np.float32)
+    return leader.compute_step(np.zeros(3, np.float32), gradient, position).tolist()
+
+
+def test_slow_leader_uses_the_rate_of_the_stepped_round():
+    _, sgd, leader = create_leader()
+    leader.start_round(1)
+    leader.record_step(set(), False)
+    assert compute_step(leader, 3) == [0.125, 0, 0]
+    assert sgd.param_groups[0]["lr"] == 0.5
+
+
+def test_state_survives_a_leader_that_has_not_added_its_group():
+    (module, sgd, first), (_, _, second) = create_leader(), create_leader()
+    sgd.add_param_group({"params": [module[1]], "lr": 2.0})
+    first.record_step(set(), False)
+    second.record_step(set(), False)
+    assert compute_step(first, 0) == [1, 2, 0]
+    second.load_state(first.export_state())
+    assert compute_step(second, 0) == [1.5, 0, 0]
+    first.load_state(second.export_state())
+    assert compute_step(first, 0) == [1.75, 3, 0]
+
+
+def test_restarted_leader_waits_for_the_rate_that_its_loop_sets():
+    _, sgd, leader = create_leader()
+    with ThreadPoolExecutor(1) as executor:
+        step = executor.submit(compute_step, leader, 0)
+        with pytest.raises(TimeoutError):
+            step.result(timeout=0.1)
+        sgd.param_groups[0]["lr"] = 0.25
+        leader.record_step(set(), False)
+    assert step.result() == [0.25, 0, 0]
+
+
+def test_closed_loop_releases_a_waiting_step():
+    _, _, leader = create_leader()
+    leader.close()
+    with pytest.raises(GradmeshError, match="before its first step"):
+        compute_step(leader, 0)
+
+
+def test_leader_with_an_empty_loader_refuses_edits_that_it_cannot_repeat():
+    (_, sgd, peer), (_, _, leader) = create_leader(), create_leader()
+    leader.record_step(set(), True)
+    for position in range(2):
+        peer.start_round(position)
+        peer.record_step(set(), False)
+    assert compute_step(leader, 1, peer.edit_flag) == [0.5, 0, 0]
+    sgd.param_groups[0]["lr"] = 0.1
+    peer.record_step(set(), False)
+    with pytest.raises(InputError, match="loader is empty"):
+        compute_step(leader, 2, peer.edit_flag)
+
+
+def test_added_parameter_outside_the_module_is_refused():
+    _, sgd, leader = create_leader()
+    sgd.add_param_group({"params": [nn.Parameter(torch.zeros(1))]})
+    with pytest.raises(InputError, match="not in the module"):
+        leader.record_step(set(), False)
