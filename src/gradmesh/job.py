@@ -22,7 +22,6 @@ from gradmesh.training.defaults import resolve_tree_defaults
 # Rounds are 32-bit integers in messages.
 _MAX_ROUNDS = 1_000_000_000
 _TREE_SHARE_BITS = 16
-_VALIDATION_ROUNDS = 4
 _GOSSIP_KEYS = {
     "training": ("refinement_rounds",),
     "network": ("neighbor_count", "cross_site_mbit_per_second"),
@@ -30,7 +29,7 @@ _GOSSIP_KEYS = {
     "generations": GenerationConfig.__struct_fields__,
     "influence": ("quarantine_rounds",),
 }
-_TREE_KEYS = {"training": ("early_stopping", "validation_fraction")}
+_TREE_KEYS = {"training": ("early_stopping", "validation_fraction", "width_scaling")}
 
 
 class SiteConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -65,7 +64,7 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             rounds=self.training.rounds + refinement_rounds,
             refinement_rounds=refinement_rounds,
             local_steps=self.training.min_local_steps,
-            validation_rounds=_VALIDATION_ROUNDS if self.training.early_stopping is True else 0,
+            validation_rounds=self.training.validation_rounds,
             seed=self.training.seed,
             network=self.network,
             tracking=self.tracking,

@@ -24,4 +24,113 @@ def test_optimizer_minimizes_a_quadratic_on_any_layout(name, dtype):
         model.flags.writeable = False
         model = model - optimizer.compute_step(model, model - expected, position)
     assert model.dtype == dtype
-    np.testing.assert_allclose(model, expected, atol=0.01)
+    assert np.linalg.norm(model - expected) < 0.01 * np.linalg.norm(expected)
+
+
+def run_steps(optimizer, model, positions, compute_gradient):
+    models = []
+    for position in positions:
+        model = model - optimizer.compute_step(model, compute_gradient(model, position), position)
+        models.append(model)
+    return models
+
+
+def draw_gradient(model, position):
+    return np.random.default_rng(position).standard_normal(len(model), np.float32)
+
+
+def create_zeros(layout=LAYOUT):
+    return np.zeros(layout.parameter_count, np.float32)
+
+
+def test_sgd_with_a_constant_schedule_is_the_textbook_step():
+    config = create_config(optimizer="sgd", schedule="constant", learning_rate=0.25, rounds=99)
+    optimizer, gradient = create_root_optimizer(LAYOUT, config), draw_gradient(create_zeros(), 0)
+    assert (optimizer.compute_step(create_zeros(), gradient.copy(), 50) == gradient / 4).all()
+    assert optimizer.export_state() is None
+
+
+def test_adamw_matches_pytorch():
+    torch = pytest.importorskip("torch")
+    config = create_config(optimizer="adamw", schedule="constant", rounds=10, weight_decay=0.3)
+    expected = torch.zeros(LAYOUT.parameter_count)
+    reference = torch.optim.AdamW([expected], config.learning_rate, (0.9, 0.99), 1e-7, 0.3)
+    for position in range(10):
+        expected.grad = torch.from_numpy(draw_gradient(expected, position))
+        reference.step()
+    optimizer = create_root_optimizer(LAYOUT, config)
+    model = run_steps(optimizer, create_zeros(), range(10), draw_gradient)[-1]
+    np.testing.assert_allclose(model, expected.numpy(), atol=1e-5)
+
+
+def test_soap_solves_a_rotated_ill_conditioned_problem_faster_than_adam():
+    generator, layout = np.random.default_rng(0), ParameterLayout([TensorSpec("matrix", (16, 16))])
+    inputs = np.geomspace(1, 0.01, 16)[:, None] * np.linalg.qr(generator.normal(size=(16, 16))).Q
+    expected, errors = generator.normal(0, 0.3, (16, 16)), {}
+
+    def compute_gradient(model, position):
+        return (inputs.T @ inputs @ (model.reshape(16, 16) - expected)).ravel()
+
+    for name in ("adam", "soap"):
+        config = create_config(optimizer=name, rounds=100, learning_rate=0.05)
+        optimizer = create_root_optimizer(layout, config)
+        model = run_steps(optimizer, np.zeros(256), range(100), compute_gradient)[-1]
+        errors[name] = np.linalg.norm(model - expected.ravel())
+    assert errors["soap"] < errors["adam"] / 10
+
+
+@pytest.mark.parametrize("worker_count", [2, 7, 100])
+@pytest.mark.parametrize(("rounds", "lost_position"), [(20, 0), (64, 48), (2000, 1997)])
+def test_defaults_pass_the_weight_test(worker_count, rounds, lost_position):
+    layout = ParameterLayout([TensorSpec("weights", (worker_count,))])
+    optimizer = create_root_optimizer(layout, create_config(rounds=rounds))
+    model = create_zeros(layout)
+    for position in range(rounds):
+        if position == lost_position:
+            optimizer.load_state(None)
+        model = model - optimizer.compute_step(model, model - 1 / worker_count, position)
+    np.testing.assert_allclose(model * worker_count, 1, atol=0.005)
+
+
+@pytest.mark.parametrize("name", ["sgd", "momentum", "adam", "soap"])
+def test_next_leader_continues_from_the_exported_state(name):
+    first, second = (create_root_optimizer(LAYOUT, create_config(optimizer=name)) for _ in range(2))
+    run_steps(first, create_zeros(), range(19), draw_gradient)
+    second.load_state(memoryview(first.export_state()))
+    expected, actual = (run_steps(o, create_zeros(), [19], draw_gradient) for o in (first, second))
+    assert np.linalg.norm(actual[0] - expected[0]) < 0.03 * np.linalg.norm(expected[0])
+
+
+@pytest.mark.parametrize(
+    "damage", [lambda s: b"", lambda s: s[:-2], lambda s: s + b"00", lambda s: s[:-2] + b"\xff\xff"]
+)
+def test_malformed_state_is_discarded(damage):
+    used, fresh = (create_root_optimizer(LAYOUT, create_config(rounds=99)) for _ in range(2))
+    run_steps(used, create_zeros(), range(5), draw_gradient)
+    used.load_state(damage(used.export_state()))
+    actual, expected = (run_steps(o, create_zeros(), [5], draw_gradient) for o in (used, fresh))
+    np.testing.assert_array_equal(actual, expected)
+
+
+def test_validated_model_is_the_mean_of_the_models_since_the_last_validation():
+    models = {}
+    for early_stopping in (False, True):
+        config = create_config(optimizer="adam", early_stopping=early_stopping)
+        optimizer = create_root_optimizer(LAYOUT, config)
+        models[early_stopping] = run_steps(optimizer, create_zeros(), range(20), draw_gradient)
+    np.testing.assert_array_equal(models[True][:-1], models[False][:-1])
+    np.testing.assert_allclose(models[True][-1], np.mean(models[False], axis=0), atol=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [({}, [0.1, 0.025, 0.025]), ({"learning_rate": 0.1}, [0.1, 0.1, 0.1])],
+)
+def test_only_the_default_rate_is_scaled_by_the_width(settings, expected):
+    shapes = {"unit_table": (99, 99), "zero_table": (99, 99), "bias": (3,), "matrix": (16, 40)}
+    layout = ParameterLayout(TensorSpec(*item) for item in shapes.items())
+    model, config = create_zeros(layout), create_config(rounds=900, schedule="constant", **settings)
+    layout.split_vector(model)["unit_table"][:] = 1
+    optimizer = create_root_optimizer(layout, config, ["unit_table", "zero_table"], model)
+    *steps, _ = layout.split_vector(optimizer.compute_step(model, np.ones_like(model), 0)).values()
+    np.testing.assert_allclose([step.mean() for step in steps], expected, rtol=1e-4)

@@ -1,21 +1,27 @@
 """The `RootOptimizer` for each value of `training.optimizer`.
 
-All state is recomputable: a new leader starts without any. journal/root-optimizer.md
+All state is recomputable: after a failover, the leader starts without any.
+journal/root-optimizer.md has the gain of each choice.
 """
 
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
 from gradmesh.arrays import Buffer, FloatVector
-from gradmesh.optimizers.adam import (
-    AdamState,
+from gradmesh.optimizers.averaging import ModelAverager
+from gradmesh.optimizers.handover import decode_state, encode_state
+from gradmesh.optimizers.moments import (
+    Adam,
+    Momentum,
     StepSettings,
+    UpdateRule,
     compute_unbiased_decay,
     flush_small_values,
 )
-from gradmesh.optimizers.soap import SoapState, split_tiles
+from gradmesh.optimizers.soap import Soap, split_tiles
 from gradmesh.protocol.learning import RootOptimizer
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout
@@ -23,128 +29,135 @@ from gradmesh.training.schedule import compute_learning_rate, compute_schedule_f
 
 # The moments, gradient and step of this many parameters fit in a core's cache.
 _CHUNK_SIZE = 1 << 16
-# A tensor with more rows is a table, even if `table_names` omits it.
-_MAX_MATRIX_ROW_COUNT = 8192
 _RESTART_WARMUP_STEPS = 4
 # SOAP's momentum averages over at most this fraction of the remaining rounds.
 _MOMENTUM_HORIZON_FRACTION = 0.05
 
 
 def create_root_optimizer(
-    layout: ParameterLayout, config: TrainingConfig, table_names: Collection[str] = ()
+    layout: ParameterLayout,
+    config: TrainingConfig,
+    table_names: Collection[str] = (),
+    initial_model: FloatVector | None = None,
 ) -> RootOptimizer:
     """Create the optimizer that `config` names. It allocates its state in its first step.
 
     Args:
         table_names: The tensors whose rows are looked up by key. "soap" applies Adam to them.
+        initial_model: Exempts tables with large initial values, as PyTorch's have, from
+            `config.width_scaling`, because those values must move far.
     """
-    if config.optimizer in ("sgd", "momentum"):
-        return _SgdOptimizer(config)
-    if config.optimizer == "soap":
-        return _SoapOptimizer(config, layout, table_names)
-    return _AdamOptimizer(config, layout)
+    return _Optimizer(layout, config, table_names, initial_model)
 
 
-class _ScheduledOptimizer:
-    def __init__(self, config: TrainingConfig) -> None:
+def compute_width_factor(config: TrainingConfig, shapes: Iterable[tuple[int, ...]]) -> float:
+    """Return the factor of `config.width_scaling` for a model with tensors of `shapes`."""
+    width = max(map(min, filter(None, map(_get_matrix_shape, shapes))), default=1)
+    return 1 / math.sqrt(width) if config.width_scaling else 1.0
+
+
+def _get_matrix_shape(shape: tuple[int, ...]) -> tuple[int, int] | None:
+    sizes = [size for size in shape if size != 1]
+    return (sizes[0], math.prod(sizes[1:])) if len(sizes) > 1 and all(sizes) else None
+
+
+class _Part(NamedTuple):
+    view: FloatVector
+    rule_type: type[UpdateRule]
+    rate_factor: float
+
+
+class _Optimizer:
+    def __init__(
+        self,
+        layout: ParameterLayout,
+        config: TrainingConfig,
+        table_names: Collection[str],
+        initial_model: FloatVector | None,
+    ) -> None:
+        self._layout = layout
         self._config = config
+        shapes = [tensor.shape for tensor in layout.tensors if tensor.name not in table_names]
+        self._width_factor = compute_width_factor(config, shapes)
+        self._table_factors = dict.fromkeys(table_names, self._width_factor)
+        if initial_model is not None:
+            for name in table_names:
+                values = layout.split_vector(initial_model)[name].reshape(-1)
+                deviation = math.sqrt(values @ values / max(1, len(values)))
+                self._table_factors[name] = min(1.0, max(self._width_factor, deviation))
         self.load_state(None)
+
+    def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
+        config, step = self._config, np.ascontiguousarray(gradient)
+        if self._step_count == 0:
+            self._allocate_state()
+        self._step_count += 1
+        rate = compute_learning_rate(config, position)
+        if config.optimizer == "sgd":
+            step *= rate
+        else:
+            # Without state, Adam's step has full size however small the gradient is.
+            rate *= min(1.0, self._step_count / min(position + 1, _RESTART_WARMUP_STEPS))
+            self._apply_rules(step, rate, position)
+        if config.optimizer == "adamw":
+            is_penalized = self._layout.create_penalty_mask()
+            step += rate * config.weight_decay * np.where(is_penalized, model, 0)
+        if self._averager:
+            ends_window = (position + 1) % config.validation_rounds == 0
+            self._averager.adjust_step(step, ends_window=ends_window)
+        return step
 
     def get_rate_factor(self, position: int) -> float:
         return compute_schedule_factor(self._config, position)
 
     def export_state(self) -> Buffer | None:
-        return None
+        arrays = self._list_arrays()
+        return encode_state(self._step_count, arrays) if arrays else None
 
     def load_state(self, state: Buffer | None) -> None:
         self._step_count = 0
+        self._rules: list[UpdateRule] = []
+        self._averager: ModelAverager | None = None
+        if state is not None:
+            self._allocate_state()
+            try:
+                self._step_count = decode_state(state, self._list_arrays())
+            except ValueError:
+                self.load_state(None)
 
+    def _allocate_state(self) -> None:
+        size = self._layout.parameter_count
+        if self._config.optimizer != "sgd":
+            parts = self._split_parts(np.empty(size, np.float32))
+            self._rules = [part.rule_type(part.view.shape) for part in parts]
+        self._averager = ModelAverager(size) if self._config.early_stopping else None
 
-class _SgdOptimizer(_ScheduledOptimizer):
-    def load_state(self, state: Buffer | None) -> None:
-        super().load_state(state)
-        self._mean: FloatVector = np.zeros((), np.float32)
+    def _list_arrays(self) -> list[FloatVector]:
+        arrays = [array for rule in self._rules for array in rule.arrays]
+        return arrays + (self._averager.arrays if self._averager else [])
 
-    def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
-        if self._config.optimizer == "momentum":
-            self._step_count += 1
-            decay = compute_unbiased_decay(self._config.momentum, self._step_count)
-            self._mean = gradient = decay * self._mean + (1 - decay) * gradient
-            flush_small_values(self._mean, self._step_count)
-        return compute_learning_rate(self._config, position) * gradient
+    def _apply_rules(self, gradient: FloatVector, rate: float, position: int) -> None:
+        """Replace `gradient` with the step."""
+        config, count, momentum = self._config, self._step_count, self._config.momentum
+        if config.optimizer == "soap":
+            horizon = _MOMENTUM_HORIZON_FRACTION * (config.rounds - position)
+            momentum = min(momentum, 1 - 1 / max(horizon, 1))
+        first, second = (compute_unbiased_decay(decay, count) for decay in (momentum, config.beta2))
+        pairs = zip(self._rules, self._split_parts(gradient), strict=True)
+        for phase, (rule, (view, _, factor)) in enumerate(pairs, count):
+            settings = StepSettings(count, phase, factor * rate, first, second, config.epsilon)
+            view[:] = rule.compute_step(view.astype(np.float32, copy=False), settings)
+            flush_small_values(rule, phase)
 
-
-# A view of the gradient, the type of its state, and the factor of its learning rate.
-_Part = tuple[FloatVector, type[AdamState] | type[SoapState], float]
-
-
-class _AdamOptimizer(_ScheduledOptimizer):
-    def __init__(self, config: TrainingConfig, layout: ParameterLayout) -> None:
-        super().__init__(config)
-        self._layout = layout
-
-    def load_state(self, state: Buffer | None) -> None:
-        super().load_state(state)
-        self._states: list[AdamState | SoapState] = []
-
-    def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
-        config = self._config
-        self._step_count += 1
-        settings = StepSettings(
-            self._step_count,
-            compute_unbiased_decay(self._get_momentum(position), self._step_count),
-            compute_unbiased_decay(config.beta2, self._step_count),
-            config.epsilon,
-        )
-        # Without state, a step has full size however small the gradient is.
-        warmup = min(1.0, self._step_count / min(position + 1, _RESTART_WARMUP_STEPS))
-        rate = warmup * compute_learning_rate(config, position)
-        parts = list(self._split_parts(gradient))
-        self._states = self._states or [state_type(view) for view, state_type, _ in parts]
-        for state, (view, _, factor) in zip(self._states, parts, strict=True):
-            view[:] = state.compute_step(view, factor * rate, settings)
-        if config.optimizer == "adamw":
-            decayed = np.where(self._layout.create_penalty_mask(), model, 0)
-            gradient += rate * config.weight_decay * decayed
-        return gradient
-
-    def _get_momentum(self, position: int) -> float:
-        return self._config.momentum
-
-    def _split_parts(self, gradient: FloatVector) -> Iterator[_Part]:
-        return _split_chunks(gradient, 1.0)
-
-
-class _SoapOptimizer(_AdamOptimizer):
-    def __init__(
-        self, config: TrainingConfig, layout: ParameterLayout, table_names: Collection[str]
-    ) -> None:
-        super().__init__(config, layout)
-        self._table_names = set(table_names)
-        self._matrix_shapes: dict[str, tuple[int, int]] = {}
-        for tensor in layout.tensors:
-            sizes = [size for size in tensor.shape if size != 1]
-            if sizes and sizes[0] > _MAX_MATRIX_ROW_COUNT:
-                self._table_names.add(tensor.name)
-            if len(sizes) > 1 and all(sizes) and tensor.name not in self._table_names:
-                self._matrix_shapes[tensor.name] = sizes[0], math.prod(sizes[1:])
-        width = max(map(min, self._matrix_shapes.values()), default=1)
-        self._dense_factor = 1 / math.sqrt(width)
-
-    def _get_momentum(self, position: int) -> float:
-        horizon = _MOMENTUM_HORIZON_FRACTION * (self._config.rounds - position)
-        return min(self._config.momentum, 1 - 1 / max(horizon, 1))
-
-    def _split_parts(self, gradient: FloatVector) -> Iterator[_Part]:
-        for name, tensor in self._layout.split_vector(gradient).items():
-            if name in self._matrix_shapes:
-                for tile in split_tiles(tensor.reshape(self._matrix_shapes[name])):
-                    yield tile, SoapState, self._dense_factor
+    def _split_parts(self, vector: FloatVector) -> Iterator[_Part]:
+        optimizer = self._config.optimizer
+        for name, tensor in self._layout.split_vector(vector).items():
+            is_table = name in self._table_factors
+            factor = self._table_factors.get(name, self._width_factor)
+            if optimizer == "soap" and not is_table and (shape := _get_matrix_shape(tensor.shape)):
+                for tile in split_tiles(tensor.reshape(shape)):
+                    yield _Part(tile, Soap, factor)
             else:
-                factor = 1.0 if name in self._table_names else self._dense_factor
-                yield from _split_chunks(tensor.reshape(-1), factor)
-
-
-def _split_chunks(vector: FloatVector, factor: float) -> Iterator[_Part]:
-    for start in range(0, len(vector), _CHUNK_SIZE):
-        yield vector[start : start + _CHUNK_SIZE], AdamState, factor
+                for start in range(0, tensor.size, _CHUNK_SIZE):
+                    chunk = tensor.reshape(-1)[start : start + _CHUNK_SIZE]
+                    yield _Part(chunk, Momentum if optimizer == "momentum" else Adam, factor)

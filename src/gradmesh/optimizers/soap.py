@@ -3,11 +3,12 @@
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.optimizers.adam import AdamState, StepSettings, flush_small_values
+from gradmesh.optimizers.moments import Adam, StepSettings
 
 # The cost of a step for each parameter is proportional to this. journal/root-optimizer.md
 _MAX_TILE_SIZE = 128
-_REFRESH_INTERVAL_STEPS = 4
+_REFRESH_INTERVAL_STEPS = 8
+_INITIAL_REFRESH_COUNT = 3
 
 
 def split_tiles(matrix: FloatVector) -> list[FloatVector]:
@@ -20,28 +21,30 @@ def split_tiles(matrix: FloatVector) -> list[FloatVector]:
     ]
 
 
-class SoapState:
+class Soap:
     """The covariances of one tile, their eigenbases, and Adam's moments in those bases."""
 
-    def __init__(self, template: FloatVector) -> None:
-        self._adam = AdamState(template)
-        self._covariances = [np.zeros((size, size), template.dtype) for size in template.shape]
-        self._bases = [np.eye(size, dtype=template.dtype) for size in template.shape]
+    def __init__(self, shape: tuple[int, ...]) -> None:
+        self._adam = Adam(shape)
+        self._covariances = [np.zeros((size, size), np.float32) for size in shape]
+        self._bases = [np.eye(size, dtype=np.float32) for size in shape]
+        self.arrays: list[FloatVector] = [*self._adam.arrays, *self._covariances, *self._bases]
 
-    def compute_step(
-        self, gradient: FloatVector, rate: float, settings: StepSettings
-    ) -> FloatVector:
+    def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
         for covariance, factor in zip(self._covariances, (gradient, gradient.T), strict=True):
             covariance += (1 - settings.second_decay) * (factor @ factor.T - covariance)
-            flush_small_values(covariance, settings.step_count)
-        if settings.step_count < 4 or settings.step_count % _REFRESH_INTERVAL_STEPS == 0:
+        is_initial = settings.step_count <= _INITIAL_REFRESH_COUNT
+        if is_initial or settings.phase % _REFRESH_INTERVAL_STEPS == 0:
             self._refresh_bases()
         left, right = self._bases
-        return left @ self._adam.compute_step(left.T @ gradient @ right, rate, settings) @ right.T
+        return left @ self._adam.compute_step(left.T @ gradient @ right, settings) @ right.T
 
     def _refresh_bases(self) -> None:
-        bases = [np.linalg.eigh(covariance).eigenvectors for covariance in self._covariances]
-        left, right = (new.T @ old for new, old in zip(bases, self._bases, strict=True))
-        self._adam.first = left @ self._adam.first @ right.T
-        self._adam.second = left**2 @ self._adam.second @ right.T**2
-        self._bases = bases
+        rotations = []
+        for covariance, basis in zip(self._covariances, self._bases, strict=True):
+            eigenvectors = np.linalg.eigh(covariance).eigenvectors
+            rotations.append(eigenvectors.T @ basis)
+            basis[:] = eigenvectors
+        (left, right), (first, second) = rotations, self._adam.arrays
+        first[:] = left @ first @ right.T
+        second[:] = left**2 @ second @ right.T**2

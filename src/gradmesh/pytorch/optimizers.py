@@ -5,6 +5,7 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LambdaLR, LRScheduler
 
+from gradmesh.optimizers import compute_width_factor
 from gradmesh.pytorch.flat_module import find_sparse_tables
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.schedule import compute_schedule_factor, get_peak_learning_rate
@@ -27,7 +28,8 @@ def create_job_optimizer(
             factor = table_rate_factor if parameter in tables else 1.0
             is_decayed = config.optimizer == "adamw" and parameter.dim() > 1
             members.setdefault((factor, config.weight_decay * is_decayed), []).append(parameter)
-    learning_rate = get_peak_learning_rate(config)
+    shapes = [tuple(parameter.shape) for group in members.values() for parameter in group]
+    learning_rate = get_peak_learning_rate(config) * compute_width_factor(config, shapes)
     groups = [
         {"params": parameters, "lr": factor * learning_rate, "weight_decay": decay}
         for (factor, decay), parameters in members.items()

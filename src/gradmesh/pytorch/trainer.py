@@ -93,14 +93,15 @@ class TorchTrainer:
 
     def create_optimizer(self, config: TrainingConfig) -> RootOptimizer:
         # A root optimizer reads only the module's structure.
-        flat_module, optimizer = self._scoring_module, None
+        flat_module = self._scoring_module
+        optimizer: RootOptimizer
         if self._has_torch_optimizer:
             optimizers, schedulers = self._create_torch_optimizers(flat_module.module, config)
             optimizer = TorchRootOptimizer(flat_module, optimizers, schedulers)
-        table_names = _find_table_names(flat_module.module)
-        return BufferAveragingOptimizer(
-            flat_module, optimizer or create_root_optimizer(self.layout, config, table_names)
-        )
+        else:
+            table_names, model = _find_table_names(flat_module.module), self.create_parameters(0)
+            optimizer = create_root_optimizer(self.layout, config, table_names, model)
+        return BufferAveragingOptimizer(flat_module, optimizer)
 
     def create_solver(
         self, batch_source: BatchSource, config: TrainingConfig, objective_weight: float

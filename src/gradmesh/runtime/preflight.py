@@ -33,6 +33,7 @@ from gradmesh.runtime.statistics_file import find_statistics_files, read_statist
 from gradmesh.runtime.topology import assign_addresses, check_connectivity, create_topology
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_trainer
+from gradmesh.training.regularization import resolve_l2
 from gradmesh.training.trainer import Trainer
 
 _SMOKE_TEST_ROUNDS = 100
@@ -83,7 +84,10 @@ def check_job(
         else:
             shards = [compute_statistics(path, job.data) for path in paths]
         encoding = merge_statistics(shards, job.data)
-        layout = _create_tested_trainer(job.model, encoding).layout
+        trainer = _create_tested_trainer(job.model, encoding)
+    layout = trainer.layout
+    if job.tracking.engine == "trees":
+        job = replace(job, model=resolve_l2(job.model, job.training, trainer, encoding, len(paths)))
     manifest = Manifest(
         job_id=secrets.token_hex(8),
         job=job,

@@ -12,6 +12,7 @@ OptimizerName = Literal["sgd", "momentum", "adam", "adamw", "soap"]
 ScheduleName = Literal["quadratic", "quartic", "linear", "cosine", "constant"]
 
 _DEFAULT_LOCAL_STEPS = 2
+_VALIDATION_ROUNDS = 20
 _LOGISTIC_L2 = 1e-4
 _MLP_L2_PER_DEVIATION = 0.004
 # The factor above was tuned on up to this many effective rows: journal/optimizer-defaults.md.
@@ -82,6 +83,8 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         early_stopping: Whether the validation loss ends the job, with `rounds` as the limit. With
             trees, it defaults to whether the job file omits `rounds`. Unset, so false, with gossip.
         validation_fraction: The fraction of each shard that is never trained on.
+        width_scaling: Whether the rate of all tensors but tables is divided by the square root
+            of the model's width. With trees, the default rate of "soap" has it.
     """
 
     rounds: _PositiveInt = 2000
@@ -97,9 +100,15 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     epsilon: _PositiveFloat = 1e-4
     weight_decay: _NonNegativeFloat = 0.01
     seed: Annotated[int, Meta(ge=0)] = 0
+    width_scaling: bool | UnsetType = UNSET
     early_stopping: bool | UnsetType = UNSET
     validation_fraction: Annotated[float, Meta(ge=0, le=0.5)] | UnsetType = UNSET
 
     @property
     def min_local_steps(self) -> int:
         return self.local_steps or _DEFAULT_LOCAL_STEPS
+
+    @property
+    def validation_rounds(self) -> int:
+        """The rounds between two validations, or 0 for a job that runs in full."""
+        return _VALIDATION_ROUNDS if self.early_stopping else 0

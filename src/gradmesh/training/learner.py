@@ -14,6 +14,9 @@ from gradmesh.protocol.learning import Gradient, GradientSource, GradientTask, R
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.trainer import Trainer
 
+# For a trainer without `table_names`.
+_MIN_TABLE_ROW_COUNT = 10_000
+
 
 @runtime_checkable
 class LearnerProvider(Protocol):
@@ -59,8 +62,10 @@ def create_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootO
     """Create the root optimizer. `trainer.table_names` is optional."""
     if isinstance(trainer, LearnerProvider):
         return trainer.create_optimizer(training_config)
-    table_names = getattr(trainer, "table_names", ())
-    return create_root_optimizer(trainer.layout, training_config, table_names)
+    long_names = [t.name for t in trainer.layout.tensors if t.shape >= (_MIN_TABLE_ROW_COUNT,)]
+    table_names = getattr(trainer, "table_names", long_names)
+    model = trainer.create_parameters(training_config.seed)
+    return create_root_optimizer(trainer.layout, training_config, table_names, model)
 
 
 def _create_training_source(

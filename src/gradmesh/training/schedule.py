@@ -9,7 +9,7 @@ _DEFAULT_LEARNING_RATES: dict[OptimizerName, float] = {
     "momentum": 1.0,
     "adam": 0.05,
     "adamw": 0.05,
-    "soap": 0.2,
+    "soap": 0.35,
 }
 
 

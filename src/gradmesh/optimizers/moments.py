@@ -1,0 +1,71 @@
+"""The moving averages of momentum and of Adam, for one array of parameters."""
+
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from gradmesh.arrays import FloatVector
+from gradmesh.kernels.steps import apply_adam, apply_momentum
+
+_FLUSH_INTERVAL_STEPS = 16
+_FLUSH_THRESHOLD = 1e-25
+
+
+class StepSettings(NamedTuple):
+    """The scalars of one step. The decays include the bias correction.
+
+    Attributes:
+        step_count: 1 in the first step after a start without state.
+        phase: Rises with `step_count`, and differs between arrays. Periodic work depends on it,
+            so that all steps take about the same time.
+    """
+
+    step_count: int
+    phase: int
+    rate: float
+    first_decay: float
+    second_decay: float
+    epsilon: float
+
+
+class UpdateRule(Protocol):
+    """`arrays` is its whole state, in float32."""
+
+    arrays: list[FloatVector]
+
+    def __init__(self, shape: tuple[int, ...]) -> None: ...
+
+    def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector: ...
+
+
+def compute_unbiased_decay(decay: float, step_count: int) -> float:
+    """Return the decay that keeps a bias-corrected moving average bias-corrected."""
+    return 1 - (1 - decay) / (1 - decay**step_count)
+
+
+def flush_small_values(rule: UpdateRule, phase: int) -> None:
+    """Zero what has decayed, before it becomes a slow subnormal number."""
+    if phase % _FLUSH_INTERVAL_STEPS == 0:
+        for array in rule.arrays:
+            array *= np.abs(array) >= _FLUSH_THRESHOLD
+
+
+class Momentum:
+    def __init__(self, shape: tuple[int, ...]) -> None:
+        self.arrays: list[FloatVector] = [np.zeros(shape, np.float32)]
+
+    def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
+        step = np.zeros_like(gradient)
+        apply_momentum(step, self.arrays[0], gradient, settings.first_decay, -settings.rate)
+        return step
+
+
+class Adam:
+    def __init__(self, shape: tuple[int, ...]) -> None:
+        self.arrays: list[FloatVector] = [np.zeros(shape, np.float32) for _ in range(2)]
+
+    def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
+        step, (first, second) = np.zeros_like(gradient), self.arrays
+        decays = settings.first_decay, settings.second_decay
+        apply_adam(step, (first, second), gradient, None, decays, settings.epsilon, -settings.rate)
+        return step

@@ -1,0 +1,64 @@
+import msgspec
+import pytest
+
+from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.errors import InputError
+from gradmesh.job import Job, load_job
+from gradmesh.training.config import TrainingConfig
+from gradmesh.training.regularization import resolve_l2
+
+
+def load_text(directory, text, engine="trees"):
+    (directory / "job.toml").write_text(f'data.shards = "*"\ntracking.engine = "{engine}"\n{text}')
+    return load_job(directory / "job.toml")
+
+
+def test_stored_tree_job_has_explicit_values(tmp_path):
+    job = msgspec.json.decode(msgspec.json.encode(load_text(tmp_path, "")), type=Job)
+    assert (job.training.optimizer, job.tracking.share_bits) == ("soap", 16)
+    assert job.training.learning_rate and job.training.validation_fraction
+    assert job.create_protocol_settings().validation_rounds
+
+
+def test_explicit_rounds_run_in_full_on_all_rows(tmp_path):
+    job = load_text(tmp_path, 'training = {rounds = 2000, optimizer = "adam", epsilon = 1e-4}')
+    assert (job.training.optimizer, job.training.epsilon) == ("adam", 1e-4)
+    assert job.training.validation_fraction == job.create_protocol_settings().validation_rounds == 0
+
+
+def test_gossip_job_gets_no_tree_default(tmp_path):
+    assert load_text(tmp_path, "", "gossip").training == TrainingConfig()
+
+
+@pytest.mark.parametrize(
+    ("engine", "text"),
+    [
+        ("trees", "training.refinement_rounds = 0"),
+        ("trees", "network.neighbor_count = 4"),
+        ("trees", "tracking.push_fraction = 0.5"),
+        ("trees", "generations.audit_rounds = 9"),
+        ("trees", "influence.quarantine_rounds = 9"),
+        ("trees", "training.validation_fraction = 0"),
+        ("gossip", "training.early_stopping = true"),
+        ("gossip", 'training.optimizer = "soap"'),
+    ],
+)
+def test_key_without_effect_is_refused(tmp_path, engine, text):
+    with pytest.raises(InputError, match=text.split()[0]):
+        load_text(tmp_path, text, engine)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("", 8 / 1_024_000),
+        ("training.rounds = 300", 3 * 8 / 1_024_000),
+        ("training.rounds = 30000", 1e-4),
+        ("model.l2 = 0", 0),
+        ('model.factory = "custom:create_trainer"', None),
+    ],
+)
+def test_default_penalty_grows_with_the_epochs(tmp_path, text, expected):
+    job = load_text(tmp_path, text)
+    encoding = FeatureEncoding(label="label", positive_rate=0.1, effective_row_count=1_024_000)
+    assert resolve_l2(job.model, job.training, object(), encoding, 10).l2 == pytest.approx(expected)
