@@ -8,12 +8,15 @@ share one budget of time.
 import math
 from collections.abc import Callable
 
-from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE
+from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE, Tally, compute_applied_weights
 from gradmesh.protocol.exchange.versions import Progress
+from gradmesh.protocol.membership.roster import list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
 
 # The applied weights only estimate the model's, so the job aims well inside their tolerance.
 MAX_FINAL_DEFICIT = WEIGHT_TOLERANCE / 2
+# An optimizer that has lost its state displaces the model, and needs this long to converge again.
+RECOVERY_ROUNDS = 16
 _LAST_PART_FRACTION = 0.05
 _MIN_LAST_PART_ROUNDS = 32
 _MAX_AGE_ROUNDS = 64
@@ -38,6 +41,12 @@ def compute_max_age(settings: ProtocolSettings, progress: Progress) -> int:
     if is_late and compute_remaining_budget(settings, progress) > 0:
         return 0
     return min(_MAX_AGE_ROUNDS, last_part_rounds // 2)
+
+
+def compute_deficit(tally: Tally, connected_mask: int) -> float:
+    """Return the largest fraction of its weight that a connected worker lacks."""
+    weights = compute_applied_weights(tally, list_indexes(connected_mask))
+    return 1 - min(weights.values(), default=1)
 
 
 def compute_discount(settings: ProtocolSettings, rate_factor: float) -> float:

@@ -19,8 +19,8 @@ from gradmesh.protocol.exchange.blocks import (
     extract_exact_values,
     is_within_limit,
 )
-from gradmesh.protocol.exchange.stopping import judge_version
-from gradmesh.protocol.exchange.tally import CONTRIBUTION_TYPE, Presence, compute_applied_weights
+from gradmesh.protocol.exchange.stopping import Validation, judge_version
+from gradmesh.protocol.exchange.tally import CONTRIBUTION_TYPE, Presence
 from gradmesh.protocol.exchange.totals import (
     Entry,
     Push,
@@ -31,7 +31,6 @@ from gradmesh.protocol.exchange.totals import (
 )
 from gradmesh.protocol.exchange.versions import Delta, Header, Progress, Version, apply_delta
 from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer
-from gradmesh.protocol.membership.roster import list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, has_valid_signature, sign_struct
 
@@ -77,8 +76,10 @@ class Stepper:
         totals = {index: entry.total for index, entry in closed.entries.items() if entry.total}
         delta, progress, is_proposal = Delta(), closed.progress, parent.header.is_proposal
         if not is_proposal:
-            delta = Delta(*judge_version(self.settings, parent, totals, closed.row_count))
-            progress = self._select_position(closed, delta)
+            validation = judge_version(
+                self.settings, parent, progress, totals, closed.connected_mask, closed.row_count
+            )
+            delta, progress = validation.delta, self._select_position(closed, validation)
             if progress.position < self.settings.rounds:
                 delta, root_input = self._add_step(delta, closed, totals, progress.position)
                 progress = replace(progress, position=progress.position + 1)
@@ -91,23 +92,23 @@ class Stepper:
         header = sign_struct(self.signer, replace(header, digest=version.compute_digest()))
         return dataclasses.replace(version, header=header), root_input
 
-    def _select_position(self, closed: ClosedRound, delta: Delta) -> Progress:
-        progress, rounds = closed.progress, self.settings.rounds
-        if delta.keeps_parent:
+    def _select_position(self, closed: ClosedRound, validation: Validation) -> Progress:
+        progress, rounds, header = closed.progress, self.settings.rounds, closed.parent.header
+        if validation.delta.keeps_parent:
             progress = replace(progress, best_position=progress.position)
-        if delta.restores_best:
-            return replace(progress, position=rounds)
+        progress = replace(progress, position=progress.position + validation.skipped_rounds)
         has_budget = schedule.compute_remaining_budget(self.settings, progress) > 0
-        if progress.position < rounds or not has_budget:
+        if validation.delta.restores_best or not has_budget:
             return progress
-        connected = list_indexes(closed.connected_mask)
-        weights = compute_applied_weights(closed.parent.state.tally, connected)
-        if (deficit := 1 - min(weights.values(), default=1)) <= schedule.MAX_FINAL_DEFICIT:
-            return progress
-        start = schedule.find_repeat_position(
-            self.settings, self.optimizer.get_rate_factor, deficit
-        )
-        repeated_rounds = progress.repeated_rounds + rounds - start
+        start = progress.position
+        if start == rounds:
+            deficit = schedule.compute_deficit(closed.parent.state.tally, closed.connected_mask)
+            if deficit > schedule.MAX_FINAL_DEFICIT:
+                get_rate_factor = self.optimizer.get_rate_factor
+                start = schedule.find_repeat_position(self.settings, get_rate_factor, deficit)
+        elif closed.term not in (header.term, header.next_term):
+            start = min(start, max(0, rounds - schedule.RECOVERY_ROUNDS))
+        repeated_rounds = progress.repeated_rounds + progress.position - start
         return replace(progress, position=start, repeated_rounds=repeated_rounds)
 
     def _add_step(

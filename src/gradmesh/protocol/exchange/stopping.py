@@ -1,24 +1,31 @@
-"""Early stopping on the validation loss, which the leader merges from the workers' entries."""
+"""Early stopping on the validation loss, which the leader merges from the workers' entries.
+
+A job whose loss has stopped falling skips through the rest of its schedule, so every job ends at
+its last position, with a decayed learning rate. There the best version replaces a worse last one.
+If it underweights a worker, the job repeats its last part, like any other.
+journal/early-stopping.md compares the alternatives.
+"""
 
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from gradmesh.protocol.exchange.tally import find_missing_workers, resize_tally
+from gradmesh.protocol.exchange import schedule
+from gradmesh.protocol.exchange.tally import Tally
 from gradmesh.protocol.exchange.totals import Total
-from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.exchange.versions import Delta, Progress, Version
 from gradmesh.protocol.settings import ProtocolSettings
 
-# The job stops after this many validations without a better loss, and half of its rounds so far.
-_MIN_VALIDATIONS_AFTER_BEST = 10
+# After this many validations without a better loss, each further one halves the remaining rounds.
+_PLATEAU_VALIDATION_COUNT = 5
 
 
 class Validation(NamedTuple):
-    """The first fields of a `Delta`."""
+    """`delta` has no step yet."""
 
-    losses: bytes = b""
-    keeps_parent: bool = False
-    restores_best: bool = False
+    delta: Delta = Delta()
+    skipped_rounds: int = 0
 
 
 def is_validation_due(settings: ProtocolSettings, position: int) -> bool:
@@ -27,22 +34,49 @@ def is_validation_due(settings: ProtocolSettings, position: int) -> bool:
 
 
 def judge_version(
-    settings: ProtocolSettings, version: Version, totals: dict[int, Total], row_count: int
+    settings: ProtocolSettings,
+    version: Version,
+    progress: Progress,
+    totals: dict[int, Total],
+    connected_mask: int,
+    row_count: int,
 ) -> Validation:
     """Compare `version` with the best one, on the workers that have validated both."""
-    progress, best = version.header.progress, version.best
+    best, interval = version.best, settings.validation_rounds
     if not is_validation_due(settings, progress.position):
         return Validation()
-    losses, weights = np.full(row_count, np.nan, "<f4"), np.zeros(row_count)
+
+    def has_equal_weights(tally: Tally) -> bool:
+        return schedule.compute_deficit(tally, connected_mask) <= schedule.MAX_FINAL_DEFICIT
+
+    losses, is_better = _compare_losses(version, totals, row_count)
+    remaining_rounds = settings.rounds - progress.position
+    if best is None or is_better:
+        # An underweighted version is better than none, unless a repeat is already restoring it.
+        needs_equal_weights = progress.repeated_rounds or (best and has_equal_weights(best.tally))
+        is_eligible = not needs_equal_weights or has_equal_weights(version.state.tally)
+        return Validation(Delta(losses, keeps_parent=is_eligible and remaining_rounds > 0))
+    if remaining_rounds == 0:
+        can_repeat = schedule.compute_remaining_budget(settings, progress) > 0
+        return Validation(Delta(losses, restores_best=can_repeat or has_equal_weights(best.tally)))
+    plateau_rounds = progress.position - progress.best_position
+    if progress.repeated_rounds or plateau_rounds < _PLATEAU_VALIDATION_COUNT * interval:
+        return Validation(Delta(losses))
+    return Validation(Delta(losses), remaining_rounds // (2 * interval) * interval)
+
+
+@np.errstate(over="ignore", invalid="ignore")
+def _compare_losses(
+    version: Version, totals: dict[int, Total], row_count: int
+) -> tuple[bytes, bool]:
+    """Return the losses, with NaN for a worker without one, and whether they are the best yet."""
+    losses: NDArray[np.float32] = np.full(row_count, np.nan, "<f4")
+    weights = np.zeros(row_count)
     for index, total in totals.items():
-        losses[index], weights[index] = total.validation_loss, total.weight
-    is_eligible = not find_missing_workers(version.state.tally, totals)
-    # A best version that lacks the data of a worker who has returned must not become the result.
-    if best is None or find_missing_workers(best.tally, totals):
-        return Validation(losses.tobytes(), keeps_parent=is_eligible)
-    changes = losses - resize_tally(best.tally, row_count)["validation_loss"]
-    if np.nansum(weights * changes) <= 0:
-        return Validation(losses.tobytes(), keeps_parent=is_eligible)
-    delay = max(_MIN_VALIDATIONS_AFTER_BEST * settings.validation_rounds, progress.best_position)
-    stop_position = min(settings.rounds, progress.best_position + delay)
-    return Validation(losses.tobytes(), restores_best=progress.position >= stop_position)
+        if total.validation_loss is not None and total.version_number == version.id.number:
+            # This counts a loss of NaN as infinite.
+            losses[index], weights[index] = np.fmin(total.validation_loss, np.inf), total.weight
+    best_losses = version.best.tally["validation_loss"] if version.best else losses
+    count = len(best_losses)
+    change = np.nansum(weights[:count] * (losses[:count] - best_losses))
+    return losses.tobytes(), bool(change <= 0)

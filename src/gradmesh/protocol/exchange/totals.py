@@ -35,7 +35,7 @@ class Total(Struct, frozen=True, array_like=True):
             for a shard without rows.
         checksum: The linear checksum of the encoded vector.
         seconds: The time that the worker needs for all of a round's minibatches.
-        validation_loss: The worker's latest one, which may be from an earlier version.
+        validation_loss: That of the version that it was computed at, if a validation was due.
     """
 
     version_number: Count

@@ -1,0 +1,90 @@
+"""Early stopping in the simulator, with validation losses that depend only on the position."""
+
+import dataclasses
+import math
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.simulation.tree_cluster import TreeSimulator
+from tests.protocol.cluster import (
+    assert_equal_weights,
+    create_settings,
+    create_simulator,
+    get_final_header,
+)
+
+ROUNDS = 400
+
+
+def run_job(compute_loss, faults=()):
+    """Return the simulator, and the model of each validated position at its first validation."""
+    settings = replace(create_settings(ROUNDS), validation_rounds=10)
+    scenario, models = create_simulator("flat", faults=faults, settings=settings).scenario, {}
+
+    def create_learner(index):
+        source, optimizer = scenario.create_learner(index)
+
+        def compute_gradient(task):
+            if not task.needs_validation:
+                return source.compute_gradient(task)
+            models.setdefault(task.position, task.model.tobytes())
+            loss = compute_loss(index, float(task.position))
+            return dataclasses.replace(source.compute_gradient(task), validation_loss=loss)
+
+        return SimpleNamespace(compute_gradient=compute_gradient), optimizer
+
+    simulator = TreeSimulator(dataclasses.replace(scenario, create_learner=create_learner))
+    simulator.run_until_finished()
+    return simulator, models
+
+
+def get_final_bytes(simulator):
+    (result,) = {model.tobytes() for model in simulator.get_final_models().values()}
+    return result
+
+
+@pytest.mark.parametrize(
+    "compute_loss",
+    [
+        lambda index, position: (position - (15 + 10 * index)) ** 2,
+        lambda index, position: abs(position - 40) if index == 3 else None,
+        lambda index, position: math.nan if position > 40 and index == 3 else -position,
+    ],
+    ids=["mean_over_workers", "one_worker_validates", "non_finite_loss"],
+)
+def test_job_ends_early_with_the_best_version(compute_loss):
+    simulator, models = run_job(compute_loss)
+    assert get_final_bytes(simulator) == models[40] != models[ROUNDS]
+    assert get_final_header(simulator).number < 170
+    assert not simulator.audit().violations
+
+
+@pytest.mark.parametrize("has_loss", [True, False])
+def test_job_without_a_plateau_runs_in_full(has_loss):
+    simulator, models = run_job(lambda index, position: -position if has_loss else None)
+    assert sorted(models) == list(range(10, ROUNDS + 1, 10))
+    assert get_final_bytes(simulator) == models[ROUNDS]
+
+
+def test_best_version_survives_the_restart_of_every_worker():
+    faults = [{"kind": "kill", "workers": list(range(6)), "start": 0.18, "end": 0.18}]
+    simulator, models = run_job(lambda index, position: abs(position - 40), faults)
+    assert get_final_bytes(simulator) == models[40]
+
+
+def test_best_version_without_a_late_worker_is_not_the_result():
+    faults = [{"kind": "kill", "workers": [4], "start": 0.0, "end": 0.5}]
+    simulator, models = run_job(lambda index, position: abs(position - 40), faults)
+    assert get_final_bytes(simulator) != models[40]
+    assert get_final_header(simulator).progress.repeated_rounds
+    assert_equal_weights(simulator)
+
+
+@pytest.mark.parametrize("start", [0.85, 0.9, 0.93])
+def test_late_loss_of_the_optimizer_state_leaves_equal_weights(start):
+    faults = [{"kind": "kill", "workers": list(range(6)), "start": start, "end": start}]
+    simulator = create_simulator("flat", 40, faults)
+    simulator.run_until_finished()
+    assert_equal_weights(simulator)
