@@ -22,12 +22,10 @@ MAX_EPOCH_COUNT = 100
 PLATEAU_EPOCH_COUNT = 3
 DECAY_COUNT = 2
 
-load_cached_task = functools.lru_cache(1)(load_task)
-
 
 def train_epochs(job_path: Path, settings: tuple[float, float]) -> dict:
     learning_rate, l2 = settings
-    manifest, shards, holdout = load_cached_task(job_path)
+    manifest, shards, holdout = load_task(job_path)
     trainer = create_trainer(msgspec.structs.replace(manifest.job.model, l2=l2), manifest.encoding)
     rows, parameters = concatenate_batches(shards), trainer.create_parameters(0)
     optimizer, generator = ReferenceAdam(parameters), np.random.default_rng(0)

@@ -2,16 +2,20 @@
 
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 import torch
+from threadpoolctl import threadpool_limits
 
 from gradmesh.data.batch import Batch
 from gradmesh.data.reader import read_all
+from gradmesh.job import load_job
 from gradmesh.runtime.preflight import check_job
+from gradmesh.training.model_file import load_model
 
 
 class Task(NamedTuple):
@@ -27,6 +31,8 @@ class ReferenceAdam:
         self._tensor = torch.from_numpy(parameters)
         self._optimizer = torch.optim.Adam([self._tensor], fused=True, **options)
         torch.set_flush_denormal(True)
+        torch.set_num_threads(1)
+        threadpool_limits(1)
 
     def apply_step(self, gradient, learning_rate):
         self._tensor.grad = torch.from_numpy(gradient)
@@ -51,11 +57,24 @@ def compute_log_loss(scores, probabilities) -> float:
     return -float(np.mean(probabilities * np.log(scores) + (1 - probabilities) * np.log1p(-scores)))
 
 
-def run_training(job_path: Path, run_directory: Path) -> float:
-    """Run `gradmesh train`, and return its duration in seconds."""
-    command = ["gradmesh", "train", str(job_path), "--output-directory", str(run_directory)]
-    start_time = time.perf_counter()
-    result = subprocess.run([sys.executable, "-m", *command], capture_output=True, text=True)
-    if result.returncode:
-        raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr}")
-    return time.perf_counter() - start_time
+def write_job(directory: Path, model: str, training: str = "", engine: str = "trees") -> Path:
+    path = directory / "job.toml"
+    path.write_text(
+        f'[data]\nshards = "shards/*"\nholdout = "holdout.parquet"\n[model]\n{model}\n'
+        f'[training]\n{training}\n[tracking]\nengine = "{engine}"\n'
+    )
+    return path
+
+
+def run_training(job_path: Path, holdout: Batch) -> tuple[np.ndarray, float]:
+    """Run `gradmesh train`. Return its model's scores for `holdout`, and its seconds."""
+    with tempfile.TemporaryDirectory() as directory:
+        command = ["gradmesh", "train", str(job_path), "--output-directory", f"{directory}/run"]
+        start_time = time.perf_counter()
+        result = subprocess.run([sys.executable, "-m", *command], capture_output=True, text=True)
+        seconds = time.perf_counter() - start_time
+        if result.returncode:
+            raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr}")
+        factory = load_job(job_path).model.factory
+        model = load_model(Path(directory, "run", "model.safetensors"), factory)
+        return model.trainer.predict(model.parameters, holdout), seconds
