@@ -3,6 +3,7 @@
 import dataclasses
 
 from gradmesh.gossip.steps import LocalSolver
+from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.runtime.components import WorkerComponents
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.worker import create_checked_trainer, create_sampler, create_worker_solver
@@ -34,4 +35,9 @@ def install_attacker(
         context.nonce,
         components.clock.read_time(),
     )
-    return dataclasses.replace(components, core=core)
+    recorder = HistoryRecorder(
+        run.get_state_directory(components.index),
+        manifest.job_id,
+        lambda: core.get_status(components.clock.read_time()),
+    )
+    return dataclasses.replace(components, core=core, history_recorder=recorder)
