@@ -130,7 +130,8 @@ def test_bucket_count_follows_the_union_of_keys_up_to_the_cap(write_column, fit_
     paths = [write_column("a.parquet", keys[:7000]), write_column("b.parquet", keys[3000:])]
     uncapped = fit_encoding(*paths, max_bucket_count=10**6)
     assert uncapped.bucket_count == pytest.approx(40_000, rel=0.15)
-    assert fit_encoding(*paths).bucket_count == 4096
+    assert fit_encoding(*paths, max_bucket_count=4096).bucket_count == 4096
+    assert fit_encoding(*paths).bucket_count in (2**15, 2**16)
 
 
 def test_columns_have_disjoint_bucket_ranges(write_file, fit_encoding):
@@ -168,7 +169,7 @@ def test_effective_row_count_follows_the_weighting(write_file, fit_encoding, wei
     [
         ({"x": [1, 5]}, {}, r"'x' is categorical in .*a\.parquet but numeric in .*b\.parquet"),
         ({"x": ["a", "b"], "y": [1, 5]}, {}, r"'y' is in only one of .*b\.parquet and .*a\."),
-        ({"x": ["a", "b"]}, {"categorical": ()}, r"'x' holds strings but is not in data\.cat"),
+        ({"x": ["a", "b"]}, {"categorical": ()}, r"'x' holds keys but is not in data\.cat"),
         ({"x": ["a", "b"]}, {"categorical": ("z",)}, "no column named 'z'"),
         ({"x": ["a", "b"]}, {"ignore": ("x",)}, "no feature column"),
         ({"x": ["a", "b"], "label": [0, 0]}, {}, "needs both classes"),

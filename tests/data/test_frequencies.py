@@ -54,4 +54,4 @@ def test_a_column_with_many_keys_reports_only_residues(tmp_path):
     shard = compute_statistics(write_shards(tmp_path, [30_000])[0], DataConfig(shards="*"))
     counts = shard.columns["merchant"].key_counts
     assert not counts.by_digest
-    assert len(counts.by_residue) == 256 and max(counts.by_residue) < 4096
+    assert len(counts.by_residue) == 256 and max(counts.by_residue) < 2**20

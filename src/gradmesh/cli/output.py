@@ -173,6 +173,11 @@ def _print_columns(plan: "JobPlan") -> None:
         "numeric": [feature.name for feature in encoding.numeric_features],
         "timestamps": [feature.name for feature in encoding.timestamp_features],
         "categorical": [feature.name for feature in encoding.categorical_features],
+        "hashed (keys may share a bucket)": [
+            f"{feature.name} ({feature.bucket_count:,} buckets)"
+            for feature in encoding.categorical_features
+            if not feature.key_digests
+        ],
         "unused (row identifiers or empty)": sorted(
             column_names.difference(encoding.get_column_names())
         ),

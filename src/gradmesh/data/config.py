@@ -4,6 +4,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
+DEFAULT_BUCKET_LIMIT = 2**20
+
 
 def normalize_name(name: str) -> str:
     """Return the form in which column names are compared."""
@@ -17,11 +19,12 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
         shards: A glob pattern, or a list of them. Each match is one worker's file or directory.
         holdout: A file or directory for evaluation.
         label: The column to predict.
-        categorical: The columns to hash. None selects every string column.
+        categorical: The columns to hash. None selects strings and named identifiers.
         numeric: Columns that are numeric even if they look like keys or row numbers.
         ignore: Columns that are not features, such as identifiers.
         standardize: False uses numeric columns as they are.
-        max_bucket_count: The largest number of hash buckets for one categorical column.
+        max_bucket_count: The largest number of hash buckets for one categorical column. None
+            is `DEFAULT_BUCKET_LIMIT`, and rejects a column with more keys than that.
         weighting: Whether each worker or each row has equal weight in the objective.
         rescan_seconds: The time between two scans of a directory shard for new files.
     """
@@ -33,12 +36,16 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     numeric: tuple[str, ...] = ()
     ignore: tuple[str, ...] = ()
     standardize: bool = True
-    max_bucket_count: Annotated[int, msgspec.Meta(ge=2, le=2**30)] = 4096
+    max_bucket_count: Annotated[int, msgspec.Meta(ge=2, le=2**30)] | None = None
     weighting: Literal["workers", "rows"] = "workers"
     rescan_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=10_000_000)] = 10.0
 
     def __post_init__(self) -> None:
         self.get_roles()
+
+    @property
+    def bucket_limit(self) -> int:
+        return self.max_bucket_count or DEFAULT_BUCKET_LIMIT
 
     def get_roles(self) -> dict[str, str]:
         """Map the normalized name of each declared column to the key that declares it."""

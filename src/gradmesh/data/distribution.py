@@ -59,6 +59,9 @@ def merge_distributions(parts: Sequence[Distribution], factors: Sequence[float])
         for index, weight in part.histogram.items():
             histogram[index] += weight * factor
     variance = mean_variance + variance_of_means
+    # A constant stays constant if some files store it as a 32-bit float.
+    if mean_variance <= (_ROUNDING_ERROR * mean) ** 2 and _differ_by_precision(parts):
+        variance = mean_variance
     return Distribution(float(weights.sum()), mean, variance, dict(sorted(histogram.items())))
 
 
@@ -80,6 +83,12 @@ def fit_scaling(feature: NumericFeature, distribution: Distribution) -> NumericF
         center, variance = _compute_moments(np.arcsinh(values / asinh_scale), weights)
         scale = variance**0.5
     return msgspec.structs.replace(feature, center=center, scale=scale, asinh_scale=asinh_scale)
+
+
+def _differ_by_precision(parts: Sequence[Distribution]) -> bool:
+    """Return whether the means of `parts` are one fraction, at 32 or 64 bits of precision."""
+    means = np.array([part.mean for part in parts if part.weight])
+    return bool((means % 1).any() and np.ptp(means.astype(np.float32)) == 0)
 
 
 def _compute_moments(

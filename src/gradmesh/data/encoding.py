@@ -1,10 +1,13 @@
 """The job-wide definition of how columns become model inputs."""
 
 import hashlib
-from typing import Literal
+from typing import Final, Literal
 
 import msgspec
 
+# The versions differ in the canonical text of keys. A stored encoding keeps its version.
+EncodingVersion = Literal[1, 2]
+ENCODING_VERSION: Final = 2
 # Sine and cosine of the phase within each period: the time of day and the time of week.
 TIMESTAMP_PERIODS_SECONDS = (86_400, 604_800)
 
@@ -59,7 +62,7 @@ class FeatureEncoding(msgspec.Struct, frozen=True, kw_only=True):
         clip_limit: If set, the largest magnitude of an encoded numeric value.
     """
 
-    format_version: Literal[1] = 1
+    format_version: EncodingVersion = ENCODING_VERSION
     label: str
     positive_rate: float
     effective_row_count: float = 1.0

@@ -16,6 +16,7 @@ from gradmesh.data.config import normalize_name
 from gradmesh.data.csv_files import read_csv
 from gradmesh.data.data_file import DataFile, parse_partition_values
 from gradmesh.data.parquet_files import read_parquet
+from gradmesh.data.physical_types import simplify_type
 from gradmesh.data.tables.records import decode_schema, decode_values
 from gradmesh.errors import InputError
 
@@ -96,8 +97,7 @@ def read_raw_chunks(
 
 def simplify_types(chunk: dict[str, Column]) -> dict[str, Column]:
     return {
-        name: replace(column, values=_simplify_type(column.values))
-        for name, column in chunk.items()
+        name: replace(column, values=simplify_type(column.values)) for name, column in chunk.items()
     }
 
 
@@ -127,15 +127,3 @@ def _select_partition_values(
         for name, value in values.items()
         if name in selection.required or selection.is_optional(name)
     }
-
-
-def _simplify_type(values: pa.Array) -> pa.Array:
-    """Decode dictionaries, and give all representations of text the type `string`."""
-    if values.null_count == len(values):
-        # Writers choose an arbitrary type for a column without values.
-        return pa.nulls(len(values), pa.string())
-    if pa.types.is_dictionary(values.type):
-        values = values.dictionary_decode()
-    if values.type in (pa.large_string(), pa.string_view()):
-        return values.cast(pa.string())
-    return values

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.data import keys
-from gradmesh.data.encoding import CategoricalFeature
+from gradmesh.data.encoding import CategoricalFeature, EncodingVersion
 
 # A counter keeps this many keys between chunks, so that the reported ones rarely lose rows.
 _CANDIDATE_COUNT = 4 * keys.SKETCH_SIZE
@@ -51,19 +51,23 @@ class KeyCounter:
 
 
 def estimate_frequencies(
-    feature: CategoricalFeature, shards: Sequence[KeyCounts], row_weights: Sequence[float]
+    feature: CategoricalFeature,
+    shards: Sequence[KeyCounts],
+    row_weights: Sequence[float],
+    version: EncodingVersion,
 ) -> dict[int, float]:
     """Return the fraction of the job's rows in each bucket of `feature` that is not rare.
 
     `row_weights` has the weight of one row of each shard, and all rows together have the weight 1.
     The rows that no count covers are spread evenly.
     """
-    known_buckets = {digest: bucket for bucket, digest in enumerate(feature.key_digests)}
     frequencies: dict[int, float] = {}
     for counts, weight in zip(shards, row_weights, strict=True):
         pairs = []
-        if known_buckets:
-            pairs = [(known_buckets[key], count) for key, count in counts.by_digest.items()]
+        if feature.key_digests:
+            digests = np.fromiter(counts.by_digest, np.int64)
+            known_buckets = keys.find_buckets(digests, feature.key_digests, version).tolist()
+            pairs = list(zip(known_buckets, counts.by_digest.values(), strict=True))
         elif counts.modulus % feature.bucket_count == 0:
             pairs = [(key % feature.bucket_count, n) for key, n in counts.by_residue.items()]
         for bucket, count in pairs:

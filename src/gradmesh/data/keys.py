@@ -4,44 +4,52 @@ A key's hash depends only on its canonical text, so it is the same in every proc
 and column type. Changing this module changes the meaning of `FeatureEncoding.format_version`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import xxhash
 from numpy.typing import NDArray
 
 from gradmesh.data.columns import Column
-from gradmesh.data.values import BOOLEAN_ALIASES, NULL_TOKENS, normalize_text, replace_aliases
+from gradmesh.data.encoding import CategoricalFeature, EncodingVersion
+from gradmesh.data.key_text import normalize_keys
+from gradmesh.data.values import BOOLEAN_SPELLINGS
 
 SKETCH_SIZE = 256
 # Sketches leave their site. A short digest does not identify a key such as a card number.
 _DIGEST_BITS = 24
 
 
-def hash_keys(column: Column) -> tuple[NDArray[np.uint64], NDArray[np.int32]]:
-    """Return the hashes of the distinct keys of `column`, and each row's index into them."""
-    text, key_indices = normalize_keys(column)
+def hash_keys(text: pa.Array) -> NDArray[np.uint64]:
+    """Return the hash of each canonical key in `text`."""
     keys = text.cast(pa.binary()).to_numpy(zero_copy_only=False)
-    return np.fromiter(map(xxhash.xxh3_64_intdigest, keys), np.uint64, len(keys)), key_indices
+    return np.fromiter(map(xxhash.xxh3_64_intdigest, keys), np.uint64, len(keys))
 
 
-def normalize_keys(column: Column) -> tuple[pa.Array, NDArray[np.int32]]:
-    """Return the canonical text of each distinct value, and each row's index. A null gives ""."""
-    try:
-        encoded = column.values.dictionary_encode(null_encoding="encode")
-        text = _format_keys(encoded.dictionary)
-    except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
-        raise column.build_error(
-            f"values of type {column.values.type} cannot be keys; "
-            "convert the column to strings or add it to data.ignore"
-        ) from None
-    text = pc.utf8_normalize(text, "NFKD")
-    text = replace_aliases(normalize_text(text, NULL_TOKENS), BOOLEAN_ALIASES).fill_null("")
-    # Data frames and spreadsheets turn the key 0123 into 123 or 123.0.
-    text = pc.replace_substring_regex(text, r"^(-?)0*(\d+)(\.0*)?$", r"\1\2")
-    return text, encoded.indices.to_numpy()
+def encode_keys(
+    column: Column, feature: CategoricalFeature, version: EncodingVersion
+) -> NDArray[np.int32]:
+    """Return each row's bucket within the range of `feature`."""
+    text, key_indices = normalize_keys(column, version)
+    hashes = hash_keys(text)
+    if feature.key_digests:
+        buckets = find_buckets(compute_digests(hashes), feature.key_digests, version)
+    else:
+        buckets = (hashes % np.uint64(feature.bucket_count)).astype(np.int64)
+    return buckets.astype(np.int32).take(key_indices)
+
+
+def find_buckets(
+    digests: NDArray[np.int64], vocabulary: tuple[int, ...], version: EncodingVersion
+) -> NDArray[np.int64]:
+    """Return the index of each digest in the sorted `vocabulary`, or its length if it is absent."""
+    if version > 1 and set(vocabulary) <= set(_BOOLEAN_DIGESTS.values()):
+        digests = np.array([_BOOLEAN_DIGESTS.get(digest, digest) for digest in digests.tolist()])
+    known_digests = np.array(vocabulary)
+    buckets = np.searchsorted(known_digests, digests)
+    buckets[known_digests.take(buckets, mode="clip") != digests] = len(known_digests)
+    return buckets
 
 
 def compute_digests(hashes: NDArray[np.uint64]) -> NDArray[np.int64]:
@@ -54,6 +62,23 @@ def build_sketch(digests: Iterable[int]) -> tuple[int, ...]:
     return tuple(np.unique(np.fromiter(digests, np.int64))[:SKETCH_SIZE].tolist())
 
 
+def merge_sketches(
+    sketches: Sequence[tuple[int, ...]], version: EncodingVersion
+) -> tuple[int, ...]:
+    """Return the sketch of a column over all shards.
+
+    "f" is false only if the whole column is boolean: it has no other keys, and no shard has two
+    spellings of one truth value. Elsewhere "f", "n" and "0" are different keys.
+    """
+    digests = {digest for sketch in sketches for digest in sketch}
+    is_boolean = digests <= _BOOLEAN_DIGESTS.keys() and all(
+        len({_BOOLEAN_DIGESTS[digest] for digest in sketch}) == len(sketch) for sketch in sketches
+    )
+    if version > 1 and is_boolean:
+        digests = {_BOOLEAN_DIGESTS[digest] for digest in digests}
+    return build_sketch(digests)
+
+
 def estimate_key_count(sketch: tuple[int, ...]) -> int:
     """Return the k-minimum-values estimate, whose standard error is about 6%."""
     if len(sketch) < SKETCH_SIZE:
@@ -61,11 +86,12 @@ def estimate_key_count(sketch: tuple[int, ...]) -> int:
     return ((SKETCH_SIZE - 1) << _DIGEST_BITS) // sketch[-1]
 
 
-def _format_keys(keys: pa.Array) -> pa.Array:
-    text = keys.cast(pa.string())
-    if not pa.types.is_floating(keys.type):
-        return text
-    # Arrow formats large floats with an exponent, which no integer key has.
-    is_integer = pc.and_(pc.equal(pc.floor(keys), keys), pc.less(pc.abs(keys), 2.0**63))
-    integers = pc.if_else(is_integer, keys, None).cast(pa.int64())
-    return pc.coalesce(integers.cast(pa.string()), text)
+def _compute_digest(key: str) -> int:
+    return xxhash.xxh3_64_intdigest(key.encode()) >> (64 - _DIGEST_BITS)
+
+
+_BOOLEAN_DIGESTS = {
+    _compute_digest(spelling): _compute_digest(key)
+    for aliases in ({"": "", "0": "0", "1": "1"}, *BOOLEAN_SPELLINGS)
+    for spelling, key in aliases.items()
+}

@@ -14,12 +14,15 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from gradmesh.data import keys, values
+from gradmesh.data.column_names import is_key_name
 from gradmesh.data.columns import Column
 from gradmesh.data.distribution import Distribution, merge_distributions, summarize_numbers
 from gradmesh.data.frequencies import KeyCounter, KeyCounts
+from gradmesh.data.key_text import ROUNDED_KEY_PROBLEM, normalize_keys
 from gradmesh.errors import InputError
 
-ColumnKind = Literal["empty", "numeric", "timestamp", "categorical"]
+# A boolean column is numeric, unless another shard shows that its values are keys.
+ColumnKind = Literal["empty", "boolean", "numeric", "timestamp", "categorical"]
 
 _MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
 _CURRENCY = r"(usd|eur|gbp|chf|jpy|cny|inr|cad|aud|kr|r\$)"
@@ -39,6 +42,7 @@ _FORM_PATTERNS = (
     (values.NUMBER_PATTERN, "number", "string_number"),
     (values.BOOLEAN_PATTERN, "boolean", "boolean"),
     (values.TIMESTAMP_PATTERN, "timestamp", "timestamp"),
+    (r"^\d{1,3}(\.(0|[1-9]\d{0,2})){3}$", "text", "text"),  # IPv4 addresses
     # The next two patterns cannot match these values, and are slow to compile for each chunk.
     (r"^(\D*|[a-z][!-~]*)$", "text", "text"),
     (_FORMATTED_DATE_PATTERN, "formatted_date", "formatted_date"),
@@ -58,6 +62,9 @@ _AMBIGUITIES = {
 _ALTERNATIVE = ", or add the column to data.categorical or data.ignore"
 # A chunk with more numbers or timestamps than this, and nothing else, is not categorical.
 _MAX_NUMERIC_KEY_COUNT = 1000
+_MIN_LONG_INTEGER = 100_000
+# Spreadsheets replace further digits with zeros. This many keys do not all end in 0 by chance.
+_SPREADSHEET_DIGIT_COUNT, _MIN_TRUNCATED_KEY_COUNT = 15, 12
 
 
 class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -68,6 +75,8 @@ class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
         increment_count: The number of values that exceed the preceding value by exactly 1.
         key_sketch: See `keys.build_sketch`.
         chunk_key_count: The sum over the chunks of the number of distinct values in each.
+        long_repeat_count: The number of values that repeat an earlier one of their chunk, in chunks
+            that hold only integers of at least six digits.
     """
 
     kind: ColumnKind
@@ -77,6 +86,7 @@ class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
     key_sketch: tuple[int, ...] = ()
     chunk_key_count: int = 0
     key_counts: KeyCounts = msgspec.field(default_factory=KeyCounts)
+    long_repeat_count: int = 0
 
 
 class ColumnProfiler:
@@ -93,11 +103,17 @@ class ColumnProfiler:
         self._chunk_key_count = 0
         self._key_counter = KeyCounter()
         self._has_all_keys = True
+        self._key_error: InputError | None = None
+        self._long_repeat_count = 0
 
     def add_chunk(self, column: Column) -> None:
         """Summarize `column` for each kind that it can still turn out to have."""
         if self._role == "categorical":
             self._add_keys(column)
+        elif self._role is None and _has_identifiers(column):
+            self._form_counts["string_key"] += self._add_keys(column)
+            if (numbers := values.cast_plain_numbers(column.values)) is not None:
+                self._count_increments(numbers.filter(pc.is_finite(numbers)).to_numpy())
         elif self._role == "numeric" or _has_only_numbers(column):
             self._form_counts["number"] += self._add_numbers(column)
             self._has_all_keys = False
@@ -115,16 +131,23 @@ class ColumnProfiler:
     def build_statistics(self, location: str, max_bucket_count: int) -> ColumnStatistics:
         """Return the summary of all chunks. `location` names the shard and column in errors."""
         kind = self._infer_kind(location)
-        if kind == "categorical":
-            return ColumnStatistics(
-                kind,
-                key_sketch=self._key_sketch,
-                chunk_key_count=self._chunk_key_count,
-                key_counts=self._key_counter.build_counts(max_bucket_count),
+        statistics = ColumnStatistics(kind, increment_count=self._increment_count)
+        if kind != "categorical":
+            statistics = msgspec.structs.replace(
+                statistics,
+                null_count=self._null_count,
+                distribution=self._distribution,
+                long_repeat_count=self._long_repeat_count,
             )
-        key_sketch = self._key_sketch if kind == "empty" else ()
-        return ColumnStatistics(
-            kind, self._null_count, self._increment_count, self._distribution, key_sketch
+        if kind in ("numeric", "timestamp"):
+            return statistics
+        if self._key_error:
+            raise self._key_error
+        return msgspec.structs.replace(
+            statistics,
+            key_sketch=self._key_sketch,
+            chunk_key_count=self._chunk_key_count,
+            key_counts=self._key_counter.build_counts(max_bucket_count),
         )
 
     def _infer_kind(self, location: str) -> ColumnKind:
@@ -133,10 +156,13 @@ class ColumnProfiler:
             return "categorical"
         if not counts:
             return "empty"
+        if counts.keys() == {"boolean"}:
+            return "boolean"
         if counts.keys() <= {"number", "boolean"}:
             return "numeric"
         if counts.keys() == {"timestamp"}:
             return "timestamp"
+        del counts["boolean"]
         if 2 * (counts["text"] + counts["string_key"]) > counts.total() and self._has_all_keys:
             return "categorical"
         for form in _AMBIGUITIES:
@@ -149,7 +175,9 @@ class ColumnProfiler:
         remaining = values.normalize_text(column.values.unique()).drop_null()
         is_long_run = len(remaining) > _MAX_NUMERIC_KEY_COUNT
         forms = set()
-        for pattern, untyped_form, typed_form in _FORM_PATTERNS:
+        is_boolean = len(remaining.unique()) <= 2 and values.find_boolean_aliases(remaining)
+        patterns = (("", "boolean", "boolean"),) if is_boolean else _FORM_PATTERNS
+        for pattern, untyped_form, typed_form in patterns:
             if len(remaining) == 0:
                 break
             is_match = pc.match_substring_regex(remaining, pattern)
@@ -177,8 +205,14 @@ class ColumnProfiler:
         numbers = values.parse_numbers(column)
         part = summarize_numbers(numbers)
         self._distribution = merge_distributions([self._distribution, part], [1.0, 1.0])
-        self._increment_count += int(np.count_nonzero(np.diff(numbers) == 1))
+        self._count_increments(numbers)
+        if not (np.abs(numbers) < _MIN_LONG_INTEGER).any() and not _has_fractions(numbers):
+            integers = pa.array(numbers[~np.isnan(numbers)])
+            self._long_repeat_count += len(integers) - len(integers.unique())
         return self._count_values(numbers)
+
+    def _count_increments(self, numbers: NDArray[np.float64]) -> None:
+        self._increment_count += int(np.count_nonzero(np.diff(numbers) == 1))
 
     def _add_timestamps(self, column: Column) -> int:
         return self._count_values(values.parse_timestamps(column))
@@ -188,12 +222,50 @@ class ColumnProfiler:
         self._null_count += null_count
         return len(numbers) - null_count
 
-    def _add_keys(self, column: Column) -> None:
-        hashes, key_indices = keys.hash_keys(column)
+    def _add_keys(self, column: Column) -> int:
+        """Return the number of distinct values. An error counts only if the column holds keys."""
+        try:
+            text, key_indices = normalize_keys(column)
+            _reject_truncated_keys(column, text)
+        except InputError as error:
+            self._key_error = self._key_error or error
+            return len(column.values)
+        hashes = keys.hash_keys(text)
         self._key_counter.add_keys(hashes, np.bincount(key_indices, minlength=len(hashes)))
         digests = keys.compute_digests(hashes)
         self._chunk_key_count += len(digests)
         self._key_sketch = keys.build_sketch([*self._key_sketch, *digests.tolist()])
+        return len(digests)
+
+
+def _has_identifiers(column: Column) -> bool:
+    """Return whether `column` is binary, or is named as a key and holds integers or text."""
+    data_type = column.values.type
+    if not is_key_name(column.name) or pa.types.is_binary(data_type):
+        return bool(pa.types.is_binary(data_type))
+    if pa.types.is_string(data_type):
+        numbers = values.cast_plain_numbers(values.normalize_text(column.values.unique()))
+    elif values.is_number_type(data_type):
+        numbers = values.cast_plain_numbers(column.values)
+    else:
+        return False
+    return numbers is None or (
+        pc.is_finite(numbers).true_count > 0
+        and not _has_fractions(numbers.to_numpy(zero_copy_only=False))
+    )
+
+
+def _has_fractions(numbers: NDArray[np.float64]) -> bool:
+    return bool((np.floor(numbers) < numbers).any())
+
+
+def _reject_truncated_keys(column: Column, text: pa.Array) -> None:
+    is_long = pc.greater(pc.binary_length(text), _SPREADSHEET_DIGIT_COUNT)
+    integers = text.filter(pc.and_(is_long, pc.ascii_is_decimal(text)))
+    if len(integers) >= _MIN_TRUNCATED_KEY_COUNT:
+        digit_counts = pc.binary_length(pc.ascii_rtrim(integers, "0"))
+        if pc.max(digit_counts).as_py() <= _SPREADSHEET_DIGIT_COUNT:
+            raise column.build_error(ROUNDED_KEY_PROBLEM)
 
 
 def _has_only_numbers(column: Column) -> bool:

@@ -13,7 +13,6 @@ from gradmesh.data.config import normalize_name
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import (
     TIMESTAMP_PERIODS_SECONDS,
-    CategoricalFeature,
     FeatureEncoding,
 )
 from gradmesh.data.files import read_chunks, read_raw_chunks, simplify_types
@@ -97,7 +96,8 @@ def _encode_chunk(
         batch.numeric[:, index] = inputs
     bucket_offset = 0
     for index, feature in enumerate(encoding.categorical_features):
-        batch.categorical[:, index] = _encode_keys(chunk[feature.name], feature) + bucket_offset
+        buckets = keys.encode_keys(chunk[feature.name], feature, encoding.format_version)
+        batch.categorical[:, index] = buckets + bucket_offset
         bucket_offset += feature.bucket_count
     if not with_labels:
         return batch
@@ -138,14 +138,3 @@ def _encode_numeric_inputs(
             yield np.where(is_null, 0, np.cos(angles))
         if timestamp.has_null_indicator:
             yield is_null
-
-
-def _encode_keys(column: Column, feature: CategoricalFeature) -> NDArray[np.int32]:
-    hashes, key_indices = keys.hash_keys(column)
-    if feature.key_digests:
-        known_digests, digests = np.array(feature.key_digests), keys.compute_digests(hashes)
-        buckets = np.searchsorted(known_digests, digests)
-        buckets[known_digests.take(buckets, mode="clip") != digests] = len(known_digests)
-    else:
-        buckets = (hashes % np.uint64(feature.bucket_count)).astype(np.int64)
-    return buckets.astype(np.int32).take(key_indices)

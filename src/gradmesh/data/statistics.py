@@ -6,12 +6,12 @@ import re
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
 from gradmesh.data import keys
 from gradmesh.data.children import run_in_children
+from gradmesh.data.column_names import is_quantity_name
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.distribution import (
@@ -21,7 +21,9 @@ from gradmesh.data.distribution import (
     merge_distributions,
 )
 from gradmesh.data.encoding import (
+    ENCODING_VERSION,
     CategoricalFeature,
+    EncodingVersion,
     FeatureEncoding,
     NumericFeature,
     TimestampFeature,
@@ -46,7 +48,7 @@ _DATE_NAME = re.compile(r"(^|[^a-z])(date|dob)|date($|[^a-z])|birth")
 class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
     """Aggregates of one shard. Their size does not depend on `row_count`."""
 
-    format_version: Literal[1] = 1
+    format_version: EncodingVersion = ENCODING_VERSION
     path: str
     row_count: int
     positive_count: int
@@ -75,7 +77,7 @@ def compute_statistics(path: Path, config: DataConfig) -> ShardStatistics:
             row_count += len(labels)
             positive_count += int(labels.sum())
     columns = {
-        name: profilers[name].build_statistics(f"{path}: column {name!r}", config.max_bucket_count)
+        name: profilers[name].build_statistics(f"{path}: column {name!r}", config.bucket_limit)
         for name in sorted(profilers)
     }
     return ShardStatistics(
@@ -107,6 +109,7 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
     shards, row_weights = _weigh_shards(statistics, config)
     positive_rate = _compute_positive_rate(shards, row_weights, config.label)
     row_count = sum(shard.row_count for shard in shards)
+    version = _get_common_version(shards)
     numeric, timestamps, categorical = [], [], []
     roles = config.get_roles()
     for name in sorted({name for shard in shards for name in shard.columns}):
@@ -120,15 +123,17 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
             merged = merge_distributions([column.distribution for column in columns], row_weights)
             if name not in roles:
                 _reject_serial_dates(name, merged, shards[0].path)
+                _reject_possible_keys(name, columns, shards[0].path)
             unscaled = msgspec.structs.replace(feature, null_value=merged.mean)
             numeric.append(fit_scaling(feature, merged) if config.standardize else unscaled)
         elif kind == "timestamp":
             timestamps.append(TimestampFeature(name=name, has_null_indicator=has_nulls))
-        elif kind == "categorical" and (
-            name in roles or not _is_row_identifier(columns, row_count)
-        ):
-            categorical.append(_allocate_buckets(name, columns, config.max_bucket_count))
+        elif kind == "categorical":
+            sketch = keys.merge_sketches([column.key_sketch for column in columns], version)
+            if name in roles or not _is_row_identifier(columns, sketch, row_count):
+                categorical.append(_allocate_buckets(name, sketch, config))
     encoding = FeatureEncoding(
+        format_version=version,
         label=config.label,
         positive_rate=positive_rate,
         effective_row_count=_compute_effective_row_count(shards, row_weights),
@@ -154,10 +159,22 @@ def merge_frequencies(
     frequencies, offset = {}, 0
     for feature in encoding.categorical_features:
         counts = [shard.columns[feature.name].key_counts for shard in shards]
-        for bucket, frequency in estimate_frequencies(feature, counts, row_weights).items():
+        estimates = estimate_frequencies(feature, counts, row_weights, encoding.format_version)
+        for bucket, frequency in estimates.items():
             frequencies[offset + bucket] = frequency
         offset += feature.bucket_count
     return frequencies
+
+
+def _get_common_version(shards: Sequence[ShardStatistics]) -> EncodingVersion:
+    """Digests of different versions can differ for the same key."""
+    oldest = min(shards, key=lambda shard: shard.format_version)
+    if any(shard.format_version != oldest.format_version for shard in shards):
+        raise InputError(
+            f"{oldest.path}: these statistics are from an older release than the others; "
+            "run `gradmesh statistics` again with the current release"
+        )
+    return oldest.format_version
 
 
 def _weigh_shards(
@@ -202,7 +219,9 @@ def _is_row_number(name: str, shards: Sequence[ShardStatistics]) -> bool:
     return increment_count >= max(_MIN_ROW_NUMBER_COUNT, 0.98 * pair_count)
 
 
-def _is_row_identifier(columns: Sequence[ColumnStatistics], row_count: int) -> bool:
+def _is_row_identifier(
+    columns: Sequence[ColumnStatistics], sketch: tuple[int, ...], row_count: int
+) -> bool:
     """Detect a key that never repeats. Its buckets could only memorize the training labels.
 
     The chunks' counts are exact but miss repetitions between chunks. The sketch covers those, with
@@ -211,12 +230,20 @@ def _is_row_identifier(columns: Sequence[ColumnStatistics], row_count: int) -> b
     return (
         row_count >= _MIN_ROW_IDENTIFIER_COUNT
         and sum(column.chunk_key_count for column in columns) >= 0.98 * row_count
-        and keys.estimate_key_count(_merge_sketches(columns)) >= 0.75 * row_count
+        and keys.estimate_key_count(sketch) >= 0.75 * row_count
     )
 
 
-def _merge_sketches(columns: Sequence[ColumnStatistics]) -> tuple[int, ...]:
-    return keys.build_sketch(digest for column in columns for digest in column.key_sketch)
+def _reject_possible_keys(name: str, columns: Sequence[ColumnStatistics], path: str) -> None:
+    """Large quantities rarely repeat, and an identifier has no meaning as a quantity."""
+    value_count = sum(column.distribution.weight for column in columns)
+    repeat_count = sum(column.long_repeat_count for column in columns)
+    is_varying = any(column.distribution.variance for column in columns)
+    if 2 * repeat_count > value_count and is_varying and not is_quantity_name(name):
+        raise InputError(
+            f"{path}: column {name!r}: the values are integers of six or more digits that repeat, "
+            "as identifiers do; add the column to data.categorical, data.numeric or data.ignore"
+        )
 
 
 def _reject_serial_dates(name: str, distribution: Distribution, path: str) -> None:
@@ -238,6 +265,8 @@ def _merge_kinds(name: str, shards: Sequence[ShardStatistics], config: DataConfi
     kinds = [kind for kind in paths if kind is not None and kind != "empty"]
     if not kinds:
         return "empty"
+    if "boolean" in kinds and {"numeric", "categorical"}.intersection(kinds):
+        kinds.remove("boolean")
     kind = kinds[0]
     if None in paths:
         raise _build_schema_error(name, paths[kind], paths[None])
@@ -248,19 +277,23 @@ def _merge_kinds(name: str, shards: Sequence[ShardStatistics], config: DataConfi
         )
     if kind == "categorical" and config.categorical is not None and name not in config.get_roles():
         raise InputError(
-            f"{paths[kind]}: column {name!r} holds strings but is not in data.categorical; "
-            "add it to data.categorical or data.ignore"
+            f"{paths[kind]}: column {name!r} holds keys but is not in data.categorical; "
+            "add it to data.categorical, data.numeric or data.ignore"
         )
-    return kind
+    return "numeric" if kind == "boolean" else kind
 
 
-def _allocate_buckets(
-    name: str, columns: Sequence[ColumnStatistics], max_bucket_count: int
-) -> CategoricalFeature:
-    sketch = _merge_sketches(columns)
+def _allocate_buckets(name: str, sketch: tuple[int, ...], config: DataConfig) -> CategoricalFeature:
+    key_count, max_bucket_count = keys.estimate_key_count(sketch), config.bucket_limit
+    if config.max_bucket_count is None and key_count > max_bucket_count:
+        raise InputError(
+            f"column {name!r} has about {key_count:,} keys, so most would share one of the "
+            f"default {max_bucket_count:,} buckets; set data.max_bucket_count to the number of "
+            "buckets that the model may have for a column, or add the column to data.ignore"
+        )
     if len(sketch) < min(keys.SKETCH_SIZE, max_bucket_count):
         return CategoricalFeature(name=name, bucket_count=len(sketch) + 1, key_digests=sketch)
-    min_count = _MIN_BUCKETS_PER_KEY * keys.estimate_key_count(sketch)
+    min_count = _MIN_BUCKETS_PER_KEY * key_count
     # With a divisor, the residues in `KeyCounts` determine the buckets.
     divisors = [d for d in range(1, math.isqrt(max_bucket_count) + 1) if max_bucket_count % d == 0]
     divisors += [max_bucket_count // divisor for divisor in divisors]

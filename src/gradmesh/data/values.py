@@ -11,11 +11,19 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from gradmesh.data.columns import Column
+from gradmesh.data.physical_types import TICKS_PER_SECOND
 
 # Patterns and tokens apply to the result of `normalize_text`.
 NUMBER_PATTERN = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
 BOOLEAN_PATTERN = r"^(true|false)$"
 BOOLEAN_ALIASES = {"true": "1", "false": "0"}
+# All but the first can be codes or placeholders, so they are booleans only without other values.
+BOOLEAN_SPELLINGS = (
+    BOOLEAN_ALIASES,
+    {"t": "1", "f": "0"},
+    {"yes": "1", "no": "0"},
+    {"y": "1", "n": "0"},
+)
 _ZONE_PATTERN = r"( ?(z|utc|[+-]\d\d(:?\d\d)?))"
 _TIME_PATTERN = r"[t ]\d\d:\d\d(:\d\d(\.\d{1,9})?)?"
 TIMESTAMP_PATTERN = rf"^\d{{4}}-\d\d-\d\d({_TIME_PATTERN}{_ZONE_PATTERN}?)?$"
@@ -25,7 +33,6 @@ _NUMERIC_NULL_TOKENS = (*NULL_TOKENS, "na", "nat", "none", "-", "?")
 
 _MAX_MAGNITUDE = float(np.finfo(np.float32).max)
 _PREFIX_LENGTH = 32
-_TICKS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
 
 def is_number_type(data_type: pa.DataType) -> bool:
@@ -49,6 +56,14 @@ def replace_aliases(text: pa.Array, aliases: dict[str, str]) -> pa.Array:
     """Replace each value of `text` that is a key of `aliases`."""
     alias_indices = pc.index_in(text, pa.array(list(aliases)))
     return pc.coalesce(pa.array(list(aliases.values())).take(alias_indices), text)
+
+
+def find_boolean_aliases(text: pa.Array) -> dict[str, str] | None:
+    """Return the member of `BOOLEAN_SPELLINGS` that covers all values of the normalized `text`."""
+    for aliases in BOOLEAN_SPELLINGS:
+        if pc.is_in(text, pa.array(list(aliases))).false_count == text.null_count:
+            return aliases
+    return None
 
 
 def cast_plain_numbers(values: pa.Array) -> pa.Array | None:
@@ -83,8 +98,7 @@ def parse_numbers(column: Column) -> NDArray[np.float64]:
 def parse_labels(column: Column) -> NDArray[np.float32]:
     """Return the values of `column` as 0 or 1."""
     problem = "the label is not 0, 1, true or false; convert the column, or correct data.label"
-    aliases = dict.fromkeys(("true", "t", "yes", "y"), "1")
-    aliases |= dict.fromkeys(("false", "f", "no", "n"), "0")
+    aliases = {text: value for spelling in BOOLEAN_SPELLINGS for text, value in spelling.items()}
     labels = _convert_to_floats(column, aliases, problem)
     _reject_rows(column, np.isnan(labels), "the label is missing; remove rows without a label")
     _reject_rows(column, (labels != 0) & (labels != 1), problem)
@@ -102,7 +116,7 @@ def parse_timestamps(column: Column) -> NDArray[np.float64]:
         raise column.build_error(f"the type is {values.type}; convert the column to timestamps")
     ticks = values.cast(pa.int64()).fill_null(0).to_numpy()
     is_null = values.is_null().to_numpy(zero_copy_only=False)
-    return np.where(is_null, np.nan, ticks // _TICKS_PER_SECOND[values.type.unit])
+    return np.where(is_null, np.nan, ticks // TICKS_PER_SECOND[values.type.unit])
 
 
 def _cast_to_first_valid_type(values: pa.Array, data_types: list[pa.DataType]) -> pa.Array | None:
@@ -140,7 +154,8 @@ def _convert_to_floats(
         raise column.build_error(f"the type is {values.type}; convert the column to numbers")
     floats = cast_plain_numbers(values)
     if floats is None:
-        text = replace_aliases(normalize_text(values), aliases)
+        text = normalize_text(values)
+        text = replace_aliases(text, find_boolean_aliases(text) or aliases)
         _require_pattern(column, text, NUMBER_PATTERN, problem)
         floats = text.cast(pa.float64())
     return np.asarray(floats.to_numpy(zero_copy_only=False))

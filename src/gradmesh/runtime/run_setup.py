@@ -130,6 +130,9 @@ def _fingerprint_file(path: Path, known: FileFingerprint | None) -> FileFingerpr
 
 def _compare_jobs(previous_job: Job, job: Job) -> Iterator[str]:
     previous_values, values = _flatten_job(previous_job), _flatten_job(job)
+    if job.data.max_bucket_count is None:
+        # Without a limit, the job accepts the bucket counts of the run's encoding.
+        del previous_values["data.max_bucket_count"], values["data.max_bucket_count"]
     for key in values | previous_values:
         previous_value, value = previous_values.get(key, "unset"), values.get(key, "unset")
         if value != previous_value and key not in _RELOCATABLE_KEYS:

@@ -12,7 +12,7 @@ from msgspec.structs import asdict
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.config import normalize_name
-from gradmesh.data.keys import normalize_keys
+from gradmesh.data.key_text import normalize_keys
 from gradmesh.data.reader import iterate_batches, iterate_batches_with_column
 from gradmesh.data.shards import list_files
 from gradmesh.errors import InputError

@@ -1,0 +1,35 @@
+"""What a normalized column name implies about integers, whose values fit keys and quantities."""
+
+import re
+
+_ENTITY = (
+    "(account|acct|acquirer|address|addr|agent|atm|bank|branch|brand|buyer|campaign|card|"
+    "cardholder|category|cc|channel|city|client|company|country|currency|cust|customer|device|"
+    "employee|invoice|issuer|item|location|member|merch|merchant|order|payee|payer|payment|phone|"
+    "post|postal|product|receiver|recipient|region|routing|seller|sender|serial|session|shop|site|"
+    "state|store|supplier|terminal|trans|transaction|tx|txn|user|vendor|zip)"
+)
+_KEY_NAME = re.compile(
+    r"(^| )(id|identifier|key|sk|fk|pk|code|cd|type|category|token|hash|fingerprint|uid|uuid|guid|"
+    r"mcc|bin|iin|pan|iban|bic|mid|tid|zip|sku|upc|ean|gtin|imei|msisdn|phone|ssn|ip|asn)$"
+    rf"|{_ENTITY} ?(id|key|code|type|number|num|nbr|nr|no|ref|name)$|^(id )?{_ENTITY}$"
+)
+_QUANTITY_NAME = re.compile(
+    r"^(n|num|number|is|has|same|total|sum|avg|mean|min|max|count|distinct|days) | (per|by|since) "
+    r"|(^| )(amount|amt|balance|price|cents|count|total|bytes|at|ts|dt|ms)$"
+    r"|(time|timestamp|date|epoch|seconds|population)$"
+)
+
+
+def is_key_name(name: str) -> bool:
+    """Return whether `name` is that of an identifier, such as merchant_id, cardNumber or mcc."""
+    return bool(_KEY_NAME.search(_extract_words(name))) and not is_quantity_name(name)
+
+
+def is_quantity_name(name: str) -> bool:
+    """Return whether `name` is that of a measurement, such as amount or orders_per_zip."""
+    return bool(_QUANTITY_NAME.search(_extract_words(name)))
+
+
+def _extract_words(name: str) -> str:
+    return " ".join(re.findall(r"[^\W\d_]+", name))
