@@ -2,15 +2,22 @@
 
 import random
 import statistics
+from abc import ABC, abstractmethod
 from collections.abc import Callable
-from functools import partial
 from typing import Any, Generic, TypeVar
 
 from gradmesh.errors import GradmeshError
 from gradmesh.simulation.machine import ScenarioType, SimulatedMachine
 from gradmesh.testing.event_queue import EventQueue
 from gradmesh.testing.fault_schedule import FaultSchedule
-from gradmesh.testing.faults import DiskCorruption, DiskFault, DiskRollback, Kill, PowerLoss
+from gradmesh.testing.faults import (
+    DiskCorruption,
+    DiskFault,
+    DiskRollback,
+    Kill,
+    PowerLoss,
+    WorkerFault,
+)
 from gradmesh.testing.simulated_disk import SimulatedDisk
 
 # If faults hold the clock still for this many liveness timeouts, the next fault boundary is due.
@@ -24,8 +31,8 @@ class SimulationError(GradmeshError):
     """A worker broke a dial rule, or the job stopped making progress."""
 
 
-class SimulatedCluster(Generic[Worker, ScenarioType]):
-    """The network, the faults and the operator of a scenario.
+class SimulatedCluster(ABC, Generic[Worker, ScenarioType]):
+    """The workers, the faults and the operator of a scenario.
 
     Attributes:
         progress: The fraction of the rounds that the typical worker has passed.
@@ -45,9 +52,7 @@ class SimulatedCluster(Generic[Worker, ScenarioType]):
         self._rng = random.Random(scenario.seed)
         self._sites = {member.index: member.site for member in scenario.members}
         self._dial_rules = scenario.create_membership()
-        self._arrival_times: dict[tuple[int, int, bool], float] = {}
-        self._connections: dict[tuple[int, int], object] = {}
-        self._backups: dict[tuple[DiskRollback, int], SimulatedDisk] = {}
+        self._backups: dict[tuple[float, int], SimulatedDisk] = {}
         self._advanced_at = 0.0
         for member in scenario.members:
             self._add_worker(member.index)
@@ -77,33 +82,39 @@ class SimulatedCluster(Generic[Worker, ScenarioType]):
             self._apply_faults(boundary)
         self._issue_amendments()
 
-    def transmit(self, sender: int, receiver: int, is_request: bool, payload: bytes) -> None:
-        link = dialer, target = (sender, receiver) if is_request else (receiver, sender)
+    def inject_fault(self, fault: WorkerFault) -> None:
+        """Start a fault on its `workers` now. It lasts until `remove_fault`."""
+        self.schedule.injected_faults.append(fault)
+        self.schedule.update_active_faults()
+        for index in fault.workers:
+            self._start_fault(fault, self.workers[index])
+        self._follow_faults()
+
+    def remove_fault(self, fault: WorkerFault) -> None:
+        self.schedule.injected_faults.remove(fault)
+        self.schedule.update_active_faults()
+        self._advanced_at = self.queue.now
+        self._follow_faults()
+
+    def save_backup(self, backup: float, index: int) -> None:
+        """Copy a disk for each `DiskRollback` with this `backup`."""
+        self._backups[backup, index] = self.workers[index].disk.copy()
+
+    @abstractmethod
+    def transmit(self, sender: int, receiver: int, is_request: bool, payload: bytes) -> None: ...
+
+    @abstractmethod
+    def close_connections(self, index: int, *, is_silent: bool) -> None:
+        """The kernel tells the peers of a process that has ended, unless it has lost power."""
+
+    def _record_message(self, dialer: int, target: int, payload: bytes) -> None:
         if not self._dial_rules.can_dial(dialer, target):
             raise SimulationError(f"worker {dialer} used a link to {target}, which it may not dial")
         self.sent_bytes += len(payload)
-        latency = self._get_latency(sender, receiver)
-        latency *= 1 + self.scenario.timing.jitter * self._rng.uniform(-1, 1)
-        if self.schedule.sample_cut(self._rng):
-            return
-        # A connection delivers in order, unless a fault delays a message.
-        direction, now = (sender, receiver, is_request), self.queue.now
-        arrival_time = max(now + latency, self._arrival_times.get(direction, 0) + 1e-9)
-        self._arrival_times[direction], self._connections[link] = arrival_time, None
-        for delay in self.schedule.sample_delays(sender, receiver, self._rng):
-            deliver = partial(self._deliver_message, sender, receiver, is_request, payload)
-            self.queue.schedule(arrival_time - now + delay, deliver)
 
-    def close_connections(self, index: int, *, is_silent: bool) -> None:
-        """The kernel tells the peers of a process that has ended, unless it has lost power."""
-        for dialer, target in [link for link in self._connections if index in link]:
-            del self._connections[dialer, target]
-            peer = target if dialer == index else dialer
-            if not is_silent and not self.schedule.is_blocked(index, peer):
-                last_arrival = self._arrival_times.get((index, peer, dialer == index), 0)
-                delay = max(self._get_latency(index, peer), last_arrival + 1e-9 - self.queue.now)
-                close = self.workers[peer].close_connection
-                self.queue.schedule(delay, partial(close, index, is_dialed=dialer == peer))
+    def _sample_latency(self, sender: int, receiver: int) -> float:
+        factor = 1 + self.scenario.timing.jitter * self._rng.uniform(-1, 1)
+        return factor * self._get_latency(sender, receiver)
 
     def _get_latency(self, sender: int, receiver: int) -> float:
         timing, is_local = self.scenario.timing, self._sites[sender] == self._sites[receiver]
@@ -143,23 +154,25 @@ class SimulatedCluster(Generic[Worker, ScenarioType]):
     def _apply_faults(self, boundary: float) -> None:
         for rollback, index in self.schedule.iterate_targets(DiskRollback):
             if min(rollback.backup, rollback.start) == boundary:
-                self._backups[rollback, index] = self.workers[index].disk.copy()
-        for kill, index in self.schedule.iterate_targets(Kill):
-            if kill.start == boundary:
-                self.workers[index].kill(is_power_loss=isinstance(kill, PowerLoss))
-        for fault, index in self.schedule.iterate_targets(DiskFault):
-            if fault.start == boundary:
-                self._damage_disk(fault, self.workers[index])
+                self.save_backup(rollback.backup, index)
+        for fault_type in (Kill, DiskFault):
+            for fault, index in self.schedule.iterate_targets(fault_type):
+                if fault.start == boundary:
+                    self._start_fault(fault, self.workers[index])
+        self._follow_faults()
+
+    def _follow_faults(self) -> None:
         for worker in self.workers.values():
             worker.update_faults()
 
-    def _damage_disk(self, fault: DiskFault, worker: Worker) -> None:
-        worker.kill(is_power_loss=True)
-        if isinstance(fault, DiskRollback):
-            worker.disk = self._backups.pop((fault, worker.index))
+    def _start_fault(self, fault: WorkerFault, worker: Worker) -> None:
+        if isinstance(fault, Kill | DiskFault):
+            worker.kill(is_power_loss=isinstance(fault, PowerLoss | DiskFault))
+        if isinstance(fault, DiskRollback) and (fault.backup, worker.index) in self._backups:
+            worker.disk = self._backups[fault.backup, worker.index].copy()
         elif isinstance(fault, DiskCorruption):
             worker.disk.corrupt()
-        else:
+        elif isinstance(fault, DiskFault):
             worker.disk.erase()
 
     def _issue_amendments(self) -> None:
@@ -176,13 +189,3 @@ class SimulatedCluster(Generic[Worker, ScenarioType]):
                 self._add_worker(member.index)
         if signed := self.membership.signed_amendments:
             self.workers[min(self.membership.members)].apply_amendments(signed)
-
-    def _deliver_message(
-        self, sender: int, receiver: int, is_request: bool, payload: bytes
-    ) -> None:
-        worker = self.workers[receiver]
-        if worker.core:
-            worker.receive(sender, is_request, payload)
-        elif is_request and not self.schedule.find_active(PowerLoss, receiver):
-            # The machine refuses the connection. Without power, it would not answer at all.
-            self.workers[sender].fail_link(receiver)

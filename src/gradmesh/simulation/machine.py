@@ -81,10 +81,6 @@ class SimulatedMachine(ABC, Generic[Core, ScenarioType]):
     def receive(self, peer: int, is_request: bool, payload: bytes) -> None: ...
 
     @abstractmethod
-    def fail_link(self, peer: int) -> None:
-        """`peer` has refused a connection."""
-
-    @abstractmethod
     def close_connection(self, peer: int, *, is_dialed: bool) -> None: ...
 
     @abstractmethod

@@ -42,6 +42,20 @@ class Timing:
 
 
 @dataclass(frozen=True, slots=True)
+class ConnectionModel:
+    """How the connections of the tree engine behave.
+
+    Attributes:
+        redial_seconds: The delay of a dial after the previous connection to that peer has failed.
+        retransmits: Whether a blocked link delays its messages until it heals, as TCP does.
+    """
+
+    handshake_round_trips: int = 0
+    redial_seconds: float = 0.0
+    retransmits: bool = False
+
+
+@dataclass(frozen=True, slots=True)
 class BaseScenario:
     """A job, its faults and its environment. `seed` determines every random choice.
 
@@ -81,5 +95,6 @@ class TreeScenario(BaseScenario):
     """
 
     create_learner: Callable[[int], tuple[GradientSource, RootOptimizer]]
+    connections: ConnectionModel = field(default_factory=ConnectionModel, kw_only=True)
     core_type: Callable[..., TreeCore] = TreeCore
     core_types: Mapping[int, Callable[..., TreeCore]] = field(default_factory=dict)

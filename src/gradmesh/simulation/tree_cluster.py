@@ -4,12 +4,11 @@ from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.replay import audit_durable_states
 from gradmesh.protocol import DurableState, recover_state
-from gradmesh.simulation.cluster import SimulatedCluster
-from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.simulation.network import ConnectedCluster
 from gradmesh.simulation.tree_worker import SimulatedTreeWorker
 
 
-class TreeSimulator(SimulatedCluster[SimulatedTreeWorker, TreeScenario]):
+class TreeSimulator(ConnectedCluster):
     worker_type = SimulatedTreeWorker
 
     def read_states(self) -> dict[int, DurableState]:

@@ -1,5 +1,6 @@
 """Drives the real `TreeCore` and the real commit log on simulated time and a simulated disk."""
 
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -49,9 +50,6 @@ class SimulatedTreeWorker(SimulatedMachine[TreeCore, TreeScenario]):
                 self.events.append((self._queue.now, warning))
 
         self.dispatch(handle_payload)
-
-    def fail_link(self, peer: int) -> None:
-        self.dispatch(lambda core: core.handle_link_failure(peer, is_dialed=True))
 
     def close_connection(self, peer: int, *, is_dialed: bool) -> None:
         self.dispatch(lambda core: core.handle_link_failure(peer, is_dialed))
@@ -103,12 +101,23 @@ class SimulatedTreeWorker(SimulatedMachine[TreeCore, TreeScenario]):
             seconds /= self._schedule.get_speed(self.index)
         end = max(now, self._idle_times.get(action.queue, now)) + self._sample_duration(seconds)
         self._idle_times[action.queue] = end
-        self._call_later(end - now, lambda _: action.finish(result, self._now))
+        self._finish_later(end - now, action.queue, lambda _: action.finish(result, self._now))
+
+    def _finish_later(
+        self, delay: float, operation: str, finish: Callable[[TreeCore], None]
+    ) -> None:
+        def finish_unless_stalled(core: TreeCore) -> None:
+            if self._schedule.is_stalled(self.index, operation):
+                self._deferred_events.append(finish_unless_stalled)
+            else:
+                finish(core)
+
+        self._call_later(delay, finish_unless_stalled)
 
     def _write_record(self, action: Persist, _: TreeCore) -> None:
         self._arm_crash_point(operation_count=3)
         persist_record(self._log, action, self._observer)
-        self._call_later(self._sample_half_sync(), self._finish_commit)
+        self._finish_later(self._sample_half_sync(), "sync", self._finish_commit)
 
     def _finish_commit(self, core: TreeCore) -> None:
         core.handle_commit(self._now)

@@ -1,6 +1,6 @@
 """The weight test: worker `i` has the loss `|x - e_i|**2 / 2`, so the model shows the weights."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -25,14 +25,32 @@ from gradmesh.training.layout import ParameterLayout, TensorSpec
 
 @dataclass(frozen=True, slots=True)
 class QuadraticSource:
-    """`center` is None for a worker without rows."""
+    """`center` is None without rows. `best_position` has the lowest validation loss."""
 
     center: FloatVector | None
+    best_position: int = 0
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
         values = None if self.center is None else task.model - self.center
         loss = 0.0 if values is None else float(values @ values) / 2
-        return Gradient(values, loss, task.step_index + task.step_count)
+        distance = float(abs(task.position - self.best_position))
+        validation_loss = distance if task.needs_validation else None
+        return Gradient(values, loss, task.step_index + task.step_count, 1.0, validation_loss)
+
+
+def create_topology(
+    site_sizes: Sequence[int],
+    dials: Mapping[int, Sequence[int]] | None = None,
+    outbound_only: Sequence[int] = (),
+) -> tuple[list[Site], list[Member]]:
+    """Return sites named by their index. Without `dials`, every site may dial every site."""
+    numbers = range(len(site_sizes))
+    sites = [
+        Site(f"site-{i}", tuple(f"site-{j}" for j in (dials[i] if dials else numbers)))
+        for i in numbers
+    ]
+    names = [site.name for site, size in zip(sites, site_sizes, strict=True) for _ in range(size)]
+    return sites, [Member(i, name, i not in outbound_only) for i, name in enumerate(names)]
 
 
 def create_tree_weight_test(
@@ -41,6 +59,7 @@ def create_tree_weight_test(
     training: TrainingConfig | None = None,
     empty_workers: Collection[int] = (),
     added_worker_count: int = 0,
+    best_position: int = 0,
     **options: Any,
 ) -> TreeScenario:
     """Without `training`, the job has the default optimizer and schedule."""
@@ -50,7 +69,7 @@ def create_tree_weight_test(
     config = training or resolve_tree_defaults(TrainingConfig(rounds=settings.rounds), ["rounds"])
 
     def create_learner(index: int) -> tuple[GradientSource, RootOptimizer]:
-        source = QuadraticSource(None if index in empty_workers else centers[index])
+        source = QuadraticSource(None if index in empty_workers else centers[index], best_position)
         return source, create_root_optimizer(layout, config)
 
     model = np.zeros(len(centers), np.float32)

@@ -12,12 +12,15 @@ from gradmesh.testing.faults import (
     DiskRollback,
     FaultPlan,
     Kill,
+    LinkFault,
     Partition,
     Slow,
+    Stall,
     WorkerFault,
 )
 
 FaultType = TypeVar("FaultType", bound=WorkerFault)
+LinkFaultType = TypeVar("LinkFaultType", bound=LinkFault)
 
 _MAX_REORDER_SECONDS = 0.05
 
@@ -27,6 +30,7 @@ class FaultSchedule:
 
     Attributes:
         attacker_indexes: The workers that run changed code at any time.
+        injected_faults: The faults that are in force in addition to the plan's.
         progress: The fraction of the run that has passed. It is negative before training starts.
     """
 
@@ -43,6 +47,7 @@ class FaultSchedule:
         boundaries.update(fault.backup for fault in plan.faults if isinstance(fault, DiskRollback))
         self._boundaries = sorted(boundaries)
         self._active: list[tuple[WorkerFault, frozenset[int]]] = []
+        self.injected_faults: list[WorkerFault] = []
         self.progress = -1.0
 
     @property
@@ -54,8 +59,13 @@ class FaultSchedule:
         """Move to `progress`, and stop at each boundary so that no short fault is skipped."""
         while (boundary := self.next_boundary) is not None and boundary <= progress:
             self.progress = boundary
-            self._active = [pair for pair in self._targets if pair[0].is_active(boundary)]
+            self.update_active_faults()
             yield boundary
+
+    def update_active_faults(self) -> None:
+        """Follow a change of `progress` or `injected_faults`."""
+        self._active = [pair for pair in self._targets if pair[0].is_active(self.progress)]
+        self._active += [(fault, frozenset(fault.workers)) for fault in self.injected_faults]
 
     def iterate_targets(self, fault_type: type[FaultType]) -> Iterator[tuple[FaultType, int]]:
         """Yield each fault of a type, whether active or not, with each worker that it affects."""
@@ -80,20 +90,29 @@ class FaultSchedule:
             if index in workers
         )
 
+    def is_stalled(self, index: int, operation: str) -> bool:
+        return any(
+            isinstance(fault, Stall) and fault.operation == operation and index in workers
+            for fault, workers in self._active
+        )
+
     def get_speed(self, index: int) -> float:
         fault = self.find_active(Slow, index)
         return fault.speed if fault else 1.0
 
     def is_blocked(self, sender: int, receiver: int) -> bool:
+        return self.find_link_fault(Partition, sender, receiver) is not None
+
+    def find_link_fault(
+        self, fault_type: type[LinkFaultType], source: int, target: int
+    ) -> LinkFaultType | None:
         for fault, workers in self._active:
-            if isinstance(fault, Partition) and (sender in workers) != (receiver in workers):
-                peer, direction = (
-                    (receiver, "outbound") if sender in workers else (sender, "inbound")
-                )
+            if isinstance(fault, fault_type) and (source in workers) != (target in workers):
+                peer, direction = (target, "outbound") if source in workers else (source, "inbound")
                 is_peer_affected = fault.peers is None or peer in fault.peers
                 if is_peer_affected and fault.direction in ("both", direction):
-                    return True
-        return False
+                    return fault
+        return None
 
     def sample_delays(self, sender: int, receiver: int, rng: random.Random) -> list[float]:
         """Return the extra delay in seconds of each copy of a message that gets through."""
@@ -117,7 +136,7 @@ class FaultSchedule:
 
 def _resolve_workers(fault: WorkerFault, members: list[Member]) -> frozenset[int]:
     indexes, sites = {member.index for member in members}, {member.site for member in members}
-    peers = fault.peers or () if isinstance(fault, Partition) else ()
+    peers = fault.peers or () if isinstance(fault, LinkFault) else ()
     if unknown_indexes := sorted({*fault.workers, *peers} - indexes):
         raise InputError(
             f"the {fault.kind} fault names the workers {unknown_indexes}, but the job has workers "

@@ -1,6 +1,5 @@
 """Quadratic losses with known optima, for tests of the protocol."""
 
-from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import Any
@@ -10,6 +9,7 @@ import numpy as np
 from gradmesh.arrays import FloatVector
 from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
 from gradmesh.protocol import Member, ProtocolSettings, Site
+from gradmesh.simulation.weight_test import create_topology as create_topology
 from gradmesh.testing.scenario import Scenario
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
@@ -44,21 +44,6 @@ def create_default_solver(index: int, worker_count: int, rounds: int) -> LocalSo
     )
     batch_source: Any = SimpleNamespace(read_batch=lambda _: SimpleNamespace(labels=[0]))
     return create_solver(trainer, batch_source, TrainingConfig(rounds=rounds))
-
-
-def create_topology(
-    site_sizes: Sequence[int],
-    dials: Mapping[int, Sequence[int]] | None = None,
-    outbound_only: Sequence[int] = (),
-) -> tuple[list[Site], list[Member]]:
-    """Return sites named by their index. Without `dials`, every site may dial every site."""
-    numbers = range(len(site_sizes))
-    sites = [
-        Site(f"site-{i}", tuple(f"site-{j}" for j in (dials[i] if dials else numbers)))
-        for i in numbers
-    ]
-    names = [site.name for site, size in zip(sites, site_sizes, strict=True) for _ in range(size)]
-    return sites, [Member(i, name, i not in outbound_only) for i, name in enumerate(names)]
 
 
 def create_weight_test(

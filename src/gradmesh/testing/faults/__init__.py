@@ -33,6 +33,7 @@ from gradmesh.testing.faults.attacks import (
     SwallowedShare,
 )
 from gradmesh.testing.faults.failures import (
+    BlockedDial,
     ClockSkew,
     CrashPoints,
     DiskCorruption,
@@ -41,11 +42,13 @@ from gradmesh.testing.faults.failures import (
     DiskLoss,
     DiskRollback,
     Kill,
+    LinkFault,
     MessageFaults,
     Partition,
     Pause,
     PowerLoss,
     Slow,
+    Stall,
     Window,
     WorkerFault,
 )
@@ -54,6 +57,7 @@ __all__ = [
     "SIMULATOR_ONLY_FAULTS",
     "Alie",
     "Attack",
+    "BlockedDial",
     "ClockSkew",
     "CrashPoints",
     "DiskCorruption",
@@ -79,6 +83,7 @@ __all__ = [
     "LabelFlip",
     "LateCancel",
     "LedgerAttack",
+    "LinkFault",
     "MessageFaults",
     "Mimic",
     "ModelAttack",
@@ -94,6 +99,7 @@ __all__ = [
     "Slow",
     "StaleGradient",
     "StaleModel",
+    "Stall",
     "SwallowedShare",
     "Window",
     "WorkerFault",
@@ -103,6 +109,8 @@ Fault = (
     Slow
     | Pause
     | Partition
+    | BlockedDial
+    | Stall
     | Kill
     | PowerLoss
     | DiskLoss
@@ -136,7 +144,7 @@ Fault = (
     | Dissensus
     | NonFinite
 )
-SIMULATOR_ONLY_FAULTS = (PowerLoss, DiskFull, CrashPoints, ClockSkew)
+SIMULATOR_ONLY_FAULTS = (PowerLoss, DiskFull, CrashPoints, ClockSkew, BlockedDial, Stall)
 
 
 class FaultPlan(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 Rate = Annotated[float, Meta(ge=0, le=1)]
+Operation = Literal["gradients", "optimizer", "sync"]
 WorkerIndexes = tuple[Annotated[int, Meta(ge=0)], ...]
 
 
@@ -50,14 +51,33 @@ class Pause(WorkerFault, frozen=True, kw_only=True, tag="pause"):
     """The process is frozen from `start` to `end`."""
 
 
-class Partition(WorkerFault, frozen=True, kw_only=True, tag="partition"):
-    """Drops messages between the affected workers and `peers`, by default all other workers.
+class Stall(WorkerFault, frozen=True, kw_only=True, tag="stall"):
+    """No `operation` completes, while the rest of the process runs. Simulator only."""
 
-    `direction` is that of the dropped messages, as the affected workers see it.
+    operation: Operation = "gradients"
+
+
+class LinkFault(WorkerFault, frozen=True, kw_only=True):
+    """A fault between the affected workers and `peers`, by default all other workers.
+
+    `direction` is as the affected workers see it.
     """
 
     direction: Literal["both", "inbound", "outbound"] = "both"
     peers: WorkerIndexes | None = None
+
+
+class Partition(LinkFault, frozen=True, kw_only=True, tag="partition"):
+    """Drops the messages in `direction`, on every connection."""
+
+
+class BlockedDial(LinkFault, frozen=True, kw_only=True, tag="blocked_dial"):
+    """Blocks the connections that are dialed in `direction`, as a firewall does. Simulator only.
+
+    With `resets`, the dialer's connection fails at once. Otherwise nothing answers.
+    """
+
+    resets: bool = False
 
 
 class Kill(WorkerFault, frozen=True, kw_only=True, tag="kill"):

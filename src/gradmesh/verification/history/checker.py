@@ -31,7 +31,8 @@ def check_history(
             to another machine, its earlier directory must come first.
         damaged_disks: The workers whose disk the test erased, corrupted or rolled back.
         may_lose_rounds: Whether the job had to continue without an intact disk from every quorum.
-            Only then may a worker with a damaged disk publish a lower round than before.
+            Only then may a worker with a damaged disk publish a lower round than before, or
+            the job end a second time.
         expect_final: Whether the job ran to its end.
     """
     events = (
@@ -46,5 +47,5 @@ def check_history(
         checker.check_events(events[index])
     check_conservation(evidence, report)
     check_versions(evidence, damaged, report)
-    check_result(evidence, report, expect_final=expect_final)
+    check_result(evidence, report, expect_final=expect_final, may_repeat=may_lose_rounds)
     return report

@@ -32,14 +32,17 @@ def check_versions(
             report.add_finding("final_durability", message)
 
 
-def check_result(evidence: Evidence, report: HistoryReport, *, expect_final: bool) -> None:
+def check_result(
+    evidence: Evidence, report: HistoryReport, *, expect_final: bool, may_repeat: bool
+) -> None:
     """In an unfinished job, the newest version stands in for the final one."""
     report.counts["finished workers"] = len(set().union(*evidence.finals.values()))
     if expect_final and not evidence.finals:
         report.add_finding("final_agreement", "no worker has synced a final model")
     if len({final.header.digest for final in evidence.finals}) > 1:
         groups = {final.header.id: sorted(indexes) for final, indexes in evidence.finals.items()}
-        report.add_finding("final_agreement", f"the workers have different final models: {groups}")
+        message = f"the workers have different final models: {groups}"
+        report.add_finding("final_agreement", message, is_exempt=may_repeat)
     version_ids = [final.header.id for final in evidence.finals] or list(evidence.versions)
     if version_ids:
         _check_data_positions(list_lineage(max(version_ids), evidence), evidence, report)

@@ -1,0 +1,113 @@
+"""Simulated connections, with the behavior of `transport.Endpoint`.
+
+A request dials if there is no connection, and a reply is dropped. Each end learns separately that a
+connection has failed, and no message reaches a later process or connection.
+"""
+
+from dataclasses import dataclass, field
+from functools import partial
+
+from gradmesh.simulation.cluster import SimulatedCluster
+from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.simulation.tree_worker import SimulatedTreeWorker
+from gradmesh.testing.faults import BlockedDial, PowerLoss
+
+
+@dataclass(slots=True, eq=False)
+class _Socket:
+    """One end of a connection.
+
+    Attributes:
+        arrival_time: That of the latest message from this end.
+        blocked_payloads: What this end retransmits when the link heals.
+    """
+
+    index: int
+    peer: int
+    is_dialed: bool
+    is_closed: bool = False
+    arrival_time: float = 0.0
+    blocked_payloads: list[bytes | None] = field(default_factory=list)
+    remote: "_Socket" = field(init=False)
+
+    @property
+    def key(self) -> tuple[int, int, bool]:
+        return self.index, self.peer, self.is_dialed
+
+
+class ConnectedCluster(SimulatedCluster[SimulatedTreeWorker, TreeScenario]):
+    """A payload of None is a reset, which closes the end that receives it."""
+
+    def __init__(self, scenario: TreeScenario) -> None:
+        super().__init__(scenario)
+        self._sockets: dict[tuple[int, int, bool], _Socket] = {}
+        self._redial_times: dict[tuple[int, int, bool], float] = {}
+
+    def transmit(self, sender: int, receiver: int, is_request: bool, payload: bytes) -> None:
+        self._record_message(*((sender, receiver) if is_request else (receiver, sender)), payload)
+        socket = self._sockets.get((sender, receiver, is_request))
+        if socket is None and not is_request:
+            return
+        socket = socket or self._dial_peer(sender, receiver)
+        if self.schedule.sample_cut(self._rng):
+            self._send_payload(socket, None)
+            self.queue.schedule(0, partial(self._deliver_payload, socket, None))
+        else:
+            self._send_payload(socket, payload)
+
+    def close_connections(self, index: int, *, is_silent: bool) -> None:
+        for socket in [socket for socket in self._sockets.values() if socket.index == index]:
+            self._sockets.pop(socket.key).is_closed = True
+            if not is_silent:
+                self._send_payload(socket, None)
+
+    def _follow_faults(self) -> None:
+        for socket in self._sockets.values():
+            payloads, socket.blocked_payloads = socket.blocked_payloads, []
+            for payload in payloads:
+                self._send_payload(socket, payload)
+        super()._follow_faults()
+
+    def _dial_peer(self, dialer: int, target: int) -> _Socket:
+        model, socket = self.scenario.connections, _Socket(dialer, target, is_dialed=True)
+        socket.remote = _Socket(target, dialer, is_dialed=False)
+        socket.remote.remote = self._sockets[socket.key] = socket
+        socket.arrival_time = max(self.queue.now, self._redial_times.get(socket.key, 0.0))
+        socket.arrival_time += 2 * model.handshake_round_trips * self._get_latency(dialer, target)
+        return socket
+
+    def _send_payload(self, socket: _Socket, payload: bytes | None) -> None:
+        sender, receiver, now = socket.index, socket.peer, self.queue.now
+        link = (sender, receiver) if socket.is_dialed else (receiver, sender)
+        latency = self._sample_latency(sender, receiver)
+        firewall = self.schedule.find_link_fault(BlockedDial, *link)
+        if firewall and firewall.resets:
+            self.queue.schedule(latency, partial(self._deliver_payload, socket, None))
+        elif firewall or self.schedule.is_blocked(sender, receiver):
+            if self.scenario.connections.retransmits:
+                socket.blocked_payloads.append(payload)
+        else:
+            # A connection delivers in order, unless a fault delays a message.
+            socket.arrival_time = max(now + latency, socket.arrival_time + 1e-9)
+            deliver = partial(self._deliver_payload, socket.remote, payload)
+            delays = self.schedule.sample_delays(sender, receiver, self._rng) if payload else [0.0]
+            for delay in delays:
+                self.queue.schedule(socket.arrival_time - now + delay, deliver)
+
+    def _deliver_payload(self, socket: _Socket, payload: bytes | None) -> None:
+        worker, key = self.workers[socket.index], socket.key
+        current = self._sockets.get(key)
+        if payload is None:
+            socket.is_closed = True
+            if socket is current:
+                del self._sockets[key]
+                self._redial_times[key] = self.queue.now + self.scenario.connections.redial_seconds
+                worker.close_connection(socket.peer, is_dialed=socket.is_dialed)
+        elif worker.core and not socket.is_closed:
+            if current and current is not socket:
+                current.is_closed = True
+            self._sockets[key] = socket
+            worker.receive(socket.peer, not socket.is_dialed, payload)
+        elif not self.schedule.find_active(PowerLoss, socket.index):
+            socket.is_closed = True
+            self._send_payload(socket, None)

@@ -1,0 +1,1 @@
+"""Weight tests with random topologies, timing and faults. A seed reproduces a run exactly."""

@@ -1,0 +1,47 @@
+"""`python -m gradmesh.verification.fuzz FIRST_SEED [SEED_COUNT]`"""
+
+import logging
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from typing import Annotated
+
+import typer
+
+from gradmesh.verification.fuzz.cases import create_case
+from gradmesh.verification.fuzz.checks import check_seed, check_trial
+from gradmesh.verification.fuzz.trace import describe_trial
+from gradmesh.verification.fuzz.trial import Trial
+
+
+def check_seeds(
+    first_seed: int,
+    seed_count: Annotated[int, typer.Argument(min=1)] = 1,
+    processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
+    trace: Annotated[bool, typer.Option(help="Print the first seed's job and events.")] = False,
+) -> None:
+    """Simulate the weight test under random faults. Exit with 1 if a seed fails."""
+    logging.disable(logging.WARNING)
+    if trace:
+        check_trial(trial := Trial(create_case(first_seed)))
+        typer.echo("\n".join(describe_trial(trial)))
+    seeds = range(first_seed, first_seed + seed_count)
+    counts: Counter[str] = Counter()
+    failure_count = 0
+    with ProcessPoolExecutor(processes if seed_count > 1 else 1) as executor:
+        for seed, report in zip(seeds, executor.map(check_seed, seeds), strict=True):
+            counts.update(report.counts)
+            counts.update({f"seeds exempt from {rule}" for rule, _ in report.exemptions})
+            counts.update({f"seeds that violate {rule}" for rule, _ in report.violations})
+            failure_count += not report.passed
+            for rule, message in dict(reversed(report.violations)).items():
+                typer.echo(f"seed {seed}: {rule}: {message}")
+    for name, count in sorted(counts.items()):
+        typer.echo(f"{count:>12,} {name}")
+    typer.echo(f"{seed_count - failure_count} passed, {failure_count} failed")
+    if failure_count:
+        typer.echo("Replay a seed with: python -m gradmesh.verification.fuzz SEED --trace")
+        raise typer.Exit(1)
+
+
+if __name__ == "__main__":
+    typer.run(check_seeds)

@@ -1,0 +1,116 @@
+"""What a case must satisfy."""
+
+import dataclasses
+import traceback
+
+import numpy as np
+
+from gradmesh.protocol import list_term_members
+from gradmesh.simulation.cluster import SimulationError
+from gradmesh.testing.faults import FaultPlan
+from gradmesh.verification.fuzz.cases import FuzzCase, create_case
+from gradmesh.verification.fuzz.reachability import is_quorum
+from gradmesh.verification.fuzz.trial import Trial
+from gradmesh.verification.history import Finding, HistoryReport, check_history
+from gradmesh.worker.publication import TrainedModel, describe_version
+
+_WEIGHT_TOLERANCE = 0.02
+# A worker that could contribute for this many liveness timeouts must have been noticed.
+_RECONNECTION_TIMEOUTS = 3
+
+
+def check_seed(seed: int) -> HistoryReport:
+    return check_trial(Trial(create_case(seed)))
+
+
+def check_trial(trial: Trial) -> HistoryReport:
+    try:
+        trial.run_until_finished()
+    except SimulationError as error:
+        trial.findings.append(Finding("termination", str(error)))
+    except Exception:
+        trial.findings.append(Finding("exception", traceback.format_exc(limit=-3)))
+    report = check_history(
+        trial.history,
+        damaged_disks=trial.list_damaged_disks(),
+        may_lose_rounds=_may_lose_rounds(trial),
+    )
+    report.violations += trial.findings
+    report.violations += [Finding("audit", text) for text in trial.simulator.audit().violations]
+    for event in ("invalid_message", "invalid_version"):
+        report.violations += [Finding(event, text) for text in trial.list_log_messages(event)]
+    report.counts["faults"] = len(trial.injector.injections) + len(
+        trial.case.scenario.faults.faults
+    )
+    if result := _find_result(trial):
+        _check_weights(trial, result[0], report)
+        _check_named_workers(trial, *result, report)
+    return report
+
+
+def _may_lose_rounds(trial: Trial) -> bool:
+    """Return whether the job warned that it lacks disks, or a whole quorum has lost its own."""
+    damaged, scenario = trial.list_damaged_disks(), trial.case.scenario
+    memberships = map(scenario.create_membership, range(len(scenario.amendments) + 1))
+    return bool(damaged and trial.list_log_messages("start_timeout")) or any(
+        is_quorum(damaged, membership.members) for membership in memberships
+    )
+
+
+def _find_result(trial: Trial) -> tuple[TrainedModel, float] | None:
+    """Return the final model and the time of its proposal, unless every copy was destroyed."""
+    for state in trial.simulator.read_states().values():
+        if state.final:
+            result = describe_version(state.version, state.final, trial.simulator.membership)
+            proposals = (version for version in trial.versions if version.header.is_proposal)
+            digest = state.final.header.digest
+            return result, next(p.time for p in proposals if p.header.digest == digest)
+    return None
+
+
+def _measure_weight_error(trial: Trial, result: TrainedModel) -> float:
+    """The members that the result does not name must share equally what the others have left."""
+    simulator = trial.simulator
+    term = max(s.final.header.term for s in simulator.read_states().values() if s.final)
+    members = set(list_term_members(simulator.membership, term))
+    indexes = sorted(members - trial.case.empty_workers - set(result.missing_workers))
+    weights = result.model[indexes].astype(np.float64)
+    is_complete = not result.missing_workers and not simulator.membership.former_members
+    expected = 1 / len(indexes) if is_complete else weights.mean()
+    return float(np.abs(weights / expected - 1).max())
+
+
+def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) -> None:
+    if (error := _measure_weight_error(trial, result)) <= _WEIGHT_TOLERANCE:
+        report.counts["results within 2%"] += 1
+        return
+    scenario = trial.case.scenario
+    amendments = [(0.0, amendment) for _, amendment in scenario.amendments]
+    scenario = dataclasses.replace(scenario, faults=FaultPlan(), amendments=amendments)
+    control = Trial(FuzzCase(scenario, (), trial.case.empty_workers))
+    control.run_until_finished()
+    control_result = _find_result(control)
+    assert control_result is not None
+    if (control_error := _measure_weight_error(control, control_result[0])) <= _WEIGHT_TOLERANCE:
+        message = (
+            f"an unnamed worker is {error:.1%} off, against {control_error:.1%} without faults"
+        )
+        report.add_finding("weights", message)
+    else:
+        report.counts["results outside 2% even without faults"] += 1
+
+
+def _check_named_workers(
+    trial: Trial, result: TrainedModel, proposed_at: float, report: HistoryReport
+) -> None:
+    report.counts["results that name a worker"] += bool(result.missing_workers)
+    timeout = trial.case.scenario.settings.network.liveness_timeout_seconds
+    unexplained = set(result.missing_workers)
+    for time, _, _, indexes in reversed(trial.versions):
+        if time <= proposed_at:
+            unexplained -= indexes
+        if time < proposed_at - _RECONNECTION_TIMEOUTS * timeout:
+            break
+    if unexplained:
+        message = f"the result names workers {sorted(unexplained)}, which could contribute"
+        report.add_finding("named_without_cause", f"{message} at {proposed_at:.2f} s")

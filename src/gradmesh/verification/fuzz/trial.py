@@ -1,0 +1,141 @@
+"""Runs one case to its end, as an operator who heals a lasting fault only when that is needed."""
+
+import dataclasses
+import random
+from functools import partial
+from typing import NamedTuple
+
+from gradmesh.runtime.observer import Observer
+from gradmesh.simulation.cluster import SimulationError
+from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.testing.faults import DiskFault, Stall
+from gradmesh.verification.fuzz.cases import FuzzCase
+from gradmesh.verification.fuzz.injection import FaultInjector
+from gradmesh.verification.fuzz.reachability import find_connected_workers, has_connected_quorum
+from gradmesh.verification.history import Finding, History
+from gradmesh.verification.history.events import Event, Write
+from gradmesh.verification.history.formats import Header, VersionId
+from gradmesh.verification.history.recorder import Recorder
+
+_AUDIT_PROBABILITY = 0.02
+_BACKUP_PROBABILITY = 0.1
+# In liveness timeouts.
+_MAX_STALL_WITH_QUORUM = 20
+_STALL_WITHOUT_QUORUM = 5
+_BUDGET_START_TIMEOUTS = 6
+_MAX_VERSIONS_PER_ROUND = 100
+
+
+class SignedVersion(NamedTuple):
+    """`unavailable` has the workers that the faults kept from contributing to `leader`."""
+
+    time: float
+    leader: int
+    header: Header
+    unavailable: set[int]
+
+
+class Trial:
+    """What the checks need from a run, beside its history.
+
+    Attributes:
+        finished_workers: The workers that have had the final model, even if they lost it later.
+    """
+
+    def __init__(self, case: FuzzCase) -> None:
+        self.case = case
+        self.history = History()
+        scenario = dataclasses.replace(case.scenario, create_observer=self._create_observer)
+        self.simulator = TreeSimulator(scenario)
+        self.injector = FaultInjector(self.simulator, case.triggered_faults)
+        self.findings: list[Finding] = []
+        self.finished_workers: set[int] = set()
+        self.versions: list[SignedVersion] = []
+        self._rng = random.Random(scenario.seed)
+        self._version_ids: set[VersionId] = set()
+        self._changed_at = 0.0
+
+    def run_until_finished(self) -> None:
+        """Raise `SimulationError` if the healed job does not finish."""
+        simulator = self.simulator
+        while self._has_transient_faults or not self._is_finished:
+            version_count = len(self.versions)
+            simulator.step()
+            self.finished_workers.update(
+                index for index, worker in simulator.workers.items() if worker.has_final_model()
+            )
+            if len(self.versions) > version_count:
+                self._inspect_cluster()
+            if self._has_transient_faults:
+                self._changed_at = simulator.queue.now
+            elif simulator.schedule.injected_faults:
+                self._heal_if_stalled()
+
+    def list_damaged_disks(self) -> set[int]:
+        planned = {index for _, index in self.simulator.schedule.iterate_targets(DiskFault)}
+        injected = (f.workers for _, f in self.injector.injections if isinstance(f, DiskFault))
+        return planned.union(*injected)
+
+    def list_log_messages(self, event: str) -> list[str]:
+        workers = self.simulator.workers.values()
+        return [log.message for worker in workers for _, log in worker.events if log.event == event]
+
+    @property
+    def _has_transient_faults(self) -> bool:
+        schedule = self.simulator.schedule
+        is_planned = schedule.progress >= 0 and schedule.next_boundary is not None
+        return is_planned or self.injector.transient_count > 0
+
+    @property
+    def _is_finished(self) -> bool:
+        return self.finished_workers.issuperset(self.simulator.membership.members)
+
+    def _create_observer(self, index: int) -> Observer:
+        return Recorder(index, partial(self._handle_event, index))
+
+    def _handle_event(self, index: int, event: Event) -> None:
+        self.history.events.setdefault(index, []).append(event)
+        if isinstance(event, Write):
+            self.injector.handle_write(event)
+            if event.version and event.version.header.id not in self._version_ids:
+                self._record_version(index, event.version.header)
+
+    def _record_version(self, leader: int, header: Header) -> None:
+        simulator, self._changed_at = self.simulator, self.simulator.queue.now
+        connected = find_connected_workers(simulator, leader)
+        working = {i for i in connected if not simulator.schedule.is_stalled(i, "gradients")}
+        unavailable = simulator.workers.keys() - working
+        self.versions.append(SignedVersion(simulator.queue.now, leader, header, unavailable))
+        self._version_ids.add(header.id)
+
+    def _inspect_cluster(self) -> None:
+        simulator, rng = self.simulator, self._rng
+        rng.choice(list(simulator.workers.values())).get_status()
+        if rng.random() < _AUDIT_PROBABILITY:
+            self.findings += [Finding("audit", text) for text in simulator.audit().violations]
+        if rng.random() < _BACKUP_PROBABILITY:
+            self.injector.save_backups()
+        if len(self.versions) > _MAX_VERSIONS_PER_ROUND * simulator.scenario.settings.rounds:
+            raise SimulationError(f"the job has not ended after {len(self.versions)} versions")
+
+    def _compute_max_wait(self) -> float:
+        """A job waits for an absent worker to start, and at its end much longer for a live one."""
+        seconds = self.case.scenario.settings.network.start_timeout_seconds
+        if any(isinstance(fault, Stall) for fault in self.simulator.schedule.injected_faults):
+            return seconds + max(_BUDGET_START_TIMEOUTS * seconds, self._changed_at)
+        return seconds
+
+    def _heal_if_stalled(self) -> None:
+        simulator, network = self.simulator, self.case.scenario.settings.network
+        seconds, timeout = simulator.queue.now - self._changed_at, network.liveness_timeout_seconds
+        if seconds < _STALL_WITHOUT_QUORUM * timeout:
+            return
+        if not self.finished_workers and has_connected_quorum(simulator, self.case.empty_workers):
+            if seconds < _MAX_STALL_WITH_QUORUM * timeout + self._compute_max_wait():
+                return
+            message = f"a connected quorum made no version for {seconds:.0f} s"
+            self.findings.append(
+                Finding("availability", f"{message} from {self._changed_at:.2f} s")
+            )
+        for fault in list(simulator.schedule.injected_faults):
+            simulator.remove_fault(fault)
