@@ -43,7 +43,7 @@ class OwnSchedule:
 
 def create_faulty_driver(faults_path, shard_path, components):
     manifest = components.kit.manifest
-    plan = load_fault_plan(faults_path, manifest.members)
+    plan = load_fault_plan(faults_path, manifest.job, manifest.members)
     schedule = OwnSchedule(FaultSchedule(plan, manifest.members), manifest.job.training.rounds)
     if components.index in schedule.get_current().attacker_indexes:
         shards = SimpleNamespace(find_shard={components.index: shard_path}.__getitem__)

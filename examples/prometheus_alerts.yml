@@ -11,6 +11,26 @@ groups:
           summary: The online audit of job {{ $labels.job_id }} has failed.
           remedy: Run `gradmesh audit KIT`, and find the audit_alarm or durability_alarm event in events.jsonl.
 
+      # A weight recovers within about 4% of the job's rounds. Raise `for` to that time.
+      - alert: GradmeshWorkerUnderweighted
+        expr: quantile by (job_id, site) (0.5, gradmesh_underweighted_members) > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: The model has too little of the data of workers in site {{ $labels.site }}.
+          remedy: Find them with `gradmesh status KIT`, and keep them running and connected.
+
+      # A wait for gradients is normal if a round takes longer than the liveness timeout.
+      - alert: GradmeshJobWaiting
+        expr: quantile by (job_id, reason) (0.5, gradmesh_wait_reason{reason!="gradients"}) == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: Job {{ $labels.job_id }} waits for absent workers ({{ $labels.reason }}).
+          remedy: "`gradmesh status KIT` names them. Start them, repair their links, or remove them."
+
       - alert: GradmeshWorkerLimited
         expr: quantile by (job_id, site) (0.5, gradmesh_limited_members) > 0
         for: 10m

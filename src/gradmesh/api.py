@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from numpy.typing import NDArray
 
 from gradmesh.audit.schedule_report import ScheduleReport
+from gradmesh.audit.tree_layout import TreeLayout
 from gradmesh.data import reader, synthetic
 from gradmesh.monitoring import page
 from gradmesh.runtime import (
@@ -21,10 +22,10 @@ from gradmesh.runtime import (
     preflight,
     provision,
     simulation,
+    speedup,
     statistics_file,
     status,
     stop,
-    traces,
     train,
 )
 from gradmesh.training import evaluation, model_file, onnx_file, scoring
@@ -63,7 +64,7 @@ def _deliver_afterward(amend: Callable[..., Result]) -> Callable[..., Result]:
 @_accept_strings
 def check_job(
     job_path: Path, statistics_directory: Path | None = None
-) -> tuple[preflight.JobPlan, ScheduleReport]:
+) -> tuple[preflight.JobPlan, ScheduleReport | TreeLayout]:
     """Validate the settings, the topology and every row, and analyze the routing."""
     plan = preflight.check_job_as_written(job_path, statistics_directory)
     return plan, preflight.analyze_provisioned_schedule(plan.manifest)
@@ -89,7 +90,7 @@ evaluate_files = _accept_strings(evaluation.evaluate_files)
 export_model = _accept_strings(export.export_model)
 generate_dataset = _accept_strings(synthetic.generate_dataset)
 get_job_status = _accept_strings(status.get_job_status)
-measure_run_weights = _accept_strings(traces.measure_run_weights)
+measure_run_weights = _accept_strings(speedup.measure_run_weights)
 merge_histogram_files = _accept_strings(evaluation.merge_histogram_files)
 predict_file = _accept_strings(scoring.predict_file)
 provision_job = _accept_strings(provision.provision_job)

@@ -18,7 +18,7 @@ def scrape_metrics(port):
         client.request("GET", "/metrics")
         families = text_string_to_metric_families(client.getresponse().read().decode())
         samples = (sample for family in families for sample in family.samples)
-        return {(s.name, s.labels.get("state")): s.value for s in samples}
+        return {(s.name, s.labels.get("state") or s.labels.get("reason")): s.value for s in samples}
     return {}
 
 

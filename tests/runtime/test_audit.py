@@ -9,8 +9,10 @@ from gradmesh.protocol import AuditVerdict, Finding, MemberStatus
 from gradmesh.runtime import audit
 from gradmesh.testing.quadratic import create_topology
 from tests.gossip.cluster import Cluster, create_scenario, create_settings
+from tests.monitoring.fixtures import create_manifest
 
 WORKER_COUNT = 5
+KIT = SimpleNamespace(manifest=create_manifest({"default": WORKER_COUNT}))
 
 
 def create_answer(index, verdict, quarantined_index):
@@ -22,7 +24,7 @@ def create_answer(index, verdict, quarantined_index):
         for member in range(WORKER_COUNT)
     ]
     status = SimpleNamespace(
-        index=index, audit=AuditVerdict(verdict, 1, 0, 0.0), members=members, findings=()
+        index=index, audit=AuditVerdict(verdict, 1, 0, 0.0), members=members, findings=(), term=None
     )
     return SimpleNamespace(status=status)
 
@@ -40,6 +42,7 @@ def test_failed_verdict_counts_unless_a_majority_has_quarantined_its_worker(
     ]
     cluster = SimpleNamespace(
         run=None,
+        kit=KIT,
         membership=SimpleNamespace(members=range(WORKER_COUNT)),
         query_members=lambda: SimpleNamespace(answers=answers),
     )
@@ -65,7 +68,7 @@ def audit_statuses(monkeypatch, statuses, sample_size=5):
     answers = [SimpleNamespace(status=status) for status in statuses.values()]
     cluster = SimpleNamespace(
         run=None,
-        kit=None,
+        kit=KIT,
         membership=SimpleNamespace(members=range(20)),
         get_addresses=dict,
         query_members=lambda: SimpleNamespace(answers=answers[:sample_size]),

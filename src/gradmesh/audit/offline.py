@@ -42,21 +42,25 @@ class AuditReport(Struct, frozen=True):
     Attributes:
         relative_error: The norm of (trackers + shares in flight - gradients) over the norm of the
             gradient sum, for the latest generation. None if workers are missing.
+        generation: None with the tree engine.
         quarantined_workers: The members that the audit leaves out.
         findings: What workers published although their disks did not hold it, or no longer do.
         applied_weights: Each member's weight, as a fraction of what the objective gives it.
+        underweighted_workers: Those whose applied weight is outside the tolerance. Only in the
+            final model, where it can no longer recover, do they count as missing too.
     """
 
     passed: bool
     verdict: Verdict
     relative_error: float | None
-    generation: int
+    generation: int | None
     missing_workers: tuple[int, ...]
     remainders: tuple[Remainder, ...] = ()
     violations: tuple[str, ...] = ()
     quarantined_workers: tuple[int, ...] = ()
     findings: tuple[Finding, ...] = ()
     applied_weights: dict[int, float] = {}
+    underweighted_workers: tuple[int, ...] = ()
 
 
 def describe_violations(findings: Collection[Finding]) -> list[str]:

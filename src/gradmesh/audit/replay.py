@@ -11,11 +11,13 @@ from collections.abc import Collection, Iterable, Mapping
 import numpy as np
 
 from gradmesh.audit.offline import AuditReport
+from gradmesh.audit.weights import list_underweighted_workers
 from gradmesh.kernels.sketches import compute_sketch
 from gradmesh.protocol import (
     MIN_SUM_BITS,
     DurableState,
     Entry,
+    Finding,
     Push,
     RootInput,
     Verdict,
@@ -32,12 +34,14 @@ def select_newest_state(states: Iterable[DurableState]) -> DurableState | None:
 
 
 def audit_durable_states(
-    states: Mapping[int, DurableState], member_indexes: Collection[int]
+    states: Mapping[int, DurableState],
+    member_indexes: Collection[int],
+    findings: tuple[Finding, ...] = (),
 ) -> AuditReport:
     """A member without a state, or underweighted in the final model, makes it incomplete."""
     missing, weights = set(member_indexes).difference(states), {}
     violations, relative_error = _describe_version_faults(states), None
-    if newest := select_newest_state(states.values()):
+    if (newest := select_newest_state(states.values())) and newest.version.id.number:
         weights = compute_applied_weights(newest.version.state.tally, member_indexes)
         if newest.final:
             missing.update(find_missing_workers(newest.version.state.tally, member_indexes))
@@ -52,10 +56,12 @@ def audit_durable_states(
         passed=verdict == "passed",
         verdict=verdict,
         relative_error=relative_error,
-        generation=0,
+        generation=None,
         missing_workers=tuple(sorted(missing)),
         violations=tuple(violations),
+        findings=findings,
         applied_weights=weights,
+        underweighted_workers=list_underweighted_workers(weights),
     )
 
 

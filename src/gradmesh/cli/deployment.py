@@ -22,11 +22,16 @@ def run_check_command(
     if job_path.is_dir():
         _check_kit(job_path)
         return
+    from gradmesh.audit.tree_layout import TreeLayout
     from gradmesh.runtime.preflight import analyze_provisioned_schedule, check_job_as_written
 
     plan = check_job_as_written(job_path, statistics_directory)
     output.print_plan(plan)
-    output.print_schedule(analyze_provisioned_schedule(plan.manifest), len(plan.manifest.members))
+    analysis, worker_count = analyze_provisioned_schedule(plan.manifest), len(plan.manifest.members)
+    if isinstance(analysis, TreeLayout):
+        output.print_layout(analysis, worker_count)
+    else:
+        output.print_schedule(analysis, worker_count)
     print("the job is valid")
 
 

@@ -11,6 +11,9 @@ from gradmesh.cli.parameters import IsJson, RunOrKit
 
 app = typer.Typer()
 
+_NO_SNAPSHOT_NOTE = "  no snapshot is complete yet; one is taken every generations.audit_rounds"
+_NO_VERSION_NOTE = "  no round is complete yet; `gradmesh status` shows what the job waits for"
+
 
 @app.command("status")
 def run_status_command(
@@ -21,9 +24,8 @@ def run_status_command(
         float, Option("--interval", min=0.1, max=86_400, help="Seconds between refreshes.")
     ] = 2.0,
 ) -> None:
-    """Show each worker's round and state."""
+    """Show each worker's round and state, and why a job waits."""
     from gradmesh.cli.watch import watch_status
-    from gradmesh.protocol import LIMITED_WEIGHT
     from gradmesh.runtime.status import get_job_status
 
     if is_watch:
@@ -32,19 +34,8 @@ def run_status_command(
     status = get_job_status(path)
     if is_json:
         output.print_json(status)
-        return
-    rows = [
-        [w.index, w.site, w.state, w.round, output.format_number(w.loss), w.pid]
-        for w in status.workers
-    ]
-    output.print_table([["worker", "site", "state", "round", "loss", "pid"], *rows])
-    for worker in status.workers:
-        if worker.quarantine_reason:
-            output.print_quarantine(worker.index, worker.quarantine_reason)
-        elif worker.effective_weight < LIMITED_WEIGHT:
-            output.print_limit(worker.index, worker.effective_weight)
-    output.print_hidden_outflow(status.correction_factor)
-    print(output.describe_job(status))
+    else:
+        output.print_status(status)
 
 
 @app.command("report")
@@ -61,11 +52,11 @@ def run_report_command(
 
 @app.command("speedup")
 def run_speedup_command(
-    path: Annotated[Path, Argument(metavar="RUN", help="A running or stopped run.")],
+    path: Annotated[Path, Argument(metavar="RUN", help="A run or, with trees, a state directory.")],
     is_json: IsJson = False,
 ) -> None:
     """Measure the effective node count from the pulls and pushes that the workers applied."""
-    from gradmesh.runtime.traces import measure_run_weights
+    from gradmesh.runtime.speedup import measure_run_weights
 
     weights = measure_run_weights(path)
     if is_json:
@@ -82,7 +73,7 @@ def run_audit_command(
         float, Option(min=0, help="How long to wait for the first verdict of a running job.")
     ] = 10.0,
 ) -> None:
-    """Check that the trackers and the gradients have equal sums."""
+    """Check that the trackers and the gradients have equal sums, and each worker's weight."""
     from gradmesh.runtime.audit import audit_job
 
     report = audit_job(path, wait_seconds)
@@ -91,5 +82,5 @@ def run_audit_command(
     else:
         output.print_audit(report)
         if report.mode == "online" and report.verdict == "incomplete" and not report.snapshot_index:
-            print("  no snapshot is complete yet; one is taken every generations.audit_rounds")
+            print(_NO_VERSION_NOTE if report.generation is None else _NO_SNAPSHOT_NOTE)
     output.exit_with_verdict(report)

@@ -44,6 +44,7 @@ def run_export_command(
     progress = export_model(path, output_path, worker_index)
     stage = "the final model" if progress.is_finished else f"the model of round {progress.round}"
     print(f"wrote {stage} to {output_path}")
+    output.print_missing_workers(progress.missing_workers)
 
 
 @app.command("predict")

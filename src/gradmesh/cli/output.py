@@ -1,17 +1,20 @@
 """Results as text or JSON, and their exit codes."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING
 
 import typer
+
+from gradmesh.monitoring.descriptions import describe_wait, format_indexes
 
 if TYPE_CHECKING:
     from gradmesh.audit.applied_weights import AppliedWeights
     from gradmesh.audit.offline import AuditReport
     from gradmesh.audit.schedule_report import ScheduleReport
+    from gradmesh.audit.tree_layout import TreeLayout
     from gradmesh.runtime.preflight import JobPlan
     from gradmesh.runtime.report import JobReport
-    from gradmesh.runtime.status import JobStatus
+    from gradmesh.runtime.status import JobStatus, WorkerSummary
     from gradmesh.training.evaluation import Evaluation
     from gradmesh.training.metrics import Metrics
 
@@ -83,12 +86,59 @@ def describe_job(status: "JobStatus") -> str:
     audit = f"; online audit: {status.audit}" if status.audit else ""
     if status.correction_factor not in (None, 1):
         audit += "; hidden outflow"
-    return f"job {status.job_id}: {status.total_rounds} rounds{audit}"
+    term = f"; term {status.term.name}, led by worker {status.term.leader}" if status.term else ""
+    return f"job {status.job_id}: {status.total_rounds} rounds{term}{audit}"
+
+
+def format_weight(weight: float | None) -> str | None:
+    return None if weight is None else f"{weight:.3f}"
+
+
+def print_status(status: "JobStatus") -> None:
+    from gradmesh.protocol import LIMITED_WEIGHT
+
+    rows: list[list[object]] = [["worker", "site", "state", "round", "loss", "pid"]]
+    rows += (
+        [w.index, w.site, w.state, w.round, format_number(w.loss), w.pid] for w in status.workers
+    )
+    print_worker_table(status, status.workers, rows)
+    for worker in status.workers:
+        if worker.quarantine_reason:
+            print_quarantine(worker.index, worker.quarantine_reason)
+        elif worker.effective_weight < LIMITED_WEIGHT:
+            print_limit(worker.index, worker.effective_weight)
+    print_hidden_outflow(status.correction_factor)
+    print_underweighted({worker.index: worker.applied_weight for worker in status.workers})
+    print(describe_job(status))
+    if wait := describe_wait(status):
+        print(wait)
+
+
+def print_worker_table(
+    status: "JobStatus", workers: "Sequence[WorkerSummary]", rows: Sequence[Sequence[object]]
+) -> None:
+    """Print a header and a row for each of `workers`, with their weights if the job has trees."""
+    if status.quorum_size is not None:
+        weights = ["weight", *(format_weight(worker.applied_weight) for worker in workers)]
+        rows = [[*row, weight] for row, weight in zip(rows, weights, strict=True)]
+    print_table(rows)
+
+
+def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -> None:
+    from gradmesh.audit.weights import list_underweighted_workers
+
+    if indexes := list_underweighted_workers(weights):
+        names = ", ".join(f"{index} ({format_weight(weights[index])})" for index in indexes)
+        print(f"{indent}underweighted: the model has too little of the data of workers {names}")
 
 
 def print_audit(report: "AuditReport") -> None:
     error = "unknown" if report.relative_error is None else f"{report.relative_error:.3g}"
-    print(f"audit: {report.verdict}; relative error {error}; generation {report.generation}")
+    generation = "" if report.generation is None else f"; generation {report.generation}"
+    print(f"audit: {report.verdict}; relative error {error}{generation}")
+    if weights := report.applied_weights.values():
+        print(f"  applied weights: {min(weights):.3f} to {max(weights):.3f} of the objective's")
+    print_underweighted(report.applied_weights, indent="  ")
     if report.missing_workers:
         print(f"  not covered: workers {list(report.missing_workers)}")
     for remainder in report.remainders:
@@ -131,6 +181,30 @@ def print_hidden_outflow(correction_factor: float | None) -> None:
 
 
 def print_report(report: "JobReport") -> None:
+    if report.audit.generation is None:
+        _print_tree_outcome(report)
+    else:
+        _print_gossip_outcome(report)
+    print_audit(report.audit)
+
+
+def _print_tree_outcome(report: "JobReport") -> None:
+    if report.best_round is not None:
+        print(
+            f"early stopping: the validation loss was lowest in round {report.best_round}, so the "
+            "job returned to that model"
+        )
+    if report.extension_rounds:
+        print(f"repeated {report.extension_rounds} rounds, to restore the weight of late workers")
+    print_missing_workers(report.missing_workers)
+
+
+def print_missing_workers(indexes: Sequence[int]) -> None:
+    if indexes:
+        print(f"missing workers: {list(indexes)} do not have their full weight in the model")
+
+
+def _print_gossip_outcome(report: "JobReport") -> None:
     if report.missing_workers:
         print(f"missing workers: {list(report.missing_workers)} were absent when the job ended")
     for worker in report.restricted_workers:
@@ -147,7 +221,6 @@ def print_report(report: "JobReport") -> None:
         f"consensus: {'reached' if report.has_consensus else 'FAILED'}; models differ by "
         f"{report.model_distance:.2g}, and the tolerance is {report.consensus_tolerance:g}"
     )
-    print_audit(report.audit)
 
 
 def print_plan(plan: "JobPlan") -> None:
@@ -197,6 +270,31 @@ def print_schedule(report: "ScheduleReport", worker_count: int) -> None:
         f"links: {report.cross_site_fraction:.0%} cross sites; the busiest worker answers "
         f"{report.max_fan_in:.1f} pulls a round"
     )
+
+
+def print_layout(layout: "TreeLayout", worker_count: int) -> None:
+    print(f"effective node count: {layout.effective_node_count:.1f} of {worker_count}, as planned")
+    print(f"candidates: workers {format_indexes(layout.candidates)} take turns as the leader")
+    print(f"quorum: any {layout.quorum_size} of the {worker_count} workers")
+    print(
+        f"trees: depth {layout.depth}; {layout.cross_site_vectors} vectors cross between sites in "
+        "each round"
+    )
+    for site, vector_count in layout.sites_without_aggregator.items():
+        print(
+            f"site {site} has no worker that its own workers can dial, so {vector_count} vectors "
+            "cross its boundary in each round instead of 2; give it a dialable worker, and add "
+            "the site to its own sites.dials"
+        )
+    if layout.critical_workers:
+        indexes = format_indexes(layout.critical_workers)
+        print(f"critical workers: the loss of any one of {indexes} stops training")
+    if layout.critical_sites:
+        names = ", ".join(layout.critical_sites)
+        print(f"critical sites: the loss of any one of {names} stops training")
+    if not layout.critical_workers:
+        scope = "worker" if layout.critical_sites else "worker or site"
+        print(f"training continues after the loss of any one {scope}")
 
 
 def print_applied_weights(weights: "AppliedWeights") -> None:

@@ -3,13 +3,16 @@
 import shutil
 import statistics
 import sys
+import textwrap
 import time
 from collections import Counter, defaultdict
 from contextlib import suppress
 from pathlib import Path
 
+from gradmesh.audit.weights import is_underweighted
 from gradmesh.cli import output
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.monitoring.descriptions import describe_wait
 from gradmesh.protocol import LIMITED_WEIGHT
 from gradmesh.runtime.status import JobStatus, WorkerSummary, get_job_status
 
@@ -27,19 +30,21 @@ def watch_status(path: Path, interval_seconds: float, *, is_json: bool) -> None:
 
 def print_overview(status: JobStatus, line_count: int) -> None:
     """Print each site, and as many workers as fit in `line_count` lines, problems first."""
-    print(f"{time.strftime('%X')} {output.describe_job(status)}\n")
+    print(f"{time.strftime('%X')} {output.describe_job(status)}")
+    wait_lines = textwrap.wrap(describe_wait(status), shutil.get_terminal_size().columns)
+    print(*wait_lines, "", sep="\n")
     sites = defaultdict(list)
     for worker in status.workers:
         sites[worker.site].append(worker)
     rows = [[site, *_summarize_site(workers)] for site, workers in sites.items()]
     output.print_table([["site", "round", "loss", "workers"], *rows])
     workers = sorted(status.workers, key=lambda w: _describe_state(w) in ("training", "finished"))
-    shown = workers[: max(1, line_count - len(sites) - _FIXED_LINE_COUNT)]
+    shown = workers[: max(1, line_count - len(wait_lines) - len(sites) - _FIXED_LINE_COUNT)]
     rows = [
         [w.index, w.site, _describe_state(w), w.round, output.format_number(w.loss)] for w in shown
     ]
     print()
-    output.print_table([["worker", "site", "state", "round", "loss"], *rows])
+    output.print_worker_table(status, shown, [["worker", "site", "state", "round", "loss"], *rows])
     if len(shown) < len(workers):
         print(f"and {len(workers) - len(shown)} more workers")
 
@@ -80,4 +85,6 @@ def _describe_state(worker: WorkerSummary) -> str:
         return f"quarantined ({worker.quarantine_reason})"
     if worker.state == "training" and worker.effective_weight < LIMITED_WEIGHT:
         return f"limited (weight {worker.effective_weight:.2f})"
+    if worker.state in ("training", "finished") and is_underweighted(worker.applied_weight):
+        return "underweighted"
     return worker.state

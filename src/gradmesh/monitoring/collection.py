@@ -10,9 +10,10 @@ from msgspec.structs import replace
 
 from gradmesh.errors import GradmeshError
 from gradmesh.gossip.trace import EVENT_FORMAT
+from gradmesh.monitoring.descriptions import describe_wait
 from gradmesh.monitoring.history import HISTORY_FILE_NAME, History, read_history
 from gradmesh.protocol import MemberStatus
-from gradmesh.runtime.audit import JobAudit, audit_job, convert_verdict
+from gradmesh.runtime.audit import JobAudit, add_applied_weights, audit_job, convert_verdict
 from gradmesh.runtime.cluster import Cluster, open_cluster
 from gradmesh.runtime.kit import read_manifest
 from gradmesh.runtime.manifest import Manifest
@@ -27,13 +28,17 @@ _MAX_HISTORY_COUNT = 18
 
 @dataclass(frozen=True)
 class ReportSource:
-    """`histories` and `traces` are those of the workers that could be read, which may be none."""
+    """`histories` and `traces` are those of the workers that could be read, which may be none.
+
+    `wait_description` is empty unless a running job waits.
+    """
 
     manifest: Manifest
     members: list[MemberStatus]
     audit: JobAudit
     histories: list[History]
     traces: dict[int, bytes]
+    wait_description: str = ""
 
 
 def collect_report_source(path: Path) -> ReportSource:
@@ -41,9 +46,12 @@ def collect_report_source(path: Path) -> ReportSource:
     if is_state_directory(path):
         return _read_state_directory(path)
     cluster = open_cluster(path)
-    workers = get_job_status(path).workers
-    traces = _collect_traces(cluster)
-    histories = _collect_histories(cluster, traces or cluster.membership.members)
+    status = get_job_status(path)
+    traces = (
+        _collect_traces(cluster) if cluster.kit.manifest.job.tracking.engine == "gossip" else {}
+    )
+    readable = cluster.membership.members if cluster.run else cluster.get_addresses()
+    histories = _collect_histories(cluster, traces or readable)
     known = {member.index: member for member in _select_members(histories)}
     members = [
         replace(
@@ -52,10 +60,12 @@ def collect_report_source(path: Path) -> ReportSource:
             round=worker.round,
             state=worker.state,
             loss=worker.loss or 0.0,
+            applied_weight=worker.applied_weight,
         )
-        for worker in workers
+        for worker in status.workers
     ]
-    return ReportSource(cluster.kit.manifest, members, audit_job(path, 0), histories, traces)
+    audit, wait_description = audit_job(path, 0), describe_wait(status)
+    return ReportSource(cluster.kit.manifest, members, audit, histories, traces, wait_description)
 
 
 def _read_state_directory(directory: Path) -> ReportSource:
@@ -66,7 +76,7 @@ def _read_state_directory(directory: Path) -> ReportSource:
             "it trains, and when it exits"
         )
     status = history.status
-    audit = convert_verdict(status.audit, set())
+    audit = add_applied_weights(convert_verdict(status.audit, set()), manifest, status)
     traces = _keep_complete_traces(_read_trace_files({status.index: directory}))
     return ReportSource(manifest, list(status.members), audit, [history], traces)
 

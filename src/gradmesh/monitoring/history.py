@@ -41,6 +41,7 @@ class Sample(Struct, frozen=True, kw_only=True, array_like=True):
     unreachable_count: int
     limited_count: int
     quarantined_count: int
+    underweighted_count: int = 0
 
 
 class History(Struct, kw_only=True):
@@ -116,4 +117,5 @@ def _merge_samples(earlier: Sample, later: Sample) -> Sample:
         unreachable_count=max(earlier.unreachable_count, later.unreachable_count),
         limited_count=max(earlier.limited_count, later.limited_count),
         quarantined_count=max(earlier.quarantined_count, later.quarantined_count),
+        underweighted_count=max(earlier.underweighted_count, later.underweighted_count),
     )

@@ -12,6 +12,7 @@ from gradmesh.audit.applied_weights import AppliedWeights, measure_applied_weigh
 from gradmesh.errors import InputError
 from gradmesh.monitoring import charts
 from gradmesh.monitoring.collection import ReportSource, collect_report_source
+from gradmesh.monitoring.descriptions import format_indexes
 from gradmesh.monitoring.links import measure_link_usage
 from gradmesh.monitoring.recorder import compute_site_losses
 from gradmesh.monitoring.timeline import TimelinePoint, merge_histories, merge_participation
@@ -43,7 +44,11 @@ def render_report(source: ReportSource) -> str:
         trim_blocks=True,
         lstrip_blocks=True,
     )
-    environment.globals.update(charts=charts, STRAGGLER_PARTICIPATION=STRAGGLER_PARTICIPATION)
+    environment.globals.update(
+        charts=charts,
+        format_indexes=format_indexes,
+        STRAGGLER_PARTICIPATION=STRAGGLER_PARTICIPATION,
+    )
     members, manifest = source.members, source.manifest
     member_sites = {member.index: member.site for member in members}
     site_names = list(dict.fromkeys([*(s.name for s in manifest.sites), *member_sites.values()]))
@@ -51,7 +56,9 @@ def render_report(source: ReportSource) -> str:
     participation = merge_participation(source.histories)
     stragglers = [m for m in members if participation.get(m.index, 1) < STRAGGLER_PARTICIPATION]
     link_usage = measure_link_usage(source.traces, member_sites)
-    return environment.get_template("report.html").render(
+    engine = manifest.job.tracking.engine
+    links = link_usage.latest_links if engine == "gossip" else _list_parent_links(source)
+    return environment.get_template(f"{engine}.html").render(
         source=source,
         created_at=datetime.now(UTC),
         site_names=site_names,
@@ -70,10 +77,16 @@ def render_report(source: ReportSource) -> str:
         schedule=analyze_provisioned_schedule(manifest),
         applied_weights=_measure_weights(source),
         link_usage=link_usage,
-        link_graph=charts.create_link_graph(member_sites, link_usage.latest_links),
+        link_graph=charts.create_link_graph(member_sites, links),
         member_sites=member_sites,
         **_create_charts(timeline, site_names),
     )
+
+
+def _list_parent_links(source: ReportSource) -> list[tuple[int, int]]:
+    indexes = {member.index for member in source.members}
+    links = ((h.status.index, parent) for h in source.histories for parent in h.status.neighbors)
+    return sorted(link for link in links if indexes.issuperset(link))
 
 
 def _measure_weights(source: ReportSource) -> AppliedWeights | None:
@@ -96,8 +109,9 @@ def _create_charts(timeline: Sequence[TimelinePoint], site_names: list[str]) -> 
         ]
         for site in site_names
     }
-    counts = {
-        "unreachable": [(s.round, s.unreachable_count) for s in samples],
+    absences = {"unreachable": [(s.round, s.unreachable_count) for s in samples]}
+    deficits = absences | {"underweighted": [(s.round, s.underweighted_count) for s in samples]}
+    counts = absences | {
         "limited": [(s.round, s.limited_count) for s in samples],
         "quarantined": [(s.round, s.quarantined_count) for s in samples],
     }
@@ -109,6 +123,7 @@ def _create_charts(timeline: Sequence[TimelinePoint], site_names: list[str]) -> 
         "loss_chart": charts.create_line_chart(losses),
         "disagreement_chart": charts.create_line_chart(disagreements, is_logarithmic=True),
         "count_chart": charts.create_line_chart(counts, is_count=True),
+        "deficit_chart": charts.create_line_chart(deficits, is_count=True),
         "clock_chart": charts.create_line_chart(clock, is_count=True),
         "time_unit": unit,
     }

@@ -12,10 +12,12 @@ from prometheus_client import CollectorRegistry, ProcessCollector, start_http_se
 from prometheus_client.core import GaugeMetricFamily, InfoMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from gradmesh.audit.weights import get_applied_weights, is_underweighted
 from gradmesh.errors import GradmeshError
 from gradmesh.monitoring.history import VERDICTS
 from gradmesh.monitoring.recorder import compute_site_losses
 from gradmesh.protocol import WorkerStateName, WorkerStatus
+from gradmesh.protocol.status import WaitReason
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.transport.handshake import Address
 
@@ -85,6 +87,8 @@ def _create_worker_metrics(source: MetricSource) -> Iterator[Metric]:
     status, manifest = source.status, source.manifest
     member = next((member for member in status.members if member.index == status.index), None)
     site, weight = (member.site, member.effective_weight) if member else ("", None)
+    weight, factor = (None, None) if status.term else (weight, status.correction_factor)
+    applied = get_applied_weights(status).get(status.index)
     labels = {"worker": str(status.index), "site": site}
     yield InfoMetricFamily("gradmesh_worker", "The identity of this worker.", labels)
     states = {(state,): state == status.state for state in get_args(WorkerStateName)}
@@ -96,7 +100,8 @@ def _create_worker_metrics(source: MetricSource) -> Iterator[Metric]:
         ("training_loss", "The moving average of this worker's loss.", status.loss or None),
         ("model_disagreement", "The relative distance to a pulled model.", source.disagreement),
         ("effective_weight", "Below 1 if this worker's gradient is limited.", weight),
-        ("correction_factor", "Below 1 while a worker hides a bias.", status.correction_factor),
+        ("correction_factor", "Below 1 while a worker hides a bias.", factor),
+        ("applied_weight", "Below 1 if the model lacks some of this worker's data.", applied),
         ("neighbors", "The peers that this worker pulls from.", len(status.neighbors)),
         (
             "certificate_expiry_timestamp_seconds",
@@ -113,7 +118,9 @@ def _create_cluster_metrics(status: WorkerStatus) -> Iterator[Metric]:
     counts = Counter({(site, state): 0 for site in sites for state in get_args(WorkerStateName)})
     counts.update((member.site, member.state) for member in members)
     yield _create_gauge("members", "The members in each state.", ["site", "state"], counts)
+    weights = get_applied_weights(status)
     for name, selected in (
+        ("underweighted", [m for m in members if is_underweighted(weights.get(m.index))]),
         ("limited", [member for member in members if member.is_limited]),
         ("quarantined", [member for member in members if member.quarantine_reason]),
     ):
@@ -124,11 +131,15 @@ def _create_cluster_metrics(status: WorkerStatus) -> Iterator[Metric]:
     yield _create_gauge("site_training_loss", "The median loss of a site.", ["site"], losses)
     verdicts = {(verdict,): verdict == audit.verdict for verdict in VERDICTS}
     yield _create_gauge("audit_verdict", "1 for the online audit's verdict.", ["verdict"], verdicts)
+    term = status.term
+    reasons = {(name,): name == term.wait_reason if term else None for name in get_args(WaitReason)}
+    yield _create_gauge("wait_reason", "1 for the reason why the job waits.", ["reason"], reasons)
     generation = status.generations[-1].number if status.generations else None
     for name, description, value in (
         ("audit_snapshot_index", "The latest audited snapshot.", audit.snapshot_index),
         ("audit_relative_error", "The error of the tracker sum.", audit.relative_error),
         ("generation", "Rises with every reset of the trackers.", generation),
+        ("leader", "The index of the worker that leads the term.", term.leader if term else None),
     ):
         yield _create_gauge(name, description, [], {(): value})
 

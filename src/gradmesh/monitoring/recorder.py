@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from gradmesh.audit.weights import get_applied_weights, list_underweighted_workers
 from gradmesh.monitoring.history import (
     HISTORY_FILE_NAME,
     History,
@@ -88,6 +89,7 @@ class HistoryRecorder:
             unreachable_count=sum(member.state == "unreachable" for member in members),
             limited_count=sum(member.is_limited for member in members),
             quarantined_count=sum(member.quarantine_reason is not None for member in members),
+            underweighted_count=len(list_underweighted_workers(get_applied_weights(status))),
         )
         add_sample(self._samples, sample)
         self._is_disagreement_due = True

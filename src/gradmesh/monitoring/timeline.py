@@ -57,6 +57,7 @@ def _merge_interval(site_samples: list[tuple[str, Sample]]) -> TimelinePoint:
         unreachable_count=statistics.median_low(sample.unreachable_count for sample in samples),
         limited_count=statistics.median_low(sample.limited_count for sample in samples),
         quarantined_count=statistics.median_low(sample.quarantined_count for sample in samples),
+        underweighted_count=statistics.median_low(sample.underweighted_count for sample in samples),
     )
     disagreements = ((site, s.disagreement) for site, s in site_samples if s.disagreement)
     return TimelinePoint(merged, _compute_medians(disagreements))

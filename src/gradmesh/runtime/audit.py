@@ -11,12 +11,15 @@ from msgspec.structs import asdict, replace
 
 from gradmesh.audit.offline import AuditReport, audit_states, describe_violations
 from gradmesh.audit.replay import audit_durable_states
+from gradmesh.audit.weights import get_applied_weights, list_underweighted_workers
 from gradmesh.gossip.clock import count_tolerated_liars
-from gradmesh.protocol import AuditVerdict, Finding
+from gradmesh.protocol import AuditVerdict, Finding, WorkerStatus
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.queries import Answer, Query, query_all_workers
 from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.runtime.states import read_durable_states, read_member_states
+from gradmesh.runtime.states import read_durable_states, read_findings, read_member_states
+from gradmesh.runtime.status import select_view
 from gradmesh.storage.lock import is_directory_locked
 
 DEFAULT_WAIT_SECONDS = 10.0
@@ -39,14 +42,17 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
         if cluster.run and (report := _audit_disks(cluster, cluster.run)):
             return JobAudit(**asdict(report), mode="offline")
         answers = _collect_answers(cluster)
-        verdict = _select_verdict(cluster, answers)
+        view = _select_audited_view(cluster, answers)
+        no_verdict = AuditVerdict(missing_workers=tuple(cluster.membership.members))
+        verdict = view.audit if view else no_verdict
         # A verdict is also incomplete for a moment while the terms of live workers are spreading.
         is_waiting = verdict.verdict == "incomplete" and not (
             verdict.snapshot_index and all(map(_has_unreachable_member, answers))
         )
         if not is_waiting or time.monotonic() >= deadline:
             findings = tuple(f for answer in answers for f in _list_own_findings(answer))
-            return convert_verdict(verdict, _find_dead_workers(cluster), findings)
+            report = convert_verdict(verdict, _find_dead_workers(cluster), findings)
+            return add_applied_weights(report, cluster.kit.manifest, view)
         time.sleep(_POLL_SECONDS)
 
 
@@ -62,7 +68,8 @@ def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
         return None
     if cluster.kit.manifest.job.tracking.engine == "trees":
         states, membership = read_durable_states(run, cluster.kit)
-        audit = partial(audit_durable_states, states, membership.members)
+        findings = read_findings(run, membership.members)
+        audit = partial(audit_durable_states, states, membership.members, findings)
     else:
         audit = partial(audit_states, *read_member_states(run, cluster.kit))
     if not is_stopped() or (start_counts != run.process_table.rows["start_count"]).any():
@@ -85,19 +92,21 @@ def _collect_answers(cluster: Cluster) -> list[Answer]:
     return _exclude_quarantined_workers(list(latest.values()))
 
 
-def _select_verdict(cluster: Cluster, answers: Sequence[Answer]) -> AuditVerdict:
-    """Return the highest-ranking verdict that liars alone cannot have set.
+def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerStatus | None:
+    """Return the status with the highest-ranking verdict that liars alone cannot have set.
 
     Every honest worker checks the same terms, so many report a true alarm. One finding
     suffices, because a worker reports it about itself: even a false one is a protocol violation.
     """
     for answer in answers:
         if any(finding.is_violation for finding in _list_own_findings(answer)):
-            return replace(answer.status.audit, verdict="failed")
+            return replace(answer.status, audit=replace(answer.status.audit, verdict="failed"))
     if not answers:
-        return AuditVerdict(missing_workers=tuple(cluster.membership.members))
-    verdicts = sorted((answer.status.audit for answer in answers), key=_rank_verdict, reverse=True)
-    return verdicts[min(_count_tolerated_liars(cluster), (len(verdicts) - 1) // 2)]
+        return None
+    statuses = sorted((answer.status for answer in answers), key=_rank_verdict, reverse=True)
+    status = statuses[min(_count_tolerated_liars(cluster), (len(statuses) - 1) // 2)]
+    # With trees, a cut-off worker still has the verdict and the weights of an outdated version.
+    return select_view(statuses) if status.term and status.audit.verdict != "failed" else status
 
 
 def _list_own_findings(answer: Answer) -> list[Finding]:
@@ -120,7 +129,8 @@ def _has_unreachable_member(answer: Answer) -> bool:
     return any(member.state == "unreachable" for member in answer.status.members)
 
 
-def _rank_verdict(verdict: AuditVerdict) -> tuple[bool, bool, int, int]:
+def _rank_verdict(status: WorkerStatus) -> tuple[bool, bool, int, int]:
+    verdict = status.audit
     return (
         verdict.verdict == "failed",
         verdict.verdict == "passed",
@@ -156,4 +166,16 @@ def convert_verdict(
         findings=findings,
         mode="online",
         snapshot_index=verdict.snapshot_index,
+    )
+
+
+def add_applied_weights(
+    report: JobAudit, manifest: Manifest, view: WorkerStatus | None
+) -> JobAudit:
+    if manifest.job.tracking.engine == "gossip":
+        return report
+    weights = get_applied_weights(view) if view else {}
+    underweighted = list_underweighted_workers(weights)
+    return replace(
+        report, generation=None, applied_weights=weights, underweighted_workers=underweighted
     )

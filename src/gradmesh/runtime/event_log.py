@@ -2,6 +2,8 @@
 
 import logging
 import time
+from collections.abc import Iterator
+from contextlib import suppress
 from datetime import UTC, datetime
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
@@ -11,6 +13,7 @@ import msgspec
 from gradmesh.storage.files import write_atomically
 
 LOG_FILE_NAME = "events.jsonl"
+_FILE_NAMES = (f"{LOG_FILE_NAME}.1", LOG_FILE_NAME)
 MAX_LOG_FILE_BYTES = 4 * 2**20
 _REPEAT_INTERVAL_SECONDS = 30.0
 _MAX_MESSAGES_PER_PEER = 4
@@ -24,7 +27,7 @@ class EventLog:
 
     def __init__(self, directory: Path, index: int) -> None:
         self._index = index
-        for name in (LOG_FILE_NAME, f"{LOG_FILE_NAME}.1"):
+        for name in _FILE_NAMES:
             _remove_torn_lines(directory / name)
         self._file = RotatingFileHandler(
             directory / LOG_FILE_NAME, maxBytes=MAX_LOG_FILE_BYTES, backupCount=1, encoding="utf-8"
@@ -57,6 +60,17 @@ class EventLog:
 
     def close(self) -> None:
         self._file.close()
+
+
+def read_event_messages(directory: Path, event: str) -> Iterator[str]:
+    """Yield the message of each intact line with `event`, oldest first."""
+    for name in _FILE_NAMES:
+        with suppress(FileNotFoundError):
+            for line in (directory / name).read_bytes().splitlines():
+                with suppress(ValueError):
+                    fields = msgspec.json.decode(line, type=dict)
+                    if fields.get("event") == event:
+                        yield fields["message"]
 
 
 def _remove_torn_lines(path: Path) -> None:

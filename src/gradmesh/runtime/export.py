@@ -5,7 +5,6 @@ from pathlib import Path
 import msgspec
 
 from gradmesh.arrays import FloatVector
-from gradmesh.audit.replay import select_newest_state
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.gossip.state import Progress
 from gradmesh.runtime.factory_path import allow_factory_import
@@ -17,6 +16,7 @@ from gradmesh.runtime.states import (
     is_state_directory,
     iterate_states,
     read_durable_state,
+    read_newest_state,
     read_state,
 )
 from gradmesh.training.model_file import save_model
@@ -83,8 +83,7 @@ def _select_state_directory(run: RunDirectory, worker_index: int | None) -> Path
     kit = load_kit(run.kits_directory)
     membership = kit.create_membership()
     if worker_index is None and kit.manifest.job.tracking.engine == "trees":
-        directories = map(run.get_state_directory, sorted(membership.members))
-        newest = select_newest_state(filter(None, map(read_durable_state, directories)))
+        newest = read_newest_state(run, membership.members)
         worker_index = newest.owner.index if newest else None
     elif worker_index is None:
         states = iterate_states(run, sorted(membership.members))

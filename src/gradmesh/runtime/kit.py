@@ -45,17 +45,12 @@ class Kit:
 
     def get_row_count(self, index: int) -> int:
         """Return the signed row count of a worker."""
-        row_counts = dict(enumerate(self.manifest.row_counts))
-        for record in map(self._verify_record, self.signed_amendments):
-            row_counts.setdefault(record.amendment.member.index, record.row_count)
-        return row_counts[index]
+        authority_pem = self.credentials.authority_pem
+        return _collect_row_counts(self.manifest, authority_pem, self.signed_amendments)[index]
 
     def compute_secret_seed(self) -> int:
         """Return a reproducible seed that the holder of another kit cannot predict."""
         return int.from_bytes(hashlib.sha256(self.credentials.private_key_pem).digest()[:8])
-
-    def _verify_record(self, signed: bytes) -> AmendmentRecord:
-        return verify_document(self.credentials.authority_pem, signed, AmendmentRecord)
 
 
 def get_worker_kit_directory(kits_directory: Path, index: int) -> Path:
@@ -152,6 +147,22 @@ def read_membership(directory: Path, signed_amendments: tuple[bytes, ...]) -> Me
     manifest = read_manifest(directory)
     authority_pem = (directory / AUTHORITY_FILE_NAME).read_bytes()
     return _create_membership(manifest, authority_pem, signed_amendments)
+
+
+def read_row_counts(directory: Path, signed_amendments: tuple[bytes, ...]) -> dict[int, int]:
+    """As `read_membership`, for the signed row count of each worker."""
+    authority_pem = (directory / AUTHORITY_FILE_NAME).read_bytes()
+    return _collect_row_counts(read_manifest(directory), authority_pem, signed_amendments)
+
+
+def _collect_row_counts(
+    manifest: Manifest, authority_pem: bytes, signed_amendments: tuple[bytes, ...]
+) -> dict[int, int]:
+    row_counts = dict(enumerate(manifest.row_counts))
+    for signed in signed_amendments:
+        record = verify_document(authority_pem, signed, AmendmentRecord)
+        row_counts.setdefault(record.amendment.member.index, record.row_count)
+    return row_counts
 
 
 def _create_membership(

@@ -13,18 +13,21 @@ from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
 
+_PROTOCOL_VERSIONS = {"gossip": PROTOCOL_VERSION, "trees": 2}
+
 
 class Manifest(Struct, frozen=True, kw_only=True):
     """Everything about a job that its workers must agree on.
 
     Attributes:
+        format_version: The oldest that describes the job. The tree engine needs 4.
         row_counts: The size of each member's shard at provisioning, which fixes the row weighting.
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
         refinement_rounds: Above 0 only in format 3, because older releases would ignore it.
     """
 
-    format_version: Literal[1, 2, 3] = 2
+    format_version: Literal[1, 2, 3, 4] = 2
     job_id: str
     job: Job
     sites: tuple[Site, ...]
@@ -40,7 +43,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
     def create_hello(self) -> Hello:
         feature_schema = self.encoding.compute_fingerprint()
-        return Hello(PROTOCOL_VERSION, self.job_id, self.model_layout, feature_schema)
+        protocol_version = _PROTOCOL_VERSIONS[self.job.tracking.engine]
+        return Hello(protocol_version, self.job_id, self.model_layout, feature_schema)
 
     def compute_objective_weight(self, row_count: int) -> float:
         """Return the weight of a worker with `row_count` rows. The original members average 1."""
@@ -70,7 +74,11 @@ _SIGNATURE_DOMAINS = {Manifest: "manifest", AmendmentRecord: "amendment"}
 
 def sign_document(authority: Authority, document: Manifest | AmendmentRecord) -> bytes:
     """Return one line of JSON with `document` and its signature."""
-    content = msgspec.json.encode(document)
+    fields = msgspec.to_builtins(document)
+    if isinstance(document, Manifest) and document.job.tracking.engine == "gossip":
+        # Release 0.3.0 refuses this key.
+        del fields["job"]["tracking"]["engine"]
+    content = msgspec.json.encode(fields)
     signature = sign_bytes(authority, _SIGNATURE_DOMAINS[type(document)], content)
     return msgspec.json.encode(_SignedDocument(signature, msgspec.Raw(content)))
 

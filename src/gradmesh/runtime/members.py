@@ -97,6 +97,11 @@ def allow_member(path: Path, index: int, allowance: float) -> None:
     """Multiply the influence limits of a worker by `allowance`, in place of its previous one."""
     with _open_authority(path) as (cluster, authority):
         membership, config = cluster.membership, cluster.kit.manifest.job.influence
+        if cluster.kit.manifest.job.tracking.engine == "trees":
+            raise InputError(
+                'tracking.engine = "trees" limits no worker, so an allowance has no effect; an '
+                "applied weight below 1 is caused by absence, and recovers while the worker runs"
+            )
         if index not in membership.members:
             raise InputError(f"worker {index} is not a member; `gradmesh status` lists the members")
         if not config.enabled:

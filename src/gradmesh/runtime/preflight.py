@@ -3,13 +3,13 @@
 import secrets
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NoReturn
 
 import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from gradmesh.audit.schedule_report import ScheduleReport, analyze_schedule, check_mixing
+from gradmesh.audit.tree_layout import TreeLayout, analyze_layout
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import iterate_batches
@@ -30,7 +30,12 @@ from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.pacing import MAX_STEP_COUNT
 from gradmesh.runtime.statistics_file import find_statistics_files, read_statistics
-from gradmesh.runtime.topology import assign_addresses, check_connectivity, create_topology
+from gradmesh.runtime.topology import (
+    assign_addresses,
+    check_connectivity,
+    create_fixed_membership,
+    create_topology,
+)
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_trainer
 from gradmesh.training.regularization import resolve_l2
@@ -104,7 +109,7 @@ def check_job(
     if statistics_directory is None and job.data.holdout is not None:
         with prefix_errors(f"{job_path}: data.holdout"):
             _check_holdout(job_path.parent / job.data.holdout, manifest)
-    manifest = _add_refinement_rounds(manifest, layout.parameter_count)
+    manifest = _add_engine_fields(manifest, layout.parameter_count)
     return JobPlan(manifest, shards, layout.parameter_count)
 
 
@@ -114,9 +119,14 @@ def check_job_as_written(job_path: Path, statistics_directory: Path | None) -> J
     return check_job(job_path, statistics_directory, needs_addresses=has_addresses)
 
 
-def analyze_provisioned_schedule(manifest: Manifest) -> ScheduleReport:
-    membership = Membership(manifest.sites, manifest.members, _refuse_amendment)
-    return _analyze_job(manifest.job, membership)
+def analyze_provisioned_schedule(manifest: Manifest) -> ScheduleReport | TreeLayout:
+    membership = create_fixed_membership(manifest.sites, manifest.members)
+    if manifest.job.tracking.engine == "gossip":
+        return _analyze_job(manifest.job, membership)
+    # The row counts of an external model are unknown, and all 0.
+    row_counts = tuple(filter(None, manifest.row_counts)) or manifest.row_counts
+    weights = list(map(manifest.compute_objective_weight, row_counts))
+    return analyze_layout(membership, manifest.job.training.seed, weights)
 
 
 def _analyze_job(job: Job, membership: Membership) -> ScheduleReport:
@@ -128,11 +138,12 @@ def _check_topology(
     job: Job, worker_count: int, *, needs_addresses: bool
 ) -> tuple[tuple[Site, ...], tuple[Member, ...]]:
     sites, members = create_topology(job, worker_count)
-    membership = Membership(sites, members, _refuse_amendment)
+    membership = create_fixed_membership(sites, members)
     check_connectivity(membership)
     # No topology equalizes the weights within a smoke test, and this one has no shorter paths.
     is_complete = all(len(set(site.dials)) == len(sites) for site in sites)
-    if not (is_complete and job.training.rounds <= _SMOKE_TEST_ROUNDS):
+    is_smoke_test = is_complete and job.training.rounds <= _SMOKE_TEST_ROUNDS
+    if job.tracking.engine == "gossip" and not is_smoke_test:
         check_mixing(_analyze_job(job, membership), job.training.rounds)
     return sites, assign_addresses(job, members) if needs_addresses else members
 
@@ -152,11 +163,13 @@ def _check_external_job(job: Job, *, needs_addresses: bool) -> JobPlan:
         encoding=FeatureEncoding(label="", positive_rate=0.0),
         model_layout="",
     )
-    return JobPlan(_add_refinement_rounds(manifest, None), [], 0)
+    return JobPlan(_add_engine_fields(manifest, None), [], 0)
 
 
-def _add_refinement_rounds(manifest: Manifest, parameter_count: int | None) -> Manifest:
+def _add_engine_fields(manifest: Manifest, parameter_count: int | None) -> Manifest:
     """`parameter_count` is None for an external model, which may be large."""
+    if manifest.job.tracking.engine == "trees":
+        return replace(manifest, format_version=4)
     training, large_count = manifest.job.training, manifest.job.tracking.large_model_parameters
     round_count = training.refinement_rounds
     if round_count is UNSET:
@@ -186,7 +199,3 @@ def _create_tested_trainer(config: ModelConfig, encoding: FeatureEncoding) -> Tr
 def _check_holdout(path: Path, manifest: Manifest) -> None:
     if not sum(len(batch.labels) for batch in iterate_batches(path, manifest.encoding)):
         raise InputError(f"{path} has no rows; name data with labelled rows, or remove the key")
-
-
-def _refuse_amendment(_: bytes) -> NoReturn:
-    raise ValueError("a job without an authority has no amendments")

@@ -18,6 +18,7 @@ from gradmesh.protocol import (
     LIMITED_WEIGHT,
     AccusationReason,
     DurableState,
+    Finding,
     Membership,
     get_quarantine_weight,
 )
@@ -58,6 +59,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
             result later.
         extension_rounds: The rounds that were added after a late reset or return.
         min_correction_factor: Below 1 if most workers found a hidden outflow at some time.
+        best_round: Set if early stopping has returned to this round's model.
         metrics: The result's metrics on the holdout, if the job has one.
     """
 
@@ -70,6 +72,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
     extension_rounds: int
     restricted_workers: tuple[RestrictedWorker, ...]
     min_correction_factor: float
+    best_round: int | None = None
     metrics: Metrics | None = None
 
     @property
@@ -122,7 +125,7 @@ def create_report(
 
 
 def create_tree_report(
-    states: Mapping[int, DurableState], membership: Membership
+    states: Mapping[int, DurableState], membership: Membership, findings: tuple[Finding, ...] = ()
 ) -> tuple[JobReport, TrainedModel]:
     """As `create_report`, for the tree engine, whose final models must have equal bytes."""
     result = select_newest_state(states.values())
@@ -131,16 +134,20 @@ def create_tree_report(
     trained = describe_version(result.version, result.final, membership)
     models = (state.version.state for state in states.values() if state.final)
     others = (s.model for s in models if s.model_digest != result.version.state.model_digest)
+    progress = result.final.header.progress
     report = JobReport(
-        audit=audit_durable_states(states, membership.members),
+        audit=audit_durable_states(states, membership.members, findings),
         result_worker=result.owner.index,
         model_distance=max((measure_distance(m, trained.model) for m in others), default=0.0),
         consensus_tolerance=0.0,
         missing_workers=trained.missing_workers,
         resets=(),
-        extension_rounds=result.final.header.progress.repeated_rounds,
+        extension_rounds=progress.repeated_rounds,
         restricted_workers=(),
         min_correction_factor=1.0,
+        best_round=progress.best_position
+        if 0 < progress.best_position < progress.position
+        else None,
     )
     return report, trained
 

@@ -27,7 +27,9 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
     """Equal arguments give equal results. `seed` selects the timing and the random faults."""
     plan = check_job(job_path)
     manifest, job = plan.manifest, plan.manifest.job
-    faults = FaultPlan() if faults_path is None else load_fault_plan(faults_path, manifest.members)
+    faults = (
+        FaultPlan() if faults_path is None else load_fault_plan(faults_path, job, manifest.members)
+    )
     trainer = create_checked_trainer(manifest)
     samplers = [
         create_sampler(manifest, i, Path(shard.path)) for i, shard in enumerate(plan.shards)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from gradmesh import protocol
 from gradmesh.arrays import Buffer
+from gradmesh.audit.replay import select_newest_state
 from gradmesh.gossip.state import (
     Progress,
     WorkerState,
@@ -16,7 +17,8 @@ from gradmesh.gossip.state import (
 )
 from gradmesh.job import Job
 from gradmesh.packing import UnpackedRecords, unpack_payload
-from gradmesh.protocol import DurableState, Membership
+from gradmesh.protocol import DurableState, Finding, Membership
+from gradmesh.runtime.event_log import read_event_messages
 from gradmesh.runtime.kit import Kit
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.storage.log import scan_records
@@ -65,6 +67,20 @@ def read_durable_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, DurableS
     logged = max((state.amendments for state in states.values()), key=len, default=())
     membership = replace(kit, signed_amendments=logged).create_membership()
     return {i: state for i, state in states.items() if i in membership.members}, membership
+
+
+def read_newest_state(run: RunDirectory, indexes: Iterable[int]) -> DurableState | None:
+    directories = map(run.get_state_directory, sorted(indexes))
+    return select_newest_state(filter(None, map(read_durable_state, directories)))
+
+
+def read_findings(run: RunDirectory, indexes: Iterable[int]) -> tuple[Finding, ...]:
+    """The tree engine keeps a finding only in the worker's event log."""
+    return tuple(
+        Finding(index, "lost_commits", message)
+        for index in sorted(indexes)
+        for message in read_event_messages(run.get_state_directory(index), "lost_commits")
+    )
 
 
 def read_progress(directory: Path, job: Job) -> Progress | WorkerProgress:

@@ -16,6 +16,8 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from gradmesh.audit.tree_layout import compute_quorum_size
+from gradmesh.audit.weights import get_applied_weights
 from gradmesh.gossip.clock import compute_limits
 from gradmesh.gossip.heartbeats import Phase
 from gradmesh.protocol import (
@@ -24,18 +26,25 @@ from gradmesh.protocol import (
     Verdict,
     WorkerStateName,
     WorkerStatus,
+    compute_applied_weights,
     get_quarantine_weight,
 )
+from gradmesh.protocol.status import TermStatus
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.runtime.states import read_progress
+from gradmesh.runtime.states import read_newest_state, read_progress
 from gradmesh.storage.files import write_atomically
 
 _REPORTED_ROUNDS_FILE_NAME = "reported-rounds.json"
 
 
 class WorkerSummary(Struct, kw_only=True):
-    """`pid` is None unless the worker is running as part of a local run."""
+    """One member.
+
+    Attributes:
+        pid: None unless the worker is running as part of a local run.
+        applied_weight: As in `MemberStatus`. None before the first round.
+    """
 
     index: int
     round: int
@@ -45,16 +54,22 @@ class WorkerSummary(Struct, kw_only=True):
     loss: float | None = None
     effective_weight: float = 1.0
     quarantine_reason: AccusationReason | None = None
+    applied_weight: float | None = None
 
 
 class JobStatus(Struct, frozen=True, kw_only=True):
-    """`generation`, `audit` and `correction_factor` are None if no worker answered."""
+    """`generation`, `audit`, `correction_factor` and `term` are None if no worker answered.
+
+    Only gossip has `generation`, and only the tree engine has `term` and `quorum_size`.
+    """
 
     job_id: str
     total_rounds: int
     generation: int | None
     audit: Verdict | None
     correction_factor: float | None = None
+    term: TermStatus | None = None
+    quorum_size: int | None = None
     workers: list[WorkerSummary]
 
 
@@ -71,14 +86,17 @@ def get_job_status(path: Path) -> JobStatus:
     if not result.answers and cluster.run is None:
         raise create_unreachable_error(result)
     statuses = [answer.status for answer in result.answers]
-    # The worker that reaches the most members is on the larger side of a partition.
-    view = max(statuses, key=_rank_view, default=None)
+    view = select_view(statuses)
     workers = _summarize_view(cluster, view)
     _merge_rounds(workers, statuses)
     _merge_restrictions(workers, statuses)
     if cluster.run is not None:
         _add_local_processes(workers, cluster, cluster.run, has_view=view is not None)
     manifest = cluster.kit.manifest
+    if has_trees := manifest.job.tracking.engine == "trees":
+        weights = get_applied_weights(view) if view else _read_applied_weights(cluster)
+        for index, worker in workers.items():
+            worker.applied_weight = weights.get(index)
     # A kit may be read-only.
     with suppress(OSError):
         _merge_reported_rounds(workers, cluster.kit_directory, manifest.job_id)
@@ -89,13 +107,30 @@ def get_job_status(path: Path) -> JobStatus:
         generation=view.generations[-1].number if view and view.generations else None,
         audit=view.audit.verdict if view else None,
         correction_factor=statistics.median(factors) if factors else None,
+        term=view.term if view else None,
+        quorum_size=compute_quorum_size(len(workers)) if has_trees else None,
         workers=list(workers.values()),
     )
 
 
-def _rank_view(status: WorkerStatus) -> tuple[int, int]:
+def select_view(statuses: Sequence[WorkerStatus]) -> WorkerStatus | None:
+    """Return a status from the side of a partition that advances, or else from the larger side."""
+    return max(statuses, key=_rank_view, default=None)
+
+
+def _rank_view(status: WorkerStatus) -> tuple[int, int, int]:
     live_count = sum(member.state != "unreachable" for member in status.members)
-    return status.membership_version, live_count
+    # A worker that has just started has not noticed yet that it lacks a quorum.
+    has_quorum = status.term and status.term.wait_reason != "quorum" and status.round is not None
+    return status.membership_version, status.audit.snapshot_index if has_quorum else 0, live_count
+
+
+def _read_applied_weights(cluster: Cluster) -> dict[int, float]:
+    assert cluster.run is not None
+    state = read_newest_state(cluster.run, cluster.membership.members)
+    if state is None or not state.version.id.number:
+        return {}
+    return compute_applied_weights(state.version.state.tally, cluster.membership.members)
 
 
 def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, WorkerSummary]:

@@ -1,6 +1,8 @@
 """The sites and members that a job file describes. Messages do not name the file."""
 
 from collections import Counter
+from collections.abc import Iterable
+from typing import NoReturn
 from urllib.parse import urlsplit
 
 from msgspec.structs import replace
@@ -36,6 +38,10 @@ def create_topology(job: Job, worker_count: int) -> tuple[tuple[Site, ...], tupl
         Member(index, name, name in dialed_names and index not in job.network.outbound_only)
         for index, name in enumerate(member_sites)
     )
+
+
+def create_fixed_membership(sites: Iterable[Site], members: Iterable[Member]) -> Membership:
+    return Membership(sites, members, _refuse_amendment)
 
 
 def check_connectivity(membership: Membership) -> None:
@@ -107,3 +113,7 @@ def _check_worker_counts(job: Job, configs: tuple[SiteConfig, ...], worker_count
             f"network.outbound_only names the workers {unknown_indexes}; "
             f"use indexes from 0 to {worker_count - 1}"
         )
+
+
+def _refuse_amendment(_: bytes) -> NoReturn:
+    raise ValueError("a job without an authority has no amendments")

@@ -9,7 +9,7 @@ from gradmesh.errors import GradmeshError, InputError
 from gradmesh.gossip.core import WorkerCore
 from gradmesh.gossip.trace import EVENT_FORMAT
 from gradmesh.protocol import TrackingConfig
-from gradmesh.runtime.cluster import open_cluster
+from gradmesh.runtime.cluster import Cluster
 from gradmesh.storage.files import write_atomically
 
 # The number is the format version.
@@ -38,13 +38,13 @@ class TraceWriter:
             self._interval = interval
 
 
-def measure_run_weights(path: Path) -> AppliedWeights:
+def measure_traced_run(cluster: Cluster) -> AppliedWeights:
     """Measure the latest rounds of a run, live or stopped."""
-    cluster = open_cluster(path)
     if cluster.run is None:
         raise InputError(
-            f"{path} is a kit, and the effective node count needs each worker's {TRACE_FILE_NAME}; "
-            "collect the files, and pass them to gradmesh.runtime.traces.measure_trace_files"
+            f"{cluster.kit_directory} is a kit, and the effective node count needs each worker's "
+            f"{TRACE_FILE_NAME}; collect the files, and pass them to "
+            "gradmesh.runtime.traces.measure_trace_files"
         )
     paths = {
         index: cluster.run.get_state_directory(index) / TRACE_FILE_NAME

@@ -16,7 +16,7 @@ from gradmesh.runtime.processes import WorkerProcesses
 from gradmesh.runtime.report import JobReport, create_report, create_tree_report, evaluate_holdout
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.run_setup import open_run
-from gradmesh.runtime.states import read_durable_states, read_member_states
+from gradmesh.runtime.states import read_durable_states, read_findings, read_member_states
 from gradmesh.runtime.stop_signals import list_stop_signals, preserve_stop_handlers
 from gradmesh.runtime.worker_main import create_worker_command
 from gradmesh.testing.process_faults import create_fault_injector
@@ -68,7 +68,8 @@ def _save_result(
     run: RunDirectory, kit: Kit, attacker_indexes: frozenset[int]
 ) -> tuple[JobReport, FloatVector]:
     if kit.manifest.job.tracking.engine == "trees":
-        report, trained = create_tree_report(*read_durable_states(run, kit))
+        logs, membership = read_durable_states(run, kit)
+        report, trained = create_tree_report(logs, membership, read_findings(run, logs))
         save_trained_model(run.model_path, kit.manifest, trained)
         return report, trained.model
     states, member_indexes = read_member_states(run, kit)

@@ -28,6 +28,7 @@ from gradmesh.runtime.topology import create_topology
 from gradmesh.testing.fault_schedule import FaultSchedule
 from gradmesh.testing.faults import (
     SIMULATOR_ONLY_FAULTS,
+    Attack,
     DiskCorruption,
     DiskFault,
     DiskRollback,
@@ -54,11 +55,17 @@ _STALL_TIMEOUTS = 4
 _GIVE_UP_TIMEOUTS = 60
 
 
-def load_fault_plan(path: Path, members: Sequence[Member]) -> FaultPlan:
+def load_fault_plan(path: Path, job: Job, members: Sequence[Member]) -> FaultPlan:
     """Read a fault file, and check its workers and sites against `members`."""
     plan = convert_document(path, read_toml(path), FaultPlan)
     with prefix_errors(path):
         FaultSchedule(plan, members)
+    for index, fault in enumerate(plan.faults):
+        if isinstance(fault, Attack) and job.tracking.engine == "trees":
+            raise InputError(
+                f"{path}: faults[{index}].kind: {fault.kind} is an attack, against which "
+                'tracking.engine = "trees" has no defense; remove it, or use "gossip"'
+            )
     return plan
 
 
@@ -73,7 +80,7 @@ def create_fault_injector(
     else:
         with prefix_errors(job_path):
             _, members = create_topology(job, len(find_shards(job.data, job_path.parent)))
-    plan = load_fault_plan(faults_path, members)
+    plan = load_fault_plan(faults_path, job, members)
     for index, fault in enumerate(plan.faults):
         if isinstance(fault, SIMULATOR_ONLY_FAULTS):
             raise InputError(

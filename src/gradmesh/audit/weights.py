@@ -1,0 +1,20 @@
+"""Judges applied weights, each of which is a fraction of what the objective gives a worker."""
+
+from collections.abc import Mapping
+
+from gradmesh.protocol import WorkerStatus
+from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE
+
+
+def get_applied_weights(status: WorkerStatus) -> dict[int, float]:
+    """Return the weights of the members with rows. There are none before the first version."""
+    members = status.members if status.audit.snapshot_index else ()
+    return {m.index: m.applied_weight for m in members if m.applied_weight is not None}
+
+
+def is_underweighted(weight: float | None) -> bool:
+    return weight is not None and weight < 1 - WEIGHT_TOLERANCE
+
+
+def list_underweighted_workers(weights: Mapping[int, float | None]) -> tuple[int, ...]:
+    return tuple(sorted(index for index, weight in weights.items() if is_underweighted(weight)))

@@ -1,0 +1,47 @@
+"""Sentences that the command line and the report share."""
+
+from collections.abc import Iterable
+from itertools import groupby
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from gradmesh.runtime.status import JobStatus
+
+_WAIT_DESCRIPTIONS = {
+    "quorum": (
+        "waiting for a quorum: a round needs {quorum_size} of the {worker_count} workers with a "
+        "path to one leader.{absent} Start them, or repair their links; `gradmesh check KIT` tests "
+        "those. Run `gradmesh members remove` for each worker that will not return."
+    ),
+    "start": (
+        "waiting for workers to start.{absent} Start them, or the others continue without them "
+        "after network.start_timeout_seconds."
+    ),
+    "gradients": (
+        "waiting for gradients: a quorum is connected, and workers are still computing. If a round "
+        "should not take this long, check their processors and the disks of their shards."
+    ),
+    "restart": (
+        "waiting at the last round for workers whose weight is too low.{absent} Start them, or the "
+        "job ends after network.start_timeout_seconds and names them as missing."
+    ),
+}
+
+
+def describe_wait(status: "JobStatus") -> str:
+    """Return the cause and the remedy, or "" if the job is not waiting."""
+    if status.term is None or status.term.wait_reason is None:
+        return ""
+    absent = [w.index for w in status.workers if w.state in ("unreachable", "stopped")]
+    return _WAIT_DESCRIPTIONS[status.term.wait_reason].format(
+        quorum_size=status.quorum_size,
+        worker_count=len(status.workers),
+        absent=f" Absent workers: {format_indexes(absent)}." if absent else "",
+    )
+
+
+def format_indexes(indexes: Iterable[int]) -> str:
+    """Return a list of ranges, such as "0-3, 7"."""
+    groups = groupby(enumerate(sorted(indexes)), key=lambda pair: pair[1] - pair[0])
+    runs = ([index for _, index in group] for _, group in groups)
+    return ", ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)

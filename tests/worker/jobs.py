@@ -1,0 +1,30 @@
+"""Weight-test jobs of the tree engine, as local runs and as deployments."""
+
+import json
+from contextlib import suppress
+
+from gradmesh.errors import GradmeshError
+from gradmesh.runtime.provision import provision_job
+from gradmesh.runtime.status import get_job_status
+from tests.runtime.workspace import HOLD_SECONDS, wait_until
+
+TREES = '[tracking]\nengine = "trees"\n'
+
+
+def provision_tree_job(workspace, worker_count, rounds, **options):
+    """The job advances slowly until the test sets the step time to 0."""
+    addresses = json.dumps(workspace.reserve_addresses(worker_count))
+    site = f'[[sites]]\nname = "east"\nworkers = {worker_count}\naddresses = {addresses}\n'
+    job_path = workspace.create_weight_job([2] * worker_count, rounds, TREES + site, **options)
+    provision_job(job_path, workspace.path / "kits")
+    workspace.set_step_seconds(2 * HOLD_SECONDS)
+
+
+def wait_for_status(workspace, is_expected, name="kits"):
+    def find_status():
+        with suppress(GradmeshError):
+            status = get_job_status(workspace.path / name)
+            return is_expected(status) and status
+        return None
+
+    return wait_until(find_status, "the expected status")
