@@ -32,8 +32,8 @@ from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer
 
 _DURATION_SAMPLE_COUNT = 16
-_MIN_SAMPLE_COUNT = 3
 _INITIAL_ROUND_SECONDS = 0.02
+_RETRY_ROUNDS, _URGENT_RETRY_ROUNDS = 2, 0.1
 _MIN_RETRY_SECONDS = 0.002
 
 
@@ -175,7 +175,7 @@ class TreeCore:
             self._add_action(self.relay.poll())
             if self._is_exchanging:
                 self._poll_roles(now)
-            retry_seconds = max(2 * self._round_seconds, _MIN_RETRY_SECONDS)
+            retry_seconds = self._compute_retry_seconds()
             self._actions += self._outbox.poll(self.control.create_state, retry_seconds, now)
             if now >= self.control.completion.exit_at:
                 self.request_stop()
@@ -191,6 +191,13 @@ class TreeCore:
     def _add_action(self, action: Action | None) -> None:
         if action:
             self._actions.append(action)
+
+    def _compute_retry_seconds(self) -> float:
+        """No earlier total can replace a lost one in a term's first round and in the last part."""
+        header = self.relay.version.header
+        is_urgent = header.max_age == 0 or header.term < self._term
+        rounds = _URGENT_RETRY_ROUNDS if is_urgent else _RETRY_ROUNDS
+        return max(rounds * self._round_seconds, _MIN_RETRY_SECONDS)
 
     def _poll_control(self, now: float) -> None:
         self.control.poll(self.root, now)
@@ -306,7 +313,9 @@ class TreeCore:
     def _handle_version(self, now: float) -> None:
         version, election = self.relay.version, self.control.election
         if self._inbox.version_id == version.header.parent:
-            self._time_round(now - self._inbox.started_at, version.header.max_age)
+            durations = self._round_durations
+            durations.append(now - self._inbox.started_at)
+            self._round_seconds = sorted(durations)[len(durations) // 4]
         self._inbox.start_round(version.id, now)
         self._add_action(self.admission.handle_version(version))
         self.control.handle_version(now)
@@ -316,13 +325,6 @@ class TreeCore:
             self._follow_term(now)
         if final := self.control.completion.final:
             self._handle_final(final, now)
-
-    def _time_round(self, seconds: float, max_age: int) -> None:
-        """Rounds that wait for every worker include retries, whose delay depends on this value."""
-        durations = self._round_durations
-        if max_age or len(durations) < _MIN_SAMPLE_COUNT:
-            durations.append(seconds)
-            self._round_seconds = sorted(durations)[len(durations) // 4]
 
     def _handle_final(self, final: FinalCertificate, _: float) -> None:
         self.control.accept_final(final)
