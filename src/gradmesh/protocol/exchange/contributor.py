@@ -32,7 +32,7 @@ MAX_GRADIENT_VALUE = 2.0**15 - 1
 # Mixed-precision training overflows several times in a row while it finds its loss scale.
 _MAX_ATTEMPTS = 20
 # A worker may compute for this much of a typical round longer than most workers do.
-_SLACK_ROUNDS = 0.5
+_SLACK_ROUNDS = 0.25
 _DURATION_SAMPLE_COUNT = 5
 
 
