@@ -12,6 +12,7 @@ from gradmesh.arrays import Buffer
 from gradmesh.packing import pack_payload, unpack_payload
 from gradmesh.protocol import (
     Compute,
+    Log,
     Persist,
     QueueName,
     Send,
@@ -25,6 +26,7 @@ from gradmesh.runtime.persistence import persist_record, report_disk_errors
 from gradmesh.runtime.query_handler import answer_query
 from gradmesh.transport.certificates import Identity
 from gradmesh.worker.endpoint_driver import EndpointDriver, ProcessResources
+from gradmesh.worker.events import ChangeDetector, describe_result
 from gradmesh.worker.publication import TrainedModel, WorkerProgress, describe_version
 
 # journal/worker-process.md has the measurements behind this limit.
@@ -55,6 +57,7 @@ class TreeDriver(EndpointDriver[TreeComponents]):
         self._queues: dict[QueueName, deque[Compute[Any]]] = {
             name: deque() for name in get_args(QueueName)
         }
+        self._changes = ChangeDetector(self._core)
         self._is_poll_scheduled = False
         self.result: TrainedModel | None = None
 
@@ -124,8 +127,7 @@ class TreeDriver(EndpointDriver[TreeComponents]):
             elif isinstance(action, Persist):
                 self._commits.submit(partial(self._write_record, action), self._finish_commit)
             else:
-                level = logging.WARNING if action.is_warning else logging.INFO
-                self.components.event_log.write_event(action.event, action.message, level)
+                self._write_event(action)
         self._disconnect_revoked_peers()
         if core.is_done:
             # The file must exist before queries fail, or a report would find neither.
@@ -133,6 +135,10 @@ class TreeDriver(EndpointDriver[TreeComponents]):
             self._outcome.set_result(None)
         else:
             self._set_timer(core.deadline, now)
+
+    def _write_event(self, log: Log) -> None:
+        level = logging.WARNING if log.is_warning else logging.INFO
+        self.components.event_log.write_event(log.event, log.message, level)
 
     def _send_message(self, action: Send) -> None:
         peer, message = action.peer, action.message
@@ -176,12 +182,15 @@ class TreeDriver(EndpointDriver[TreeComponents]):
             result = describe_version(durable.version, durable.final, components.membership)
             components.save_result(result)
             self.result = result
+            self._write_event(describe_result(result))
         components.history_recorder.record_if_due(core.reported_round)
         self._report_progress()
         self._advance_core()
 
     def _report_progress(self) -> None:
         core, progress = self._core, None
+        for log in self._changes.list_changes():
+            self._write_event(log)
         self.components.observer.observe_status(round_number := core.reported_round)
         if round_number is not None:
             version = core.relay.version

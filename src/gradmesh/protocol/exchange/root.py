@@ -91,7 +91,7 @@ class Root:
             self._has_newest_version(version, entries)
             and self._has_trusted_quorum(current, now, actions)
             and self._has_fresh_totals(version, current, connected_mask)
-            and self._is_waiting_over(version, connected_mask, reported_mask, now)
+            and self._is_waiting_over(version, entries, connected_mask, reported_mask, now)
         ):
             return actions
         pushes = sign_own_push(pushes, self._inbox.index, self._stepper.signer)
@@ -108,6 +108,7 @@ class Root:
             pushes,
             entries,
             connected_mask,
+            self._roster.mask,
             progress,
             # A restarted worker needs two versions of one term to catch up.
             next_term if is_last and self._closed_count > 1 else None,
@@ -152,7 +153,12 @@ class Root:
         return version.header.is_proposal or 2 * fresh_count >= max(1, worker_count)
 
     def _is_waiting_over(
-        self, version: Version, connected_mask: int, reported_mask: int, now: float
+        self,
+        version: Version,
+        entries: dict[int, Entry],
+        connected_mask: int,
+        reported_mask: int,
+        now: float,
     ) -> bool:
         self._ready_at = min(self._ready_at, now)
         header, settings = version.header, self._settings
@@ -162,14 +168,17 @@ class Root:
         expected_mask = connected_mask | (0 if self._closed_count else self._previous_mask)
         grace_end = self._compute_grace_end()
         budget_end = grace_end + max(0.0, compute_remaining_budget(settings, header.progress))
-        if expected_mask & ~reported_mask:
-            is_synchronous = header.max_age == 0 and connected_mask & ~reported_mask
-            if not self._has_passed(budget_end if is_synchronous else grace_end, "gradients", now):
-                return False
+        required_mask = 0 if header.max_age else connected_mask & ~reported_mask
+        if header.progress.repeated_rounds:
+            # A repeat cannot restore the weight of a worker whose totals keep expiring.
+            required_mask |= connected_mask & ~create_mask(i for i in entries if entries[i].total)
+        end = budget_end if required_mask else grace_end if expected_mask & ~reported_mask else now
+        if not self._has_passed(end, "gradients", now):
+            return False
         if header.progress.position < settings.rounds:
             return True
         missing = find_missing_workers(version.state.tally, self._roster.members)
-        if not create_mask(missing) & ~connected_mask:
+        if not create_mask(missing) & self._roster.mask & ~connected_mask:
             return True
         absent_seconds = header.progress.elapsed_seconds - header.progress.departure_seconds
         end = self._inbox.started_at + settings.network.start_timeout_seconds - absent_seconds

@@ -1,20 +1,26 @@
 """How a job ends with equal weights.
 
-Its last part waits for a fresh total from every connected worker. If one of them is still
-underweighted at the end, the schedule goes back as far as that worker needs. Waiting and repeating
+Its last part waits for a fresh total from every connected worker. If the remaining rounds cannot
+restore the weight of one, the schedule goes back as far as that worker needs. Waiting and repeating
 share one budget of time.
 """
 
 import math
 from collections.abc import Callable
+from functools import partial
 
-from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE, Tally, compute_applied_weights
+from gradmesh.protocol.exchange.tally import (
+    WEIGHT_TOLERANCE,
+    Tally,
+    compute_applied_weights,
+    compute_former_weights,
+)
 from gradmesh.protocol.exchange.versions import Progress
 from gradmesh.protocol.membership.roster import list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
 
 # The applied weights only estimate the model's, so the job aims well inside their tolerance.
-MAX_FINAL_DEFICIT = WEIGHT_TOLERANCE / 2
+MAX_FINAL_ERROR = WEIGHT_TOLERANCE / 2
 # An optimizer that has lost its state displaces the model, and needs this long to converge again.
 RECOVERY_ROUNDS = 16
 _LAST_PART_FRACTION = 0.05
@@ -35,18 +41,22 @@ def compute_remaining_budget(settings: ProtocolSettings, progress: Progress) -> 
     return max(regular_seconds, min_seconds) - progress.overtime_seconds
 
 
+def is_in_last_part(settings: ProtocolSettings, position: int) -> bool:
+    return position >= settings.rounds - _count_last_part_rounds(settings)
+
+
 def compute_max_age(settings: ProtocolSettings, progress: Progress) -> int:
-    last_part_rounds = max(_MIN_LAST_PART_ROUNDS, int(_LAST_PART_FRACTION * settings.rounds))
-    is_late = progress.repeated_rounds or progress.position >= settings.rounds - last_part_rounds
-    if is_late and compute_remaining_budget(settings, progress) > 0:
+    has_budget = compute_remaining_budget(settings, progress) > 0
+    if has_budget and is_in_last_part(settings, progress.position):
         return 0
-    return min(_MAX_AGE_ROUNDS, last_part_rounds // 2)
+    return min(_MAX_AGE_ROUNDS, _count_last_part_rounds(settings) // 2)
 
 
-def compute_deficit(tally: Tally, connected_mask: int) -> float:
-    """Return the largest fraction of its weight that a connected worker lacks."""
+def compute_weight_error(tally: Tally, connected_mask: int, member_mask: int) -> float:
+    """Return the most that a connected worker lacks of its weight, or a removed one retains."""
     weights = compute_applied_weights(tally, list_indexes(connected_mask))
-    return 1 - min(weights.values(), default=1)
+    former_weights = compute_former_weights(tally, list_indexes(member_mask))
+    return max([1 - min(weights.values(), default=1), *former_weights.values()])
 
 
 def compute_discount(settings: ProtocolSettings, rate_factor: float) -> float:
@@ -55,13 +65,29 @@ def compute_discount(settings: ProtocolSettings, rate_factor: float) -> float:
 
 
 def find_repeat_position(
-    settings: ProtocolSettings, get_rate_factor: Callable[[int], float], deficit: float
+    settings: ProtocolSettings, get_rate_factor: Callable[[int], float], error: float, position: int
 ) -> int:
-    """Return the latest position from which the schedule removes a weight's `deficit`, or 0."""
-    needed_decay = math.log(2 * deficit / MAX_FINAL_DEFICIT)
-    stride = -(-settings.rounds // _SEARCH_STEP_COUNT)
+    """Return the position from which to continue, so that a weight's `error` decays in time."""
+    if error <= MAX_FINAL_ERROR:
+        return position
+    find_start = partial(_find_decay_start, settings, get_rate_factor)
+    if position < settings.rounds and position <= find_start(error / MAX_FINAL_ERROR):
+        return position
+    # A repeat aims at half the limit. A job that is too short for that is repeated whole.
+    return find_start(2 * error / MAX_FINAL_ERROR) or position % settings.rounds
+
+
+def _find_decay_start(
+    settings: ProtocolSettings, get_rate_factor: Callable[[int], float], ratio: float
+) -> int:
+    """Return the latest position from which the schedule divides an error by `ratio`, or 0."""
+    needed_decay, stride = math.log(ratio), -(-settings.rounds // _SEARCH_STEP_COUNT)
     for position in range(settings.rounds - stride, 0, -stride):
         needed_decay -= stride * compute_discount(settings, get_rate_factor(position))
         if needed_decay <= 0:
             return position
     return 0
+
+
+def _count_last_part_rounds(settings: ProtocolSettings) -> int:
+    return max(_MIN_LAST_PART_ROUNDS, int(_LAST_PART_FRACTION * settings.rounds))

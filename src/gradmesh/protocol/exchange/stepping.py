@@ -20,7 +20,7 @@ from gradmesh.protocol.exchange.blocks import (
     is_within_limit,
 )
 from gradmesh.protocol.exchange.stopping import Validation, judge_version
-from gradmesh.protocol.exchange.tally import CONTRIBUTION_TYPE, Presence
+from gradmesh.protocol.exchange.tally import CONTRIBUTION_TYPE, Presence, Tally
 from gradmesh.protocol.exchange.totals import (
     Entry,
     Push,
@@ -53,6 +53,7 @@ class ClosedRound:
     pushes: list[Push]
     entries: dict[int, Entry]
     connected_mask: int
+    member_mask: int
     progress: Progress
     next_term: int | None
 
@@ -60,6 +61,9 @@ class ClosedRound:
     def row_count(self) -> int:
         row_counts = len(self.parent.state.tally), self.connected_mask.bit_length()
         return max(*row_counts, max(self.entries) + 1)
+
+    def compute_weight_error(self, tally: Tally) -> float:
+        return schedule.compute_weight_error(tally, self.connected_mask, self.member_mask)
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,7 +81,12 @@ class Stepper:
         delta, progress, is_proposal = Delta(), closed.progress, parent.header.is_proposal
         if not is_proposal:
             validation = judge_version(
-                self.settings, parent, progress, totals, closed.connected_mask, closed.row_count
+                self.settings,
+                parent,
+                progress,
+                totals,
+                closed.compute_weight_error,
+                closed.row_count,
             )
             delta, progress = validation.delta, self._select_position(closed, validation)
             if progress.position < self.settings.rounds:
@@ -101,13 +110,12 @@ class Stepper:
         if validation.delta.restores_best or not has_budget:
             return progress
         start = progress.position
-        if start == rounds:
-            deficit = schedule.compute_deficit(closed.parent.state.tally, closed.connected_mask)
-            if deficit > schedule.MAX_FINAL_DEFICIT:
-                get_rate_factor = self.optimizer.get_rate_factor
-                start = schedule.find_repeat_position(self.settings, get_rate_factor, deficit)
-        elif closed.term not in (header.term, header.next_term):
+        if start < rounds and closed.term not in (header.term, header.next_term):
             start = min(start, max(0, rounds - schedule.RECOVERY_ROUNDS))
+        if schedule.is_in_last_part(self.settings, start):
+            error = closed.compute_weight_error(closed.parent.state.tally)
+            get_rate_factor = self.optimizer.get_rate_factor
+            start = schedule.find_repeat_position(self.settings, get_rate_factor, error, start)
         repeated_rounds = progress.repeated_rounds + progress.position - start
         return replace(progress, position=start, repeated_rounds=repeated_rounds)
 

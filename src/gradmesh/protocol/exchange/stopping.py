@@ -6,6 +6,7 @@ If it underweights a worker, the job repeats its last part, like any other.
 journal/early-stopping.md compares the alternatives.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -38,7 +39,7 @@ def judge_version(
     version: Version,
     progress: Progress,
     totals: dict[int, Total],
-    connected_mask: int,
+    compute_weight_error: Callable[[Tally], float],
     row_count: int,
 ) -> Validation:
     """Compare `version` with the best one, on the workers that have validated both."""
@@ -47,7 +48,7 @@ def judge_version(
         return Validation()
 
     def has_equal_weights(tally: Tally) -> bool:
-        return schedule.compute_deficit(tally, connected_mask) <= schedule.MAX_FINAL_DEFICIT
+        return compute_weight_error(tally) <= schedule.MAX_FINAL_ERROR
 
     losses, is_better = _compare_losses(version, totals, row_count)
     remaining_rounds = settings.rounds - progress.position

@@ -4,7 +4,7 @@ The tally is part of every version, so it always describes the model beside it, 
 or checkpoint that came from.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from enum import IntEnum
 
 import numpy as np
@@ -81,6 +81,14 @@ def compute_applied_weights(tally: Tally, member_indexes: Iterable[int]) -> dict
     return {index: weight for index, weight, is_empty in columns if not is_empty}
 
 
-def find_missing_workers(tally: Tally, member_indexes: Iterable[int]) -> tuple[int, ...]:
-    weights = compute_applied_weights(tally, member_indexes)
-    return tuple(index for index, weight in weights.items() if weight < 1 - WEIGHT_TOLERANCE)
+def compute_former_weights(tally: Tally, member_indexes: Collection[int]) -> dict[int, float]:
+    """Return the weight that each removed worker still has, as a fraction of the largest."""
+    weights = tally["weight"] / (tally["weight"].max(initial=0) or 1.0)
+    return {i: float(weights[i]) for i in sorted(set(range(len(tally))).difference(member_indexes))}
+
+
+def find_missing_workers(tally: Tally, member_indexes: Collection[int]) -> tuple[int, ...]:
+    """Return the workers whose weight is outside the tolerance. That of a removed one must be 0."""
+    errors = {i: 1 - weight for i, weight in compute_applied_weights(tally, member_indexes).items()}
+    errors |= compute_former_weights(tally, member_indexes)
+    return tuple(sorted(index for index, error in errors.items() if error > WEIGHT_TOLERANCE))

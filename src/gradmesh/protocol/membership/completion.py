@@ -1,12 +1,13 @@
 """The end of a job: the final certificate, and who is known to have the final model."""
 
 import math
-from collections.abc import Iterable
 
 from gradmesh.protocol.membership.certificates import FinalCertificate
-from gradmesh.protocol.membership.links import Link
 from gradmesh.protocol.membership.roster import decode_mask
 from gradmesh.protocol.settings import NetworkConfig
+
+# Once all members have finished, neighbors and `status --watch` get this long to learn that.
+_EXIT_DELAY_TIMEOUTS = 1.5
 
 
 class Completion:
@@ -32,9 +33,7 @@ class Completion:
         self.finished_mask |= 1 << self._index
         self.exit_at = min(self.exit_at, now + self._network.linger_seconds)
 
-    def update_exit_time(self, member_mask: int, neighbors: Iterable[Link], now: float) -> None:
-        """Neighbors must learn that all have finished, or they would linger alone."""
+    def update_exit_time(self, member_mask: int, now: float) -> None:
         if not member_mask & ~self.finished_mask:
-            is_known = all(not member_mask & ~decode_mask(k.state.finished) for k in neighbors)
-            delay = 0 if is_known else self._network.liveness_timeout_seconds
+            delay = _EXIT_DELAY_TIMEOUTS * self._network.liveness_timeout_seconds
             self.exit_at = min(self.exit_at, now + delay)

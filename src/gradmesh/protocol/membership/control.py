@@ -120,8 +120,7 @@ class ControlPlane:
         for link in links.open_links if is_tick else ():
             if link.is_dialed:
                 links.request_probe(link)
-        neighbors = (link for link in links.open_links if link in links.recent_links)
-        self.completion.update_exit_time(self.election.roster.mask, neighbors, now)
+        self.completion.update_exit_time(self.election.roster.mask, now)
         self._has_changed = False
         has_path = bool(self.is_leading or router.push.parent or self.completion.final)
         self.election.check_path(has_path, self._present_mask, now)

@@ -1,0 +1,42 @@
+"""The events that a worker logs when its view of the job changes."""
+
+from gradmesh.protocol import Log, TreeCore, WaitReason
+from gradmesh.worker.publication import TrainedModel
+
+# Waiting for gradients is not logged, because it is normal in every long round.
+_WAIT_MESSAGES: dict[WaitReason | None, str] = {
+    "quorum": "no quorum of the members is connected",
+    "start": "not all members have started",
+    "restart": "an underweighted worker may be restarting",
+}
+
+
+class ChangeDetector:
+    def __init__(self, core: TreeCore) -> None:
+        self._core = core
+        self._membership_version = core.membership.version
+        self._failed_number = 0
+        self._wait_reason: WaitReason | None = None
+
+    def list_changes(self) -> list[Log]:
+        """Return an event for each change since the previous call."""
+        core, logs = self._core, []
+        version, reason = core.membership.version, core.control.wait_reason
+        failed_number = core.relay.version.header.progress.failed_number
+        if version != self._membership_version:
+            message = f"version {version} has {len(core.membership.members)} members"
+            logs.append(Log("membership", message))
+        if failed_number and not self._failed_number:
+            message = f"the input of version {failed_number} is not the sum of the workers' totals"
+            logs.append(Log("audit_alarm", message, is_warning=True))
+        if reason != self._wait_reason and reason in _WAIT_MESSAGES:
+            logs.append(Log("waiting", _WAIT_MESSAGES[reason], is_warning=reason == "quorum"))
+        self._membership_version, self._wait_reason = version, reason
+        self._failed_number = failed_number
+        return logs
+
+
+def describe_result(result: TrainedModel) -> Log:
+    if missing := list(result.missing_workers):
+        return Log("finished", f"the final model lacks data of workers {missing}", is_warning=True)
+    return Log("finished", "every worker has its full weight in the final model")
