@@ -64,3 +64,41 @@ def assert_equal_weights(simulator, missing=(), excluded=()):
     audit = simulator.audit()
     assert (audit.violations, audit.missing_workers) == ((), tuple(missing))
     assert not list_events(simulator, "invalid_message") + list_events(simulator, "invalid_version")
+
+
+def run_until(simulator, is_reached, timeout_seconds=120):
+    deadline = simulator.queue.now + timeout_seconds
+    while not is_reached():
+        assert simulator.queue.now < deadline, f"not reached in {timeout_seconds} simulated seconds"
+        simulator.step()
+
+
+def run_to_position(simulator, position):
+    workers = simulator.workers.values()
+    run_until(simulator, lambda: any((w.get_position() or 0) >= position for w in workers))
+
+
+def list_cores(simulator):
+    return [worker.core for worker in simulator.workers.values() if worker.core]
+
+
+def find_leader(simulator):
+    return max((core for core in list_cores(simulator) if core.root), key=get_term).index
+
+
+def get_term(core):
+    return core.control.election.term
+
+
+def block_messages(simulator, is_blocked):
+    """`is_blocked` gets the dialer and the listener of each message's connection."""
+
+    def transmit(sender, receiver, is_request, payload):
+        if not is_blocked(*((sender, receiver) if is_request else (receiver, sender))):
+            TreeSimulator.transmit(simulator, sender, receiver, is_request, payload)
+
+    simulator.transmit = transmit
+
+
+def isolate_workers(simulator, indexes):
+    block_messages(simulator, lambda dialer, listener: (dialer in indexes) != (listener in indexes))

@@ -1,0 +1,143 @@
+"""Terms under partial and one-way reachability, and the start of a process on a damaged disk."""
+
+from itertools import combinations
+
+import pytest
+
+from gradmesh.protocol import Membership
+from gradmesh.protocol.exchange.trees import FAN_OUT, TreePlan
+from gradmesh.protocol.membership.roster import Roster
+from gradmesh.testing.quadratic import create_topology
+from tests.protocol.cluster import (
+    TOPOLOGIES,
+    assert_equal_weights,
+    block_messages,
+    create_simulator,
+    find_leader,
+    isolate_workers,
+    list_events,
+    run_to_position,
+    run_until,
+)
+
+USERS_LAYOUT = create_topology([4] + [150] * 6, {i: [0, i] for i in range(7)})
+
+
+def create_roster(topology):
+    return Roster(Membership(*topology, None), seed=0)
+
+
+def list_positions(simulator):
+    return [worker.get_position() for worker in simulator.workers.values()]
+
+
+@pytest.mark.parametrize("count", range(1, 8))
+def test_any_two_quorums_intersect(count):
+    roster = create_roster(create_topology([count]))
+    quorums = list(filter(roster.is_quorum, range(2**count)))
+    assert len(quorums) == 2 ** (count - 1)
+    assert all(first & second for first, second in combinations(quorums, 2))
+
+
+def test_quorums_share_more_members_than_there_are_tolerated_attackers():
+    roster = create_roster(create_topology([100]))
+    assert not roster.is_quorum(2**52 - 1) and roster.is_quorum(2**53 - 1)
+
+
+@pytest.mark.parametrize("is_pull", [False, True])
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_every_child_can_dial_its_planned_parent(topology, is_pull):
+    roster = create_roster(TOPOLOGIES[topology])
+    for term in range(8):
+        plan = TreePlan(roster, term, roster.mask // (term + 1), is_pull=is_pull)
+        for index in roster.members:
+            path = [index, *plan.list_ancestors(index)]
+            assert path[-1] == roster.get_leader(term)
+            assert all(map(roster.membership.can_dial, path, path[1:]))
+
+
+def test_each_large_site_has_one_link_to_the_leader_in_each_tree():
+    roster, parents = create_roster(USERS_LAYOUT), []
+    for is_pull in (False, True):
+        plan = TreePlan(roster, 3, roster.mask, is_pull=is_pull)
+        parents.append([plan.list_ancestors(index)[0] for index in range(4, 904)])
+        assert sum(parent < 4 for parent in parents[-1]) == 6
+        assert max(map(parents[-1].count, set(parents[-1]))) <= FAN_OUT
+    assert all(push != pull for push, pull in zip(*parents, strict=True))
+
+
+def test_every_candidate_takes_its_turn():
+    simulator, leaders = create_simulator("flat", network={"reroute_rounds": 10}), set()
+    for position in range(5, 65, 10):
+        run_to_position(simulator, position)
+        leaders.add(find_leader(simulator))
+    assert leaders == set(range(6))
+
+
+BLOCKED_DIALS = {
+    "half_accept_none": lambda dialer, listener: listener % 2 == 0,
+    "majority_cannot_dial_minority": lambda dialer, listener: listener < 2 <= dialer,
+    "minority_cannot_dial_majority": lambda dialer, listener: dialer < 2 <= listener,
+    "one_dials_nobody": lambda dialer, listener: dialer == 1,
+    "ring": lambda dialer, listener: listener != (dialer + 1) % 6,
+}
+
+
+@pytest.mark.parametrize("name", BLOCKED_DIALS)
+def test_leaders_move_to_the_workers_that_all_can_reach(name):
+    simulator = create_simulator("flat", 500, network={"reroute_rounds": 10})
+    run_to_position(simulator, 10)
+    block_messages(simulator, BLOCKED_DIALS[name])
+    simulator.run_until_finished()
+    assert_equal_weights(simulator)
+
+
+@pytest.mark.parametrize("position", range(5, 65, 10))
+def test_the_larger_side_of_a_bridged_partition_trains_and_all_get_its_model(position):
+    topology = create_topology([6], outbound_only=[5])
+    simulator = create_simulator(topology, 500, network={"reroute_rounds": 10})
+    run_to_position(simulator, position)
+    block_messages(simulator, lambda dialer, target: dialer != 5 and (dialer < 2) != (target < 2))
+    simulator.run_until_finished()
+    assert len(simulator.get_final_models()) == 6
+    assert_equal_weights(simulator, missing=[0, 1])
+
+
+def test_without_a_quorum_all_wait_and_say_so():
+    simulator = create_simulator("flat", 100)
+    run_to_position(simulator, 20)
+    block_messages(simulator, lambda dialer, listener: dialer % 3 != listener % 3)
+    simulator.queue.run_for(30)
+    assert max(list_positions(simulator)) <= 22
+    assert {w.get_status().term.wait_reason for w in simulator.workers.values()} == {"quorum"}
+    isolate_workers(simulator, [])
+    simulator.run_until_finished()
+    assert_equal_weights(simulator)
+
+
+def test_an_empty_disk_does_not_complete_a_quorum_before_the_start_timeout():
+    simulator = create_simulator(create_topology([3]), 2000)
+    run_to_position(simulator, 20)
+    isolate_workers(simulator, [0])
+    run_to_position(simulator, 100)
+    stale_position = simulator.workers[0].get_position()
+    simulator.workers[1].kill(is_power_loss=False)
+    simulator.workers[1].disk.erase()
+    isolate_workers(simulator, [2])
+    simulator.queue.run_for(15)
+    assert list_positions(simulator)[:2] == [stale_position, None]
+    run_until(simulator, simulator.workers[1].get_position)
+    assert "workers [2] did not report" in list_events(simulator, "start_timeout")[0]
+
+
+def test_a_restart_of_all_workers_waits_for_no_timeout_and_lowers_no_round():
+    simulator = create_simulator("flat", 200)
+    run_to_position(simulator, 100)
+    rounds = [worker.get_status().round for worker in simulator.workers.values()]
+    for worker in simulator.workers.values():
+        worker.kill(is_power_loss=True)
+    simulator.workers[2].disk.erase()
+    run_until(simulator, lambda: all(list_positions(simulator)), timeout_seconds=1.5)
+    statuses = [worker.get_status() for worker in simulator.workers.values()]
+    assert all(status.round >= old for status, old in zip(statuses, rounds, strict=True))
+    assert [f.worker for status in statuses for f in status.findings] == [2]
