@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gradmesh.runtime.observer import Observer
+from gradmesh.protocol import TreeCore
 from tests.protocol.cluster import (
     create_simulator,
     find_leader,
@@ -16,31 +16,30 @@ from tests.protocol.cluster import (
 TIMEOUT_SECONDS = 2.0
 
 
-class RoundTimer(Observer):
-    def __init__(self, read_time):
-        self.read_time = read_time
-        self.times = {}
+class TimedCore(TreeCore):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.version_times = []
 
-    def observe_status(self, round_number):
-        if round_number:
-            self.times.setdefault(round_number, self.read_time())
+    def poll(self, now):
+        self.now = now
+        return super().poll(now)
+
+    def _handle_version(self, now):
+        self.version_times.append(now)
+        super()._handle_version(now)
 
 
 def start_job(topology, **options):
-    timers = {}
-
-    def create_timer(index):
-        return timers.setdefault(index, RoundTimer(lambda: simulator.queue.now))
-
-    simulator = create_simulator(topology, 10_000, create_observer=create_timer, **options)
+    simulator = create_simulator(topology, 10_000, core_type=TimedCore, **options)
     run_to_position(simulator, 25)
-    return simulator, timers
+    return simulator
 
 
-def measure_rounds(timers, excluded=()):
-    """Return the median and the longest time between two rounds of any worker."""
-    kept = (timer for index, timer in timers.items() if index not in excluded)
-    gaps = np.concatenate([np.diff([*timer.times.values(), timer.read_time()]) for timer in kept])
+def measure_rounds(simulator, excluded=()):
+    """Return the median and the longest time that any worker has waited for a version."""
+    cores = (core for core in list_cores(simulator) if core.index not in excluded)
+    gaps = np.concatenate([np.diff([*core.version_times, core.now]) for core in cores])
     return np.median(gaps), gaps.max()
 
 
@@ -68,29 +67,29 @@ CASES = [
 
 @pytest.mark.parametrize(("topology", "role"), CASES)
 def test_a_killed_process_costs_no_timeout(topology, role):
-    simulator, timers = start_job(topology)
+    simulator = start_job(topology)
     victims = select_victims(simulator, role)
     simulator.schedule.is_held_down = victims.__contains__
     for index in victims:
         simulator.workers[index].kill(is_power_loss=False)
     simulator.queue.run_for(TIMEOUT_SECONDS / 2)
-    round_seconds, stall_seconds = measure_rounds(timers, victims)
+    round_seconds, stall_seconds = measure_rounds(simulator, victims)
     assert stall_seconds <= 5 * round_seconds
 
 
 @pytest.mark.parametrize(("topology", "role"), CASES)
 def test_a_silent_loss_costs_one_timeout(topology, role):
-    simulator, timers = start_job(topology)
+    simulator = start_job(topology)
     isolate_workers(simulator, victims := select_victims(simulator, role))
     simulator.queue.run_for(1.5 * TIMEOUT_SECONDS)
-    round_seconds, stall_seconds = measure_rounds(timers, victims)
+    round_seconds, stall_seconds = measure_rounds(simulator, victims)
     assert stall_seconds <= TIMEOUT_SECONDS + 5 * round_seconds
 
 
 @pytest.mark.parametrize("topology", ["flat", "two_levels", "six_sites", "chain", "neutral_zone"])
 def test_a_scheduled_term_change_costs_at_most_one_round(topology):
-    simulator, timers = start_job(topology, network={"reroute_rounds": 10})
+    simulator = start_job(topology, network={"reroute_rounds": 10})
     run_to_position(simulator, 65)
-    round_seconds, stall_seconds = measure_rounds(timers)
+    round_seconds, stall_seconds = measure_rounds(simulator)
     assert min(map(get_term, list_cores(simulator))) >= 6
     assert stall_seconds <= 2 * round_seconds

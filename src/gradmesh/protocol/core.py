@@ -209,7 +209,8 @@ class TreeCore:
 
     def _poll_roles(self, now: float) -> None:
         version, contributor, control = self.relay.version, self.contributor, self.control
-        self._add_action(contributor.start_gradient(version, self._round_seconds, now))
+        round_start = self._inbox.started_at
+        self._add_action(contributor.start_gradient(version, self._round_seconds, round_start, now))
         key, total = (self._term, version.id, self.admission.nonce), contributor.get_total(version)
         is_new = key != self._report_key or total is not self._reported_total
         if is_new and contributor.is_ready(version):
@@ -328,7 +329,7 @@ class TreeCore:
 
     def _handle_final(self, final: FinalCertificate, _: float) -> None:
         self.control.accept_final(final)
-        self.relay.final_digest = final.header.digest
+        self.relay.require_digest(final.header.digest)
         if (version := self.relay.version).header.digest == final.header.digest:
             round_number = max(self.committer.pending.round, final.header.progress.round)
             self.committer.write(

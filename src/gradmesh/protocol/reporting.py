@@ -26,14 +26,13 @@ def create_status(core: TreeCore) -> WorkerStatus:
     final_members = list_term_members(core.membership, header.term)
     missing = find_missing_workers(version.state.tally, final_members) if core.is_finished else ()
     absent = tuple(member.index for member in members if member.state == "unreachable")
-    parents = filter(None, (control.router.push.parent, control.router.pull.parent))
     return WorkerStatus(
         index=core.index,
         state=_get_own_state(core),
         round=core.reported_round,
         step_index=version.get_step_index(core.index),
         loss=_get_finite_loss(core.committer.durable.loss),
-        neighbors=tuple(sorted({link.peer for link in parents})),
+        neighbors=tuple(sorted({link.peer for link in control.router.parents})),
         membership_version=core.membership.version,
         generations=(),
         audit=create_verdict(header, missing if core.is_finished else absent),

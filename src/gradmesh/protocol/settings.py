@@ -27,6 +27,11 @@ class NetworkConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     linger_seconds: Seconds = 30.0
     cross_site_mbit_per_second: Annotated[float, Meta(ge=0.001, le=1e9)] | None = None
 
+    @property
+    def link_timeout_seconds(self) -> float:
+        """The silence that breaks a link of the trees. The other half is for the failover."""
+        return self.liveness_timeout_seconds / 2
+
 
 class TrackingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The [tracking] table of a job."""

@@ -83,9 +83,9 @@ def read_findings(run: RunDirectory, indexes: Iterable[int]) -> tuple[Finding, .
     )
 
 
-def read_progress(directory: Path, job: Job) -> Progress | WorkerProgress:
+def read_progress(directory: Path, job: Job | None = None) -> Progress | WorkerProgress:
     """Return the progress of the last record."""
-    if job.tracking.engine == "trees":
+    if job and job.tracking.engine == "trees":
         state = read_durable_state(directory)
         return _get_durable_progress(state) if state else WorkerProgress()
     with suppress(CorruptLogError, FileNotFoundError):

@@ -37,6 +37,7 @@ class Inbox:
     """The latest push of each child in one term, and the worker's own.
 
     Attributes:
+        newest_id: The newest version that any push has named.
         change_count: Rises whenever the pushes do.
         started_at: When this worker got the current version.
         grace_seconds: How long after that a round waits for missing pushes. Late pushes count in
@@ -45,7 +46,7 @@ class Inbox:
 
     def __init__(self, index: int, version_id: VersionId, round_seconds: float, now: float) -> None:
         self.index = index
-        self.version_id = version_id
+        self.version_id = self.newest_id = self._inherited_id = version_id
         self.change_count = 0
         self.started_at = now
         self.grace_seconds = GRACE_FACTOR * round_seconds
@@ -56,8 +57,10 @@ class Inbox:
         self._max_delay = 0.0
 
     def start_round(self, version_id: VersionId, now: float) -> None:
+        if version_id.term > self.version_id.term:
+            self._inherited_id = self.version_id
         self._delays.append(self._max_delay)
-        self.grace_seconds = GRACE_FACTOR * statistics.median_high(self._delays)
+        self.grace_seconds = GRACE_FACTOR * statistics.median_low(self._delays)
         self.version_id, self.started_at, self._max_delay = version_id, now, 0.0
         self._start_times[version_id] = now
         if len(self._start_times) > _MAX_TIMED_ROUNDS:
@@ -78,6 +81,7 @@ class Inbox:
             masks[entry.version] = masks.get(entry.version, 0) | 1 << entry.index
             mask |= 1 << entry.index
         sender, newest = push.entries[0].index, max(masks)
+        self.newest_id = max(self.newest_id, newest)
         previous = self._held.pop(sender, None)
         if previous is None or newest not in previous.masks:
             self._max_delay = max(self._max_delay, now - self._start_times.get(newest, now))
@@ -94,11 +98,15 @@ class Inbox:
         mask = reported_mask = 0
         if own := self._held.get(self.index):
             for held in (own, *reversed(self._held.values())):
-                if not held.mask & mask:
+                if not held.mask & mask and (held is own or not self._is_abandoned(held)):
                     pushes.append(held.push)
                     mask |= held.mask
                     reported_mask |= held.masks.get(self.version_id, 0)
         return pushes, reported_mask
+
+    def _is_abandoned(self, held: _HeldPush) -> bool:
+        """Return whether it names a version that this term did not continue from."""
+        return any(v.term < self.version_id.term and v > self._inherited_id for v in held.masks)
 
 
 def sign_own_push(pushes: list[Push], parent: int, signer: Signer) -> list[Push]:
@@ -140,7 +148,7 @@ class Aggregator:
         pushes, reported_mask = inbox.select_pushes()
         if not pushes:
             return None
-        coverage = (parent, inbox.version_id, reported_mask)
+        coverage = (parent, inbox.version_id, reported_mask, pushes[0].entries[0].total)
         deadline = max(inbox.started_at, self._sent_at) + inbox.grace_seconds
         if now < deadline and (subtree_mask & ~reported_mask or coverage == self._sent_coverage):
             self.deadline = deadline

@@ -33,6 +33,7 @@ MAX_GRADIENT_VALUE = 2.0**15 - 1
 _MAX_ATTEMPTS = 20
 # A worker may compute for this much of a typical round longer than most workers do.
 _SLACK_ROUNDS = 0.25
+_STALL_ROUNDS = 4
 _DURATION_SAMPLE_COUNT = 5
 
 
@@ -61,19 +62,20 @@ class Contributor:
 
     def is_ready(self, version: Version) -> bool:
         """Return whether to report now, because no better total will arrive in this round."""
-        is_late = self._is_slow or self._task_version_id not in (None, version.id)
+        is_late = self._is_slow or self._task_version_id != version.id
         return not self._needs_gradient(version) or (is_late and version.header.max_age > 0)
 
     def start_gradient(
-        self, version: Version, round_seconds: float, now: float
+        self, version: Version, round_seconds: float, round_start: float, now: float
     ) -> Compute[EncodedTotal] | None:
+        """A late total gets its turn before its rows are read again, unless the round stalls."""
         if self._task_version_id is not None or not self._needs_gradient(version):
             return None
+        step_index, late = version.get_step_index(self._index), self.get_total(version)
+        is_stalled = now > round_start + _STALL_ROUNDS * round_seconds
+        if late and late.total.step_index == step_index and late.share and not is_stalled:
+            return None
         step_count = self._plan_step_count(version.header.compute_seconds, round_seconds)
-        step_index = version.get_step_index(self._index)
-        if self._is_slow and (reported := self.get_total(version)):
-            # That total will most likely have been applied when this one is ready.
-            step_index = reported.total.next_step_index
         position = version.header.progress.position
         needs_validation = is_validation_due(self._settings, position)
         task = GradientTask(version.state.model, step_index, step_count, position, needs_validation)
@@ -123,10 +125,10 @@ class Contributor:
                 dither = compute_dither(self._index, version_number)
                 share = encode_vector(values, bits, dither, gradient.weight)
                 checksum = sketch_share(share, compute_padded_size(len(values))).checksum
-                total = create_total(
-                    gradient.weight, checksum, float(gradient.loss), 0.0, gradient.validation_loss
-                )
-                return EncodedTotal(total, share)
+                # A signature covers the encoding, which differs between an int and a float.
+                loss = gradient.validation_loss
+                losses = float(gradient.loss), 0.0, None if loss is None else float(loss)
+                return EncodedTotal(create_total(float(gradient.weight), checksum, *losses), share)
             attempt = replace(task, step_index=gradient.next_step_index)
         raise DivergenceError(
             f"{_MAX_ATTEMPTS} gradients in a row are non-finite or above {MAX_GRADIENT_VALUE:g} in "

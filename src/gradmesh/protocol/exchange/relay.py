@@ -15,11 +15,7 @@ from gradmesh.protocol.exchange.versions import (
 
 
 class Relay:
-    """`handle_version` is called with the time, after each change of `version`.
-
-    Attributes:
-        final_digest: Once set, the only version that is accepted, whether or not it is newer.
-    """
+    """`handle_version` is called with the time, after each change of `version`."""
 
     def __init__(
         self,
@@ -28,7 +24,7 @@ class Relay:
         log: Callable[[Log], None],
     ) -> None:
         self.version = version
-        self.final_digest: bytes | None = None
+        self._final_digest: bytes | None = None
         self._handle_version = handle_version
         self._log = log
         self._queue: deque[EncodedVersion] = deque()
@@ -38,6 +34,11 @@ class Relay:
     def received_id(self) -> VersionId:
         """The version that this worker will have once it has decoded what has arrived."""
         return self._queue[-1].header.id if self._queue else self._decoding_id or self.version.id
+
+    def require_digest(self, final_digest: bytes) -> None:
+        """From now on, accept only the final version, whether or not it is newer."""
+        self._final_digest = final_digest
+        self._queue.clear()
 
     def is_needed(self, header: Header) -> bool:
         return self._is_preferred(header, self.received_id)
@@ -65,9 +66,9 @@ class Relay:
         return Compute("vectors", run, self._finish_decoding)
 
     def _is_preferred(self, header: Header, held_id: VersionId) -> bool:
-        if self.final_digest is None:
+        if self._final_digest is None:
             return header.id > held_id
-        return header.digest == self.final_digest != self.version.header.digest
+        return header.digest == self._final_digest != self.version.header.digest
 
     def _finish_decoding(self, result: Version | Log, now: float) -> None:
         self._decoding_id = None

@@ -71,6 +71,11 @@ class Root:
     def has_stepped(self) -> bool:
         return self._closed_count > 0
 
+    @property
+    def is_duplicate(self) -> bool:
+        """Whether an earlier process of this worker has signed a version of the same term."""
+        return not self.has_stepped and self._inbox.newest_id.term == self._term
+
     def poll(
         self, version: Version, connected_mask: int, next_term: int | None, now: float
     ) -> list[Action]:
@@ -166,13 +171,16 @@ class Root:
             return True
         # In the first round, distant workers of the previous term may not have connected yet.
         expected_mask = connected_mask | (0 if self._closed_count else self._previous_mask)
-        grace_end = self._compute_grace_end()
+        grace_end = self._compute_grace_end(version)
         budget_end = grace_end + max(0.0, compute_remaining_budget(settings, header.progress))
         required_mask = 0 if header.max_age else connected_mask & ~reported_mask
         if header.progress.repeated_rounds:
             # A repeat cannot restore the weight of a worker whose totals keep expiring.
             required_mask |= connected_mask & ~create_mask(i for i in entries if entries[i].total)
         end = budget_end if required_mask else grace_end if expected_mask & ~reported_mask else now
+        if not header.max_age and self._previous_mask & ~reported_mask:
+            # Leaving out a worker that is only reconnecting would make the last part repeat.
+            end = max(end, min(budget_end, grace_end + settings.network.link_timeout_seconds))
         if not self._has_passed(end, "gradients", now):
             return False
         if header.progress.position < settings.rounds:
@@ -184,10 +192,12 @@ class Root:
         end = self._inbox.started_at + settings.network.start_timeout_seconds - absent_seconds
         return self._has_passed(min(end, budget_end), "restart", now)
 
-    def _compute_grace_end(self) -> float:
-        inbox = self._inbox
-        ready_seconds = self._ready_at - inbox.started_at
-        return inbox.started_at + max(inbox.grace_seconds, GRACE_FACTOR * ready_seconds)
+    def _compute_grace_end(self, version: Version) -> float:
+        """A round that is late for all workers gets a grace period too, but a bounded one."""
+        inbox, timeout = self._inbox, self._settings.network.liveness_timeout_seconds
+        seconds = min(self._ready_at - inbox.started_at, version.header.compute_seconds + timeout)
+        late_end = self._ready_at + (GRACE_FACTOR - 1) * seconds
+        return max(inbox.started_at + inbox.grace_seconds, late_end)
 
     def _has_passed(self, deadline: float, reason: WaitReason, now: float) -> bool:
         if now < deadline:
@@ -196,7 +206,7 @@ class Root:
 
     def _add_times(self, version: Version, connected_mask: int, now: float) -> Progress:
         progress, seconds = version.header.progress, now - self._inbox.started_at
-        overtime = seconds if progress.repeated_rounds else now - self._compute_grace_end()
+        overtime = seconds if progress.repeated_rounds else now - self._compute_grace_end(version)
         elapsed_seconds = progress.elapsed_seconds + seconds
         # An added member gets as long to start as a killed one gets to restart.
         is_amended = version.header.term // TERMS_PER_VERSION < self._term // TERMS_PER_VERSION

@@ -21,8 +21,6 @@ from gradmesh.protocol.settings import ProtocolSettings
 
 # The applied weights only estimate the model's, so the job aims well inside their tolerance.
 MAX_FINAL_ERROR = WEIGHT_TOLERANCE / 2
-# An optimizer that has lost its state displaces the model, and needs this long to converge again.
-RECOVERY_ROUNDS = 16
 _LAST_PART_FRACTION = 0.05
 _MIN_LAST_PART_ROUNDS = 32
 _MAX_AGE_ROUNDS = 64

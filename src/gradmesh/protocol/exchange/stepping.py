@@ -20,7 +20,13 @@ from gradmesh.protocol.exchange.blocks import (
     is_within_limit,
 )
 from gradmesh.protocol.exchange.stopping import Validation, judge_version
-from gradmesh.protocol.exchange.tally import CONTRIBUTION_TYPE, Presence, Tally
+from gradmesh.protocol.exchange.tally import (
+    CONTRIBUTION_TYPE,
+    RECOVERY_ROUNDS,
+    Presence,
+    Tally,
+    count_recovery_rounds,
+)
 from gradmesh.protocol.exchange.totals import (
     Entry,
     Push,
@@ -31,6 +37,7 @@ from gradmesh.protocol.exchange.totals import (
 )
 from gradmesh.protocol.exchange.versions import Delta, Header, Progress, Version, apply_delta
 from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer
+from gradmesh.protocol.membership.roster import list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, has_valid_signature, sign_struct
 
@@ -111,11 +118,13 @@ class Stepper:
             return progress
         start = progress.position
         if start < rounds and closed.term not in (header.term, header.next_term):
-            start = min(start, max(0, rounds - schedule.RECOVERY_ROUNDS))
+            start = min(start, max(0, rounds - RECOVERY_ROUNDS))
         if schedule.is_in_last_part(self.settings, start):
-            error = closed.compute_weight_error(closed.parent.state.tally)
-            get_rate_factor = self.optimizer.get_rate_factor
+            tally, get_rate_factor = closed.parent.state.tally, self.optimizer.get_rate_factor
+            error = closed.compute_weight_error(tally)
             start = schedule.find_repeat_position(self.settings, get_rate_factor, error, start)
+            recovery_rounds = count_recovery_rounds(tally, list_indexes(closed.connected_mask))
+            start = min(start, max(0, rounds - recovery_rounds))
         repeated_rounds = progress.repeated_rounds + progress.position - start
         return replace(progress, position=start, repeated_rounds=repeated_rounds)
 

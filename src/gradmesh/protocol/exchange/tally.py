@@ -14,6 +14,10 @@ from gradmesh.protocol.membership.roster import create_mask
 
 # A worker whose applied weight is further below the largest one is named as missing.
 WEIGHT_TOLERANCE = 0.02
+# Near convergence, an adaptive optimizer takes full-sized steps after one round without a worker,
+# or without its state. It needs this long to converge again, and longer after a longer absence.
+RECOVERY_ROUNDS = 16
+_MAX_RECOVERY_ROUNDS = 64
 
 
 class Presence(IntEnum):
@@ -38,6 +42,7 @@ TALLY_TYPE = np.dtype(
         ("validation_loss", "<f4"),
         ("presence", "u1"),
         ("is_empty", "?"),
+        ("recovery_rounds", "i1"),  # The rounds until the model has recovered from its absence.
     ]
 )
 
@@ -61,6 +66,10 @@ def add_contributions(tally: Tally, contributions: NDArray[np.void], discount: f
     np.copyto(tally["round"], contributions["round"], where=has_reported)
     np.copyto(tally["loss"], contributions["loss"], where=has_reported)
     np.copyto(tally["is_empty"], ~is_contributing, where=has_reported)
+    rounds = tally["recovery_rounds"]
+    extended = np.minimum(np.maximum(rounds + 2, RECOVERY_ROUNDS), _MAX_RECOVERY_ROUNDS)
+    is_complete = is_contributing | tally["is_empty"]
+    tally["recovery_rounds"] = np.where(is_complete, np.maximum(rounds - 1, 0), extended)
     return tally
 
 
@@ -81,6 +90,10 @@ def compute_applied_weights(tally: Tally, member_indexes: Iterable[int]) -> dict
     return {index: weight for index, weight, is_empty in columns if not is_empty}
 
 
+def count_recovery_rounds(tally: Tally, indexes: list[int]) -> int:
+    return int(resize_tally(tally, max(indexes) + 1)["recovery_rounds"][indexes].max())
+
+
 def compute_former_weights(tally: Tally, member_indexes: Collection[int]) -> dict[int, float]:
     """Return the weight that each removed worker still has, as a fraction of the largest."""
     weights = tally["weight"] / (tally["weight"].max(initial=0) or 1.0)
@@ -88,7 +101,10 @@ def compute_former_weights(tally: Tally, member_indexes: Collection[int]) -> dic
 
 
 def find_missing_workers(tally: Tally, member_indexes: Collection[int]) -> tuple[int, ...]:
-    """Return the workers whose weight is outside the tolerance. That of a removed one must be 0."""
+    """Return the workers whose weight may be outside the tolerance. A removed one's must be 0."""
+    rows = resize_tally(tally, max(member_indexes) + 1)
+    missing = {index for index in member_indexes if rows["recovery_rounds"][index]}
     errors = {i: 1 - weight for i, weight in compute_applied_weights(tally, member_indexes).items()}
     errors |= compute_former_weights(tally, member_indexes)
-    return tuple(sorted(index for index, error in errors.items() if error > WEIGHT_TOLERANCE))
+    missing.update(index for index, error in errors.items() if error > WEIGHT_TOLERANCE)
+    return tuple(sorted(missing))

@@ -22,7 +22,7 @@ TICKS_PER_TIMEOUT = 8
 
 
 class ControlPlane:
-    """A link counts as broken after half of the liveness timeout. The rest is for the failover.
+    """Owns a worker's links, routes and term.
 
     Attributes:
         is_leading: Whether this process leads the term, and has not resigned.
@@ -40,8 +40,10 @@ class ControlPlane:
         self._index = index = state.owner.index
         self._relay = relay
         self._timeout_seconds = settings.network.liveness_timeout_seconds
-        self.links = LinkTable(self._timeout_seconds / 2)
-        self.election = Election(index, verifier, state.certificate, self._timeout_seconds / 2)
+        self.links = LinkTable(settings.network.link_timeout_seconds)
+        self.election = Election(
+            index, verifier, state.certificate, settings.network.link_timeout_seconds
+        )
         self.router = Router(index, self.links)
         self.handover = Handover(index, self.election, self.links)
         self.completion = Completion(index, settings.network, decode_mask(state.finished))
@@ -111,7 +113,7 @@ class ControlPlane:
             completion = self.completion
             reached_mask = completion.finished_mask if completion.final else self._present_mask
             router.probe_peers(~reached_mask, now)
-        router.update_routes(now)
+        router.update_routes(now, is_leading=self.is_leading)
         self.handover.update_links(now, is_leading=self.is_leading)
         self._update_leadership(root, now)
         self._source = self._select_source(root)
@@ -155,9 +157,8 @@ class ControlPlane:
         if root and self.is_leading:
             if election.roster.is_quorum(self.router.subtree_mask):
                 self._quorum_at = now
-            terms = (link.version_id.term for link in self.links.recent_links)
-            is_second = not root.has_stepped and election.term in terms
-            self.is_leading = now < self._quorum_at + self._timeout_seconds and not is_second
+            has_quorum = now < self._quorum_at + self._timeout_seconds
+            self.is_leading = has_quorum and not root.is_duplicate
         if self.completion.final or now < self._version_at + self._timeout_seconds:
             self.wait_reason = None
         elif root and self.is_leading:

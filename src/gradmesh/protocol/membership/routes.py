@@ -89,12 +89,10 @@ class Router:
         self._search_order: Iterator[int] = iter(())
         self._probe_order: Iterator[int] = iter(())
         self._searched_peers: list[int] = []
+        self.parents: list[Link] = []
+        self.has_parents = False
         self.children: set[int] = set()
         self.subtree_mask = 1 << index
-
-    @property
-    def has_parents(self) -> bool:
-        return self._is_leader or bool(self.push.parent and self.pull.parent)
 
     def start_term(self, term: int, next_term: int, roster: Roster, present_mask: int) -> None:
         index, links = self._index, self._links
@@ -104,7 +102,6 @@ class Router:
             peers.sort(key=lambda peer: hash((index, peer)))
             self._search_order, self._probe_order = cycle(peers), cycle(peers)
         self._term, self._roster = term, roster
-        self._is_leader = roster.get_leader(term) == index
         self.push = Route(index, term, roster, present_mask, links, is_pull=False)
         self.pull = Route(index, term, roster, present_mask, links, is_pull=True)
         # This link hides the next term's handshake, and carries complaints if the leader fails.
@@ -112,10 +109,12 @@ class Router:
         routes = (self.push, self.pull, upcoming)
         self._planned_peers = [peer for route in routes for peer in route.ancestors[:1]]
 
-    def update_routes(self, now: float) -> None:
-        if not self._is_leader:
+    def update_routes(self, now: float, *, is_leading: bool) -> None:
+        if not is_leading:
             self.push.update_parent(now)
             self.pull.update_parent(now)
+        self.parents = [*filter(None, (self.push.parent, self.pull.parent))]
+        self.has_parents = is_leading or bool(self.push.parent and self.pull.parent)
         if self.has_parents:
             self._searched_peers = []
         elif not self._searched_peers:
@@ -129,7 +128,7 @@ class Router:
 
     def list_kept_links(self) -> list[Link]:
         links = map(self._links.get_link, self._planned_peers + self._searched_peers)
-        return [*filter(None, (self.push.parent, self.pull.parent)), *links]
+        return [*self.parents, *links]
 
     def probe_peers(self, absent_mask: int, now: float) -> None:
         """Continue the search for a parent, and take a turn at probing the absent and the failed.
