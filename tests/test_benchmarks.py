@@ -13,7 +13,7 @@ BENCHMARK_DIRECTORY = Path(__file__).parents[1] / "benchmarks"
     "command",
     [
         "link_counters.py --workers 6 --parameters 500 --rounds 100",
-        "lost_pushes.py plot.png --workers 12 --rounds 300",
+        "faults/lost_pushes.py plot.png --workers 24 --rounds 100",
     ],
 )
 def test_benchmark_passes_its_own_check(tmp_path, command):

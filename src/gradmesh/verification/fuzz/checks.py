@@ -5,6 +5,7 @@ import traceback
 
 import numpy as np
 
+from gradmesh.arrays import FloatVector
 from gradmesh.protocol import list_term_members
 from gradmesh.simulation.cluster import SimulationError
 from gradmesh.testing.faults import FaultPlan
@@ -68,20 +69,20 @@ def _find_result(trial: Trial) -> tuple[TrainedModel, float] | None:
     return None
 
 
-def _measure_weight_error(trial: Trial, result: TrainedModel) -> float:
-    """The members that the result does not name must share equally what the others have left."""
+def _measure_weights(trial: Trial, result: TrainedModel) -> FloatVector:
+    """Return those of the members with rows that the result does not name. Each should be 1.
+
+    After a named or removed worker, the others share equally what that has left.
+    """
     simulator = trial.simulator
     term = max(s.final.header.term for s in simulator.read_states().values() if s.final)
     members = set(list_term_members(simulator.membership, term))
-    indexes = sorted(members - trial.case.empty_workers - set(result.missing_workers))
-    weights = result.model[indexes].astype(np.float64)
-    is_complete = not result.missing_workers and not simulator.membership.former_members
-    expected = 1 / len(indexes) if is_complete else weights.mean()
-    return float(np.abs(weights / expected - 1).max())
+    weights = result.model[sorted(members - trial.case.empty_workers - set(result.missing_workers))]
+    return weights / weights.mean() if result.missing_workers else weights * len(weights)
 
 
 def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) -> None:
-    if (error := _measure_weight_error(trial, result)) <= _WEIGHT_TOLERANCE:
+    if (error := np.abs(_measure_weights(trial, result) - 1).max()) <= _WEIGHT_TOLERANCE:
         report.counts["results within 2%"] += 1
         return
     scenario = trial.case.scenario
@@ -91,13 +92,16 @@ def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) ->
     control.run_until_finished()
     control_result = _find_result(control)
     assert control_result is not None
-    if (control_error := _measure_weight_error(control, control_result[0])) <= _WEIGHT_TOLERANCE:
-        message = (
-            f"an unnamed worker is {error:.1%} off, against {control_error:.1%} without faults"
-        )
-        report.add_finding("weights", message)
+    weights = _measure_weights(control, control_result[0])
+    control_error = np.abs(weights - 1).max()
+    # Without faults, even a job that is too short to converge treats all workers alike, unless its
+    # result is an early version with stale totals.
+    is_symmetric = np.ptp(weights) <= _WEIGHT_TOLERANCE or scenario.settings.validation_rounds
+    if control_error > _WEIGHT_TOLERANCE and is_symmetric:
+        report.counts["results that do not converge even without faults"] += 1
     else:
-        report.counts["results outside 2% even without faults"] += 1
+        message = f"an unnamed worker is {error:.1%} off, against {control_error:.1%}"
+        report.add_finding("weights", f"{message} without faults")
 
 
 def _check_named_workers(

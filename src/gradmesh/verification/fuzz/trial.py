@@ -13,7 +13,7 @@ from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.injection import FaultInjector
 from gradmesh.verification.fuzz.reachability import find_connected_workers, has_connected_quorum
 from gradmesh.verification.history import Finding, History
-from gradmesh.verification.history.events import Event, Write
+from gradmesh.verification.history.events import CompletionSent, Event, Write
 from gradmesh.verification.history.formats import Header, VersionId
 from gradmesh.verification.history.recorder import Recorder
 
@@ -95,7 +95,9 @@ class Trial:
 
     def _handle_event(self, index: int, event: Event) -> None:
         self.history.events.setdefault(index, []).append(event)
-        if isinstance(event, Write):
+        if isinstance(event, CompletionSent):
+            self.finished_workers.add(index)
+        elif isinstance(event, Write):
             self.injector.handle_write(event)
             if event.version and event.version.header.id not in self._version_ids:
                 self._record_version(index, event.version.header)
