@@ -29,7 +29,7 @@ BATCH_SIZE = 128
 WARMUP_STEP_COUNT = 40
 LEARNING_RATES = (0.007, 0.014, 0.028, 0.056)
 # Multiples of the job's default.
-L2_FACTORS = (0.03, 0.1, 0.3, 1, 3)
+L2_FACTORS = (0.1, 0.3, 1, 3, 10)
 MODEL = 'kind = "mlp"\nhidden_sizes = [64, 32]'
 
 
@@ -66,11 +66,15 @@ def run_benchmark() -> int:
     probabilities = (
         task.holdout.labels if arguments.data_set else np.load(directory / "probabilities.npy")
     )
-    l2_values = [factor * task.manifest.job.model.l2 for factor in L2_FACTORS]
-    reference_loss, (learning_rate, l2) = min(
+    default_l2 = task.manifest.job.model.l2
+    l2_values = [factor * default_l2 for factor in L2_FACTORS]
+    results = sorted(
         (train_synchronously(task, probabilities, settings), settings)
         for settings in itertools.product(LEARNING_RATES, l2_values)
     )
+    reference_loss, (learning_rate, l2) = results[0]
+    default_loss = min(loss for loss, (_, value) in results if value == default_l2)
+    print(f"Adam with the job's l2 of {default_l2:.1e}: {default_loss:.5f}")
     print(f"Adam (rate {learning_rate}, l2 {l2:.1e}): {reference_loss:.5f}", flush=True)
     jobs = {
         "trees": (MODEL, "trees"),

@@ -52,7 +52,7 @@ def test_key_without_effect_is_refused(tmp_path, engine, text):
     ("text", "expected"),
     [
         ("", 8 / 1_024_000),
-        ("training.rounds = 300", 3 * 8 / 1_024_000),
+        ("training.rounds = 900", 3 * 8 / 1_024_000),
         ("training.rounds = 30000", 1e-4),
         ("model.l2 = 0", 0),
         ('model.factory = "custom:create_trainer"', None),
