@@ -319,7 +319,7 @@ class TreeCore:
             self._round_seconds = sorted(durations)[len(durations) // 4]
         self._inbox.start_round(version.id, now)
         self._add_action(self.admission.handle_version(version))
-        self.control.handle_version(now)
+        self.control.handle_version(self._round_seconds, now)
         self._outbox.note_version()
         if version.header.next_term and not self._is_stopping:
             election.accept_certificate(TermCertificate(version.header))

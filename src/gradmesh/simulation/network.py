@@ -26,6 +26,7 @@ class _Socket:
     peer: int
     is_dialed: bool
     is_closed: bool = False
+    is_established: bool = False
     arrival_time: float = 0.0
     blocked_payloads: list[bytes | None] = field(default_factory=list)
     remote: "_Socket" = field(init=False)
@@ -101,12 +102,13 @@ class ConnectedCluster(SimulatedCluster[SimulatedTreeWorker, TreeScenario]):
             socket.is_closed = True
             if socket is current:
                 del self._sockets[key]
-                self._redial_times[key] = self.queue.now + self.scenario.connections.redial_seconds
+                delay = 0 if socket.is_established else self.scenario.connections.redial_seconds
+                self._redial_times[key] = self.queue.now + delay
                 worker.close_connection(socket.peer, is_dialed=socket.is_dialed)
         elif worker.core and not socket.is_closed:
             if current and current is not socket:
                 current.is_closed = True
-            self._sockets[key] = socket
+            self._sockets[key], socket.is_established = socket, True
             worker.receive(socket.peer, not socket.is_dialed, payload)
         elif not self.schedule.find_active(PowerLoss, socket.index):
             socket.is_closed = True

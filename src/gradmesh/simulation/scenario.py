@@ -46,7 +46,7 @@ class ConnectionModel:
     """How the connections of the tree engine behave.
 
     Attributes:
-        redial_seconds: The delay of a dial after the previous connection to that peer has failed.
+        redial_seconds: The delay of a dial after the previous dial of that peer has failed.
         retransmits: Whether a blocked link delays its messages until it heals, as TCP does.
     """
 

@@ -165,7 +165,7 @@ class Endpoint:
             )
 
     async def _run_outbound(self, peer: int, connection: Connection) -> None:
-        limits, address = self._limits, None
+        limits, address, is_established = self._limits, None, False
         try:
             await asyncio.sleep(self._redial_times.pop(peer, 0) - time.monotonic())
             if (address := self._handler.get_address(peer)) is None:
@@ -173,13 +173,14 @@ class Endpoint:
             await connect_socket(connection, address, limits.connect_seconds)
             async with self._limit_handshake_time():
                 await self._handshake.greet_listener(connection, address, peer, is_control=False)
+            is_established = True
             handle_reply = partial(self._handler.handle_reply, peer)
             await connection.serve(handle_reply, limits.idle_seconds)
             return
         except LinkError as error:
             is_refusal = isinstance(error, RefusedError)
             delay = limits.redial_after_refusal_seconds if is_refusal else limits.redial_seconds
-            self._redial_times[peer] = time.monotonic() + delay
+            self._redial_times[peer] = time.monotonic() + (0 if is_established else delay)
             reason = str(error) if address is None else describe_failure(peer, address, error)
         finally:
             self._outbound.remove(connection)

@@ -17,7 +17,7 @@ from gradmesh.protocol.signatures import Signer, sign_struct
 
 # A round's deadline is this multiple of the time that its pushes typically take.
 GRACE_FACTOR = 1.5
-# A child that sends nothing keeps its total in the sum for this many rounds.
+# A push stays in the sum for this many rounds after its own, unless a newer one replaces it.
 _HOLD_ROUNDS = 3
 _DELAY_SAMPLE_COUNT = 9
 _MAX_TIMED_ROUNDS = 64
@@ -30,7 +30,6 @@ class _HeldPush:
     push: Push
     mask: int
     masks: dict[VersionId, int]
-    round_index: int
 
 
 class Inbox:
@@ -51,7 +50,6 @@ class Inbox:
         self.started_at = now
         self.grace_seconds = GRACE_FACTOR * round_seconds
         self._held: dict[int, _HeldPush] = {}
-        self._round_index = 0
         self._start_times = {version_id: now}
         self._delays = deque([round_seconds], _DELAY_SAMPLE_COUNT)
         self._max_delay = 0.0
@@ -65,9 +63,9 @@ class Inbox:
         self._start_times[version_id] = now
         if len(self._start_times) > _MAX_TIMED_ROUNDS:
             del self._start_times[next(iter(self._start_times))]
-        self._round_index += 1
-        oldest = self._round_index - _HOLD_ROUNDS
-        self.keep_children([i for i, held in self._held.items() if held.round_index >= oldest])
+        if (own := self._held.get(self.index)) and not self._is_recent(own):
+            vote = Push((replace(own.push.entries[0], total=None),), None)
+            self._held[self.index] = _HeldPush(vote, own.mask, own.masks)
 
     def keep_children(self, children: Collection[int]) -> None:
         for child in [i for i in self._held if i != self.index and i not in children]:
@@ -85,7 +83,7 @@ class Inbox:
         previous = self._held.pop(sender, None)
         if previous is None or newest not in previous.masks:
             self._max_delay = max(self._max_delay, now - self._start_times.get(newest, now))
-        self._held[sender] = _HeldPush(push, mask, masks, self._round_index)
+        self._held[sender] = _HeldPush(push, mask, masks)
         self.change_count += 1
 
     def select_pushes(self) -> tuple[list[Push], int]:
@@ -98,15 +96,17 @@ class Inbox:
         mask = reported_mask = 0
         if own := self._held.get(self.index):
             for held in (own, *reversed(self._held.values())):
-                if not held.mask & mask and (held is own or not self._is_abandoned(held)):
+                if not held.mask & mask and (held is own or self._is_recent(held)):
                     pushes.append(held.push)
                     mask |= held.mask
                     reported_mask |= held.masks.get(self.version_id, 0)
         return pushes, reported_mask
 
-    def _is_abandoned(self, held: _HeldPush) -> bool:
-        """Return whether it names a version that this term did not continue from."""
-        return any(v.term < self.version_id.term and v > self._inherited_id for v in held.masks)
+    def _is_recent(self, held: _HeldPush) -> bool:
+        """It must not name a version that this term did not continue from, either."""
+        term, number, _ = self.version_id
+        is_abandoned = any(v.term < term and v > self._inherited_id for v in held.masks)
+        return not is_abandoned and max(held.masks).number >= number - _HOLD_ROUNDS
 
 
 def sign_own_push(pushes: list[Push], parent: int, signer: Signer) -> list[Push]:

@@ -16,7 +16,7 @@ from gradmesh.protocol.actions import Action, Compute, Log
 from gradmesh.protocol.exchange.aggregator import GRACE_FACTOR, Inbox, sign_own_push
 from gradmesh.protocol.exchange.schedule import compute_remaining_budget
 from gradmesh.protocol.exchange.stepping import ClosedRound, Stepper
-from gradmesh.protocol.exchange.tally import find_missing_workers, get_present_mask
+from gradmesh.protocol.exchange.tally import Presence, find_missing_workers, get_presence_mask
 from gradmesh.protocol.exchange.totals import Entry, RootInput
 from gradmesh.protocol.exchange.versions import Progress, Version
 from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
@@ -88,7 +88,8 @@ class Root:
         if not self._roster.is_quorum(reported_mask):
             return []
         if not self._closed_count:
-            self._previous_mask = get_present_mask(version.state.tally) & self._roster.mask
+            contributor_mask = get_presence_mask(version.state.tally, Presence.CONTRIBUTING)
+            self._previous_mask = contributor_mask & self._roster.mask
         entries = {entry.index: entry for push in pushes for entry in push.entries}
         current = [entry for entry in entries.values() if entry.version == version.id]
         actions: list[Action] = []
@@ -104,7 +105,7 @@ class Root:
         if version.header.is_proposal and self._closed_count:
             self._certify_proposal(version, entries, now)
             return actions
-        self._closed_count += 1
+        self._closed_count, self.wait_reason = self._closed_count + 1, "gradients"
         is_last = self._closed_count >= self._settings.network.reroute_rounds
         progress = self._add_times(version, connected_mask, now)
         closed = ClosedRound(

@@ -73,8 +73,8 @@ def add_contributions(tally: Tally, contributions: NDArray[np.void], discount: f
     return tally
 
 
-def get_present_mask(tally: Tally) -> int:
-    return create_mask(np.flatnonzero(tally["presence"]).tolist())
+def get_presence_mask(tally: Tally, *kinds: Presence) -> int:
+    return create_mask(i for i, kind in enumerate(tally["presence"].tolist()) if kind in kinds)
 
 
 def compute_applied_weights(tally: Tally, member_indexes: Iterable[int]) -> dict[int, float]:

@@ -5,7 +5,7 @@ It runs only in a tick and when a peer's state has changed, so a normal round do
 
 from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.root import Root
-from gradmesh.protocol.exchange.tally import get_present_mask
+from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
 from gradmesh.protocol.membership.certificates import FinalCertificate, Verifier
 from gradmesh.protocol.membership.completion import Completion
 from gradmesh.protocol.membership.handover import Handover
@@ -19,6 +19,9 @@ from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.status import WaitReason
 
 TICKS_PER_TIMEOUT = 8
+# A worker complains when no version has arrived for this many liveness timeouts, and this many
+# typical rounds. The leader's disk or optimizer may hang while it still answers.
+_STALL_FACTOR = 10
 
 
 class ControlPlane:
@@ -52,6 +55,7 @@ class ControlPlane:
         self._kept_links: list[Link] = []
         self._source: Link | None = None
         self._inherited_id = relay.version.id
+        self._stall_at = now + _STALL_FACTOR * self._timeout_seconds
         self._tick_at = self._version_at = self._quorum_at = now
         self._has_changed = True
 
@@ -61,7 +65,7 @@ class ControlPlane:
 
     def start_term(self, now: float, *, may_lead: bool) -> None:
         election, version = self.election, self._relay.version
-        self._present_mask = get_present_mask(version.state.tally) or election.roster.mask
+        self._update_presence()
         next_term = election.find_next_term(self._present_mask)
         self.router.start_term(election.term, next_term, election.roster, self._present_mask)
         self.handover.start_term(now)
@@ -84,7 +88,8 @@ class ControlPlane:
         self.links.close_link(self.links.get_link(peer, is_dialed=is_dialed))
         self._has_changed = True
 
-    def handle_version(self, now: float) -> None:
+    def handle_version(self, round_seconds: float, now: float) -> None:
+        self._stall_at = now + _STALL_FACTOR * max(self._timeout_seconds, round_seconds)
         version_id, self._version_at = self._relay.version.id, now
         if version_id.term < self.election.term:
             self._inherited_id, self._has_changed = version_id, True
@@ -109,12 +114,12 @@ class ControlPlane:
         if is_tick:
             self._tick_at = now + self._timeout_seconds / TICKS_PER_TIMEOUT
             links.expire_links(now)
-            self._present_mask = get_present_mask(self._relay.version.state.tally)
+            self._update_presence()
             completion = self.completion
             reached_mask = completion.finished_mask if completion.final else self._present_mask
             router.probe_peers(~reached_mask, now)
         router.update_routes(now, is_leading=self.is_leading)
-        self.handover.update_links(now, is_leading=self.is_leading)
+        self.handover.update_links(self._stalled_mask, now, is_leading=self.is_leading)
         self._update_leadership(root, now)
         self._source = self._select_source(root)
         self._kept_links = [*router.list_kept_links(), *filter(None, [self.handover.successor])]
@@ -125,7 +130,14 @@ class ControlPlane:
         self.completion.update_exit_time(self.election.roster.mask, now)
         self._has_changed = False
         has_path = bool(self.is_leading or router.push.parent or self.completion.final)
-        self.election.check_path(has_path, self._present_mask, now)
+        if self.completion.final or self.wait_reason in ("start", "restart"):
+            self._stall_at = max(self._stall_at, now + _STALL_FACTOR * self._timeout_seconds)
+        if now >= self._stall_at:
+            # Each complaint doubles the wait, so that a slow round ends in some term.
+            self._stall_at = now + 2 * (now - self._version_at)
+            self.election.sign_complaint(self._present_mask)
+        else:
+            self.election.check_path(has_path, self._present_mask, now)
 
     def create_state(self, link: Link) -> LinkState:
         router, completion = self.router, self.completion
@@ -150,6 +162,11 @@ class ControlPlane:
         """Return the workers that this one has heard from recently, directly or in this term."""
         neighbor_mask = create_mask(link.peer for link in self.links.recent_links)
         return neighbor_mask | self.router.subtree_mask | self.election.complaint_mask
+
+    def _update_presence(self) -> None:
+        tally = self._relay.version.state.tally
+        self._stalled_mask = get_presence_mask(tally, Presence.CONNECTED)
+        self._present_mask = get_presence_mask(tally, Presence.EMPTY, Presence.CONTRIBUTING)
 
     def _update_leadership(self, root: Root | None, now: float) -> None:
         """Resign without a quorum, and if an earlier process has signed versions of this term."""

@@ -40,7 +40,8 @@ class Handover:
             previous_leader = election.roster.get_leader(header.term)
             self.predecessor = self._links.get_link(previous_leader, is_dialed=False)
 
-    def update_links(self, now: float, *, is_leading: bool) -> None:
+    def update_links(self, stalled_mask: int, now: float, *, is_leading: bool) -> None:
+        """`stalled_mask` has the workers that are connected, but push nothing."""
         election, links = self._election, self._links
         self.successor = self.next_term = None
         if not is_leading:
@@ -59,7 +60,7 @@ class Handover:
                 self.next_term = term
                 return
             can_dial = election.roster.membership.can_dial(self._index, leader)
-            if can_dial and links.is_responsive(leader, now):
+            if can_dial and links.is_responsive(leader, now) and not stalled_mask >> leader & 1:
                 self.successor = link = links.get_link(leader)
                 if link.answered_at >= self._term_started_at:
                     self.next_term = term

@@ -21,7 +21,7 @@ class Link:
     Attributes:
         state: What the peer last said.
         own_state: What this worker has to say, and `sent_state` what it last did.
-        asked_at: The time of the oldest unanswered probe. It is -inf after a failed connection.
+        asked_at: The time of the oldest unanswered probe. It is -inf after a failed dial.
         vector_sequences: The messages with a push or a version that are not acknowledged.
         awaited_sequence: The latest message that must be repeated if it was lost.
     """
@@ -121,9 +121,10 @@ class LinkTable:
             link.forget_peer()
 
     def close_link(self, link: Link) -> None:
+        """A connection that had worked is dialed again. A dead process refuses that at once."""
+        link.asked_at = math.inf if link in self.recent_links else -math.inf
         self.recent_links.pop(link, None)
         link.forget_peer()
-        link.asked_at = -math.inf
 
     def update_open_links(self, used_links: Collection[Link]) -> None:
         """Make every link due that was open or is now, because its own state may have changed."""

@@ -70,8 +70,12 @@ class Election:
         if now >= self.deadline:
             self.deadline = math.inf
             if not has_path:
-                complaint = Complaint(self._index, self.term, self.find_next_term(present_mask))
-                self._add_complaint(sign_struct(self._verifier.signer, complaint))
+                self.sign_complaint(present_mask)
+
+    def sign_complaint(self, present_mask: int) -> None:
+        if self._index not in self.complaints:
+            complaint = Complaint(self._index, self.term, self.find_next_term(present_mask))
+            self._add_complaint(sign_struct(self._verifier.signer, complaint))
 
     def receive_complaints(self, complaints: Iterable[Complaint]) -> None:
         for complaint in complaints:
