@@ -79,3 +79,24 @@ all others. Training keeps natural order, so that an upgraded worker reads the s
 Writing an output in place would keep its mode, owner and links without any code, but a failed command would destroy the
 old scores. The rename stays, and the temporary file gets the old permissions before its first byte. With an ACL, the
 group bits are its mask, so copying only the mode would have given the group the access of a named user.
+
+## Speed
+
+5a22982 against ddb59fb, which also has the new value encoding. Three alternating runs of
+`benchmarks/data_throughput.py --row-count 2000000 --repeat-count 1`, each with three of `predict`, on an otherwise idle
+32-core EPYC virtual machine. A cell has the median and the range.
+
+| | Before | After |
+|---|---|---|
+| Encoding Parquet, M rows/s | 2.45 (2.44 to 3.16) | 2.61 (2.43 to 2.64) |
+| Encoding CSV, M rows/s | 0.61 (0.59 to 0.65) | 0.76 (0.61 to 0.77) |
+| Summary of Parquet, M rows/s | 1.11 (0.92 to 1.28) | 0.89 (0.89 to 1.00) |
+| Summary of CSV, M rows/s | 0.27 (0.26 to 0.28) | 0.28 (0.27 to 0.36) |
+| Mean batch from Parquet segments, µs | 124 (123 to 148) | 155 (131 to 158) |
+| `predict` on Parquet, s | 1.36 (1.12 to 1.46) | 1.43 (1.08 to 1.61) |
+| `predict` on CSV, s | 4.07 (3.58 to 4.35) | 3.93 (3.05 to 4.61) |
+
+All ranges overlap, but the Parquet summary looked a fifth slower. A core's speed varies by more than that here, so I ran
+both versions at once on one core and took the least CPU time of eight passes over a million rows. On three cores, the
+summary took 0.70, 0.74 and 0.80 s before, and 0.70, 0.73 and 0.81 s after. Decoding Parquet alone, a third of that,
+takes 2% to 4% longer.
