@@ -76,12 +76,14 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     Attributes:
         rounds: Includes `refinement_rounds`.
         validation_rounds: The rounds between two validations, or 0 for a job that runs in full.
+        runs_all_rounds: Validation selects the result, but skips no round that a fault may name.
     """
 
     rounds: int
     refinement_rounds: int = 0
     local_steps: int = 1
     validation_rounds: int = 0
+    runs_all_rounds: bool = False
     seed: int = 0
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)

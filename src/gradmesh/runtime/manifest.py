@@ -25,6 +25,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
         refinement_rounds: Above 0 only in format 3, because older releases would ignore it.
+        runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
     """
 
     format_version: Literal[1, 2, 3, 4] = 2
@@ -37,9 +38,11 @@ class Manifest(Struct, frozen=True, kw_only=True):
     model_layout: str
     bucket_frequencies: dict[int, float] = {}
     refinement_rounds: int = 0
+    runs_all_rounds: bool = False
 
     def create_protocol_settings(self) -> ProtocolSettings:
-        return self.job.create_protocol_settings(self.refinement_rounds)
+        settings = self.job.create_protocol_settings(self.refinement_rounds)
+        return msgspec.structs.replace(settings, runs_all_rounds=self.runs_all_rounds)
 
     def create_hello(self) -> Hello:
         feature_schema = self.encoding.compute_fingerprint()

@@ -146,7 +146,7 @@ def create_tree_report(
         restricted_workers=(),
         min_correction_factor=1.0,
         best_round=progress.best_position
-        if 0 < progress.best_position < progress.position
+        if progress.best_position and result.version.best is None
         else None,
     )
     return report, trained

@@ -32,7 +32,7 @@ _MAX_LISTED_DIFFERENCES = 10
 
 
 @contextmanager
-def open_run(job_path: Path, run: RunDirectory) -> Iterator[Job]:
+def open_run(job_path: Path, run: RunDirectory, *, has_faults: bool = False) -> Iterator[Job]:
     """Set the run up if necessary, and hold the launcher's lock on it."""
     job = load_job(job_path)
     # Bad input must leave no directory behind, so the check comes before the lock.
@@ -47,7 +47,7 @@ def open_run(job_path: Path, run: RunDirectory) -> Iterator[Job]:
         ) from None
     try:
         if plan is not None and not run.is_set_up:
-            _create_run(job_path, plan, run)
+            _create_run(job_path, plan, run, has_faults)
         else:
             _check_run(job_path, job, run)
         run.process_table.header["is_stop_requested"] = False
@@ -56,7 +56,7 @@ def open_run(job_path: Path, run: RunDirectory) -> Iterator[Job]:
         lock.release()
 
 
-def _create_run(job_path: Path, plan: JobPlan, run: RunDirectory) -> None:
+def _create_run(job_path: Path, plan: JobPlan, run: RunDirectory, has_faults: bool) -> None:
     paths = [run.workers_directory, run.model_path]
     if not run.record_path.exists():
         paths.append(run.kits_directory)
@@ -70,7 +70,8 @@ def _create_run(job_path: Path, plan: JobPlan, run: RunDirectory) -> None:
     write_atomically(run.record_path, msgspec.json.encode(_create_record(job_path, shards, {})))
     if run.kits_directory.exists():
         shutil.rmtree(run.kits_directory)
-    write_kits(plan.manifest, run.kits_directory)
+    manifest = msgspec.structs.replace(plan.manifest, runs_all_rounds=has_faults)
+    write_kits(manifest, run.kits_directory)
 
 
 def _check_run(job_path: Path, job: Job, run: RunDirectory) -> None:
@@ -133,6 +134,9 @@ def _compare_jobs(previous_job: Job, job: Job) -> Iterator[str]:
     if job.data.max_bucket_count is None:
         # Without a limit, the job accepts the bucket counts of the run's encoding.
         del previous_values["data.max_bucket_count"], values["data.max_bucket_count"]
+    if job.model.l2 is None and job.tracking.engine == "trees":
+        # The manifest has the default that the shards' statistics gave.
+        del previous_values["model.l2"], values["model.l2"]
     for key in values | previous_values:
         previous_value, value = previous_values.get(key, "unset"), values.get(key, "unset")
         if value != previous_value and key not in _RELOCATABLE_KEYS:

@@ -26,7 +26,8 @@ from gradmesh.worker.process import Learner
 def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0) -> JobReport:
     """Equal arguments give equal results. `seed` selects the timing and the random faults."""
     plan = check_job(job_path)
-    manifest, job = plan.manifest, plan.manifest.job
+    manifest = replace(plan.manifest, runs_all_rounds=faults_path is not None)
+    job = manifest.job
     faults = (
         FaultPlan() if faults_path is None else load_fault_plan(faults_path, job, manifest.members)
     )

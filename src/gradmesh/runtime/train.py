@@ -51,7 +51,7 @@ def train_job(
         closing(
             WorkerProcesses(run, create_observer, injector.create_driver, command)
         ) as processes,
-        open_run(job_path, run) as job,
+        open_run(job_path, run, has_faults=faults_path is not None) as job,
     ):
         with _stop_on_signals(run):
             Launcher(processes, injector, listener or LaunchListener()).run()

@@ -60,8 +60,8 @@ def judge_version(
     if remaining_rounds == 0:
         can_repeat = schedule.compute_remaining_budget(settings, progress) > 0
         return Validation(Delta(losses, restores_best=can_repeat or has_equal_weights(best.tally)))
-    plateau_rounds = progress.position - progress.best_position
-    if progress.repeated_rounds or plateau_rounds < _PLATEAU_VALIDATION_COUNT * interval:
+    is_improving = progress.position - progress.best_position < _PLATEAU_VALIDATION_COUNT * interval
+    if is_improving or progress.repeated_rounds or settings.runs_all_rounds:
         return Validation(Delta(losses))
     return Validation(Delta(losses), remaining_rounds // (2 * interval) * interval)
 
