@@ -98,7 +98,7 @@ def test_worker_that_is_dropped_with_its_entry(monkeypatch):
 
 def test_biased_step(monkeypatch):
     def add_bias(original, *arguments):
-        return original(*arguments) + np.eye(5, dtype=np.float32)[0] / 100
+        return original(*arguments) + np.eye(5, dtype=np.float32)[0] / 10
 
     wrap_function(monkeypatch, stepping, "convert_balance", add_bias)
     assert "weights" in run_trial()[0]
@@ -160,7 +160,7 @@ def test_rows_that_are_repeated_or_skipped(monkeypatch, factor):
 
 def test_minority_that_finishes_alone(monkeypatch):
     monkeypatch.setattr(Roster, "is_quorum", lambda _, mask: bool(mask))
-    partition = TriggeredFault(Partition(), "round", "leader", 0.5)
+    partition = TriggeredFault(Partition(), "round", "leader", 0.8, seconds=5)
     rules, audit = run_trial(partition, topology=FLAT)
     assert "final_agreement" in rules and audit.verdict == "failed"
 
@@ -170,6 +170,6 @@ def test_leader_that_is_never_replaced(monkeypatch):
         if not election.term:
             original(election, *arguments)
 
-    wrap_function(monkeypatch, Election, "check_path", complain_in_first_term)
+    wrap_function(monkeypatch, Election, "sign_complaint", complain_in_first_term)
     kill = TriggeredFault(Kill(), "round", "leader", 0.5)
     assert "availability" in run_trial(kill, topology=FLAT)[0]

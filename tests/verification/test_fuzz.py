@@ -1,0 +1,40 @@
+"""The fuzzer, and the faults that it relies on."""
+
+import subprocess
+import sys
+
+import pytest
+
+from gradmesh.verification.fuzz.checks import check_seed
+from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_seed_passes(seed):
+    report = check_seed(seed)
+    assert report.passed, f"{report}\nreplay: python -m gradmesh.verification.fuzz {seed} --trace"
+
+
+def test_command_replays_a_seed_exactly():
+    command = [sys.executable, "-m", "gradmesh.verification.fuzz", "1", "--trace"]
+    output = subprocess.check_output(command, text=True)
+    assert "signs proposal" in output and output.endswith("1 passed, 0 failed\n")
+    assert subprocess.check_output(command, text=True) == output
+
+
+@pytest.mark.parametrize("resets", [False, True])
+@pytest.mark.parametrize(("direction", "missing"), [("inbound", ()), ("outbound", (1,))])
+def test_blocked_dial_leaves_the_other_direction_open(direction, missing, resets):
+    fault = {"kind": "blocked_dial", "workers": [1], "direction": direction, "resets": resets}
+    simulator = create_simulator("outbound_only", 40, [fault], network={"start_timeout_seconds": 1})
+    while not simulator.workers[0].has_final_model():
+        simulator.step()
+    assert_equal_weights(simulator, missing)
+
+
+@pytest.mark.parametrize("operation", ["gradients", "optimizer", "sync"])
+def test_stall_stops_the_job_and_ends_without_progress(operation):
+    fault = {"kind": "stall", "workers": [0], "operation": operation, "start": 0.3, "end": 0.6}
+    simulator = run_simulator("single", 40, [fault])
+    assert simulator.queue.now > 4 * simulator.scenario.settings.network.liveness_timeout_seconds
+    assert_equal_weights(simulator)

@@ -1,0 +1,110 @@
+"""The history checker's formats and files, and the rules that no planted bug reaches."""
+
+import subprocess
+import sys
+from functools import partial
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.kernels import sketches
+from gradmesh.kernels.shares import decode_share, encode_share
+from gradmesh.protocol import messages, records
+from gradmesh.protocol.exchange import totals, versions
+from gradmesh.verification.history import FileRecorder, History, check_history, formats
+from gradmesh.verification.history.events import PushSent, Sync, VersionSent, Write
+from gradmesh.verification.history.fingerprints import fingerprint_share
+from tests.protocol.cluster import run_simulator
+
+DISK_LOSS = {"kind": "disk_loss", "workers": [1], "start": 0.5}
+
+
+def run_command(*arguments):
+    command = [sys.executable, "-m", "gradmesh.verification.history", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def find_event(history, event_type, is_selected=lambda _: True):
+    """Return a worker's events, and its first one of a type."""
+    pairs = ((events, event) for events in history.events.values() for event in events)
+    return next(pair for pair in pairs if isinstance(pair[1], event_type) and is_selected(pair[1]))
+
+
+def list_violated_rules(history, **options):
+    return {rule for rule, _ in check_history(history, **options).violations}
+
+
+@pytest.fixture
+def history():
+    history = History()
+    run_simulator(
+        "flat", 20, network={"reroute_rounds": 8}, create_observer=history.create_observer
+    )
+    assert not list_violated_rules(history, expect_final=True)
+    return history
+
+
+def test_formats_have_the_fields_of_the_protocol():
+    originals = vars(sketches) | vars(totals) | vars(versions) | vars(messages) | vars(records)
+    for struct in formats.Fields.__subclasses__():
+        if struct.__module__ == formats.__name__:
+            fields = struct.__struct_fields__
+            assert originals[struct.__name__].__struct_fields__[: len(fields)] == fields
+    assert set(formats.Record.__struct_fields__) <= set(records.Record.__struct_fields__)
+
+
+@pytest.mark.parametrize("bits", [4, 8, 16, 64])
+def test_fingerprint_agrees_with_the_kernels(bits):
+    share = encode_share(np.random.default_rng(bits).normal(size=320) * np.arange(320), bits)
+    values, fingerprint = decode_share(share, 320) << 2, fingerprint_share(share, shift=2)
+    assert fingerprint.checksum == sketches.compute_checksum(values)
+    assert np.array_equal(np.frombuffer(fingerprint.block_sum), values.reshape(-1, 64).sum(axis=0))
+
+
+def test_files_give_the_same_report_as_memory(tmp_path):
+    history = History()
+    for create_observer in (history.create_observer, partial(FileRecorder, tmp_path)):
+        run_simulator("flat", 20, [DISK_LOSS], create_observer=create_observer)
+    process = run_command(tmp_path, "--damaged-disk", 1, "--expect-final")
+    assert process.returncode == 0
+    assert process.stdout == f"{check_history(history, damaged_disks=[1])}\n"
+    process = run_command(tmp_path)
+    assert process.returncode == 1 and "recovery: worker 1" in process.stdout
+
+
+def test_torn_file_is_read_and_a_corrupt_one_is_refused(tmp_path):
+    run_simulator("single", 20, create_observer=partial(FileRecorder, tmp_path))
+    (path,) = tmp_path.iterdir()
+    content = path.read_bytes()
+    path.write_bytes(content[: len(content) // 2])
+    assert 0 < check_history([tmp_path]).counts["versions"] < 20
+    assert list_violated_rules([tmp_path], expect_final=True) == {"final_agreement"}
+    path.write_bytes(content[:19] + b"\xff" * 50)
+    process = run_command(tmp_path)
+    assert process.returncode == 2 and "is corrupt" in process.stderr
+
+
+def test_push_in_an_earlier_term(history):
+    events, push = find_event(history, PushSent)
+    events.append(push)
+    assert list_violated_rules(history) == {"term_monotonicity"}
+
+
+def test_log_that_returns_to_an_earlier_term(history):
+    events, write = find_event(history, Write)
+    events += [write, Sync()]
+    assert list_violated_rules(history) == {"log_monotonicity"}
+
+
+@pytest.mark.parametrize("field", ["model_digest", "step_digest"])
+def test_two_contents_for_one_version(history, field):
+    events, sent = find_event(history, VersionSent, lambda sent: getattr(sent.version, field))
+    events.append(VersionSent(replace(sent.version, **{field: b"other"})))
+    assert list_violated_rules(history) == {"version_identity"}
+
+
+def test_sum_with_a_total_that_was_never_sent(history):
+    events, _ = find_event(history, PushSent)
+    events[:] = [event for event in events if not isinstance(event, PushSent)]
+    assert list_violated_rules(history) == {"authenticity"}
