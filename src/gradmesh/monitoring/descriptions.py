@@ -21,6 +21,10 @@ _WAIT_DESCRIPTIONS = {
         "waiting for gradients: a quorum is connected, and workers are still computing. If a round "
         "should not take this long, check their processors and the disks of their shards."
     ),
+    "stragglers": (
+        "waiting for slow workers: the last part of the job needs a gradient from each. If they "
+        "take too long, the job ends without them and names them as missing."
+    ),
     "restart": (
         "waiting at the last round for workers whose weight is too low.{absent} Start them, or the "
         "job ends after network.start_timeout_seconds and names them as missing."

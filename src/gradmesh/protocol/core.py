@@ -266,7 +266,7 @@ class TreeCore:
 
     def _start_roles(self, now: float) -> None:
         version = self.relay.version
-        self._inbox = Inbox(self.index, version.id, self._round_seconds, now)
+        self._inbox = Inbox(self.index, version, self._round_seconds, now)
         self._aggregator = Aggregator(
             self._inbox,
             self._stepper.signer,
@@ -313,11 +313,11 @@ class TreeCore:
 
     def _handle_version(self, now: float) -> None:
         version, election = self.relay.version, self.control.election
-        if self._inbox.version_id == version.header.parent:
+        if self._inbox.version.id == version.header.parent:
             durations = self._round_durations
             durations.append(now - self._inbox.started_at)
             self._round_seconds = sorted(durations)[len(durations) // 4]
-        self._inbox.start_round(version.id, now)
+        self._inbox.start_round(version, now)
         self._add_action(self.admission.handle_version(version))
         self.control.handle_version(self._round_seconds, now)
         self._outbox.note_version()

@@ -13,8 +13,9 @@ WorkerStateName = Literal[
 AccusationReason = Literal[
     "excessive_outflow", "false_statement", "withheld_statement", "protocol_violation"
 ]
-# No connected quorum; members that have not started; gradients; a worker that may be restarting.
-WaitReason = Literal["quorum", "start", "gradients", "restart"]
+# No connected quorum; members that have not started; the gradients of most workers, or the step;
+# the last few gradients; a worker that may be restarting.
+WaitReason = Literal["quorum", "start", "gradients", "stragglers", "restart"]
 # From the least to the most severe.
 Verdict = Literal["passed", "incomplete", "failed"]
 FindingKind = Literal["early_push", "early_receipt", "early_round", "lost_commits"]

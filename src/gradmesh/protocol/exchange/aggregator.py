@@ -1,18 +1,20 @@
 """The inner nodes of the push tree. A leaf is an aggregator with only its own push."""
 
+import dataclasses
 import math
 import statistics
 from collections import deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import partial
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from gradmesh.protocol.actions import Compute
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither
 from gradmesh.protocol.exchange.totals import Push, merge_pushes
-from gradmesh.protocol.exchange.versions import VersionId
+from gradmesh.protocol.exchange.versions import Version, VersionId
 from gradmesh.protocol.signatures import Signer, sign_struct
 
 # A round's deadline is this multiple of the time that its pushes typically take.
@@ -30,6 +32,7 @@ class _HeldPush:
     push: Push
     mask: int
     masks: dict[VersionId, int]
+    newest_id: VersionId
 
 
 class Inbox:
@@ -37,35 +40,34 @@ class Inbox:
 
     Attributes:
         newest_id: The newest version that any push has named.
-        change_count: Rises whenever the pushes do.
-        started_at: When this worker got the current version.
+        change_count: Rises whenever a push arrives or a child leaves.
+        started_at: When this worker got `version`.
         grace_seconds: How long after that a round waits for missing pushes. Late pushes count in
             it, so a child that is always distant is waited for, and a single delay is not.
     """
 
-    def __init__(self, index: int, version_id: VersionId, round_seconds: float, now: float) -> None:
+    def __init__(self, index: int, version: Version, round_seconds: float, now: float) -> None:
         self.index = index
-        self.version_id = self.newest_id = self._inherited_id = version_id
+        self.version = version
+        self.newest_id = version.id
         self.change_count = 0
         self.started_at = now
         self.grace_seconds = GRACE_FACTOR * round_seconds
         self._held: dict[int, _HeldPush] = {}
-        self._start_times = {version_id: now}
+        self._start_times = {version.id: now}
         self._delays = deque([round_seconds], _DELAY_SAMPLE_COUNT)
         self._max_delay = 0.0
 
-    def start_round(self, version_id: VersionId, now: float) -> None:
-        if version_id.term > self.version_id.term:
-            self._inherited_id = self.version_id
+    def start_round(self, version: Version, now: float) -> None:
         self._delays.append(self._max_delay)
         self.grace_seconds = GRACE_FACTOR * statistics.median_low(self._delays)
-        self.version_id, self.started_at, self._max_delay = version_id, now, 0.0
-        self._start_times[version_id] = now
+        self.version, self.started_at, self._max_delay = version, now, 0.0
+        self._start_times[version.id] = now
         if len(self._start_times) > _MAX_TIMED_ROUNDS:
             del self._start_times[next(iter(self._start_times))]
-        if (own := self._held.get(self.index)) and not self._is_recent(own):
-            vote = Push((replace(own.push.entries[0], total=None),), None)
-            self._held[self.index] = _HeldPush(vote, own.mask, own.masks)
+        previous, self._held = self._held, {}
+        for sender, held in previous.items():
+            self._hold_push(sender, held)
 
     def keep_children(self, children: Collection[int]) -> None:
         for child in [i for i in self._held if i != self.index and i not in children]:
@@ -78,35 +80,42 @@ class Inbox:
         for entry in push.entries:
             masks[entry.version] = masks.get(entry.version, 0) | 1 << entry.index
             mask |= 1 << entry.index
-        sender, newest = push.entries[0].index, max(masks)
-        self.newest_id = max(self.newest_id, newest)
+        sender, newest_id = push.entries[0].index, max(masks)
         previous = self._held.pop(sender, None)
-        if previous is None or newest not in previous.masks:
-            self._max_delay = max(self._max_delay, now - self._start_times.get(newest, now))
-        self._held[sender] = _HeldPush(push, mask, masks)
+        if previous is None or newest_id != previous.newest_id:
+            self._max_delay = max(self._max_delay, now - self._start_times.get(newest_id, now))
+        self._hold_push(sender, _HeldPush(push, mask, masks, newest_id))
+        self.newest_id = max(self.newest_id, newest_id)
         self.change_count += 1
 
     def select_pushes(self) -> tuple[list[Push], int]:
         """Return pushes that count no worker twice, and who in them has reported for this round.
 
         The own push is the first, and without it there is none. If a worker has changed its
-        parent and is in two pushes, the one that arrived later counts.
+        parent and is in two pushes, the one of the newer version counts, or else the later one.
         """
         pushes: list[Push] = []
         mask = reported_mask = 0
         if own := self._held.get(self.index):
-            for held in (own, *reversed(self._held.values())):
-                if not held.mask & mask and (held is own or self._is_recent(held)):
+            for held in (own, *sorted(self._held.values(), key=attrgetter("newest_id"))[::-1]):
+                if not held.mask & mask:
                     pushes.append(held.push)
                     mask |= held.mask
-                    reported_mask |= held.masks.get(self.version_id, 0)
+                    reported_mask |= held.masks.get(self.version.id, 0)
         return pushes, reported_mask
 
-    def _is_recent(self, held: _HeldPush) -> bool:
-        """It must not name a version that this term did not continue from, either."""
-        term, number, _ = self.version_id
-        is_abandoned = any(v.term < term and v > self._inherited_id for v in held.masks)
-        return not is_abandoned and max(held.masks).number >= number - _HOLD_ROUNDS
+    def _hold_push(self, sender: int, held: _HeldPush) -> None:
+        """Drop a push that is too old, or has a total that a later one has superseded."""
+        version, entries = self.version, held.push.entries
+        if held.newest_id.number >= version.id.number - _HOLD_ROUNDS and all(
+            entry.total.is_adjacent_to(version.get_step_index(entry.index))
+            for entry in entries
+            if entry.total and entry.version < version.id
+        ):
+            self._held[sender] = held
+        elif sender == self.index:
+            vote = Push((replace(entries[0], total=None),), None)
+            self._held[sender] = dataclasses.replace(held, push=vote)
 
 
 def sign_own_push(pushes: list[Push], parent: int, signer: Signer) -> list[Push]:
@@ -148,7 +157,7 @@ class Aggregator:
         pushes, reported_mask = inbox.select_pushes()
         if not pushes:
             return None
-        coverage = (parent, inbox.version_id, reported_mask, pushes[0].entries[0].total)
+        coverage = (parent, inbox.version.id, reported_mask, pushes[0].entries[0].total)
         deadline = max(inbox.started_at, self._sent_at) + inbox.grace_seconds
         if now < deadline and (subtree_mask & ~reported_mask or coverage == self._sent_coverage):
             self.deadline = deadline

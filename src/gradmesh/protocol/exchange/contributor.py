@@ -57,8 +57,7 @@ class Contributor:
         total, step_index = self._latest.total, version.get_step_index(self._index)
         age = version.header.number - total.version_number
         is_recent = self._latest_version_id == version.id or 0 < age <= version.header.max_age
-        is_in_order = step_index in (total.step_index, total.next_step_index)
-        return self._latest if is_recent and is_in_order else None
+        return self._latest if is_recent and total.is_adjacent_to(step_index) else None
 
     def is_ready(self, version: Version) -> bool:
         """Return whether to report now, because no better total will arrive in this round."""

@@ -170,19 +170,20 @@ class Root:
         header, settings = version.header, self._settings
         if header.is_proposal:
             return True
-        # In the first round, distant workers of the previous term may not have connected yet.
-        expected_mask = connected_mask | (0 if self._closed_count else self._previous_mask)
         grace_end = self._compute_grace_end(version)
         budget_end = grace_end + max(0.0, compute_remaining_budget(settings, header.progress))
-        required_mask = 0 if header.max_age else connected_mask & ~reported_mask
+        # The workers of the previous round may be reconnecting, above all in a term's first round.
+        expected_mask = connected_mask | self._previous_mask
+        required_mask = 0 if header.max_age else expected_mask & ~reported_mask
         if header.progress.repeated_rounds:
-            # A repeat cannot restore the weight of a worker whose totals keep expiring.
-            required_mask |= connected_mask & ~create_mask(i for i in entries if entries[i].total)
-        end = budget_end if required_mask else grace_end if expected_mask & ~reported_mask else now
-        if not header.max_age and self._previous_mask & ~reported_mask:
-            # Leaving out a worker that is only reconnecting would make the last part repeat.
-            end = max(end, min(budget_end, grace_end + settings.network.link_timeout_seconds))
-        if not self._has_passed(end, "gradients", now):
+            # A repeat that left a worker out would have to be repeated.
+            required_mask |= expected_mask & ~create_mask(i for i in entries if entries[i].total)
+        end = grace_end if expected_mask & ~reported_mask else now
+        if required_mask & connected_mask:
+            end = budget_end
+        elif required_mask:
+            end = min(budget_end, grace_end + settings.network.link_timeout_seconds)
+        if not self._has_passed(end, "stragglers", now):
             return False
         if header.progress.position < settings.rounds:
             return True

@@ -47,6 +47,10 @@ class Total(Struct, frozen=True, array_like=True):
     seconds: Quantity = 0.0
     validation_loss: float | None = None
 
+    def is_adjacent_to(self, step_index: int) -> bool:
+        """Return whether it is the next total at that data position, or the last applied one."""
+        return step_index in (self.step_index, self.next_step_index)
+
 
 class EncodedTotal(Struct, frozen=True, array_like=True):
     total: Total

@@ -162,8 +162,11 @@ class Version:
 
     def get_step_index(self, index: int) -> int:
         """Return the data position of a worker: the minibatches that this model has applied."""
-        tally = self.state.tally
-        return int(tally["step_index"][index]) if index < len(tally) else 0
+        return self._step_indexes[index] if index < len(self._step_indexes) else 0
+
+    @cached_property
+    def _step_indexes(self) -> list[int]:
+        return list(self.state.tally["step_index"].tolist())
 
 
 def create_initial_version(model: FloatVector) -> Version:

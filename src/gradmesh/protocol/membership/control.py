@@ -130,7 +130,8 @@ class ControlPlane:
         self.completion.update_exit_time(self.election.roster.mask, now)
         self._has_changed = False
         has_path = bool(self.is_leading or router.push.parent or self.completion.final)
-        if self.completion.final or self.wait_reason in ("start", "restart"):
+        # The leader ends these waits by itself.
+        if self.completion.final or self.wait_reason in ("start", "stragglers", "restart"):
             self._stall_at = max(self._stall_at, now + _STALL_FACTOR * self._timeout_seconds)
         if now >= self._stall_at:
             # Each complaint doubles the wait, so that a slow round ends in some term.

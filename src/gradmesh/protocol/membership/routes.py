@@ -102,11 +102,12 @@ class Router:
             peers.sort(key=lambda peer: hash((index, peer)))
             self._search_order, self._probe_order = cycle(peers), cycle(peers)
         self._term, self._roster = term, roster
-        self.push = Route(index, term, roster, present_mask, links, is_pull=False)
-        self.pull = Route(index, term, roster, present_mask, links, is_pull=True)
-        # This link hides the next term's handshake, and carries complaints if the leader fails.
-        upcoming = Route(index, next_term, roster, present_mask, links, is_pull=False)
-        routes = (self.push, self.pull, upcoming)
+        # The next term's links hide its handshakes, and carry complaints if the leader fails.
+        self.push, self.pull, *_ = routes = [
+            Route(index, route_term, roster, present_mask, links, is_pull=is_pull)
+            for route_term in (term, next_term)
+            for is_pull in (False, True)
+        ]
         self._planned_peers = [peer for route in routes for peer in route.ancestors[:1]]
 
     def update_routes(self, now: float, *, is_leading: bool) -> None:
