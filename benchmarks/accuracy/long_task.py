@@ -27,7 +27,7 @@ ROUNDS = 256
 STEP_COUNT = 2048
 BATCH_SIZE = 128
 WARMUP_STEP_COUNT = 40
-LEARNING_RATES = (0.007, 0.014, 0.028, 0.056)
+LEARNING_RATES = (0.014, 0.028, 0.056, 0.112)
 # Multiples of the job's default.
 L2_FACTORS = (0.1, 0.3, 1, 3, 10)
 MODEL = 'kind = "mlp"\nhidden_sizes = [64, 32]'

@@ -124,7 +124,7 @@ def test_validated_model_is_the_mean_of_the_models_since_the_last_validation():
 
 @pytest.mark.parametrize(
     ("settings", "expected"),
-    [({}, [0.1, 0.025, 0.025]), ({"learning_rate": 0.1}, [0.1, 0.1, 0.1])],
+    [({}, [0.1, 0.05, 0.025]), ({"learning_rate": 0.1}, [0.1, 0.1, 0.1])],
 )
 def test_only_the_default_rate_is_scaled_by_the_width(settings, expected):
     shapes = {"unit_table": (99, 99), "zero_table": (99, 99), "bias": (3,), "matrix": (16, 40)}

@@ -79,12 +79,12 @@ class _Optimizer:
         self._config = config
         shapes = [tensor.shape for tensor in layout.tensors if tensor.name not in table_names]
         self._width_factor = compute_width_factor(config, shapes)
-        self._table_factors = dict.fromkeys(table_names, self._width_factor)
+        self._table_factors = dict.fromkeys(table_names, math.sqrt(self._width_factor))
         if initial_model is not None:
-            for name in table_names:
+            for name, factor in self._table_factors.items():
                 values = layout.split_vector(initial_model)[name].reshape(-1)
                 deviation = math.sqrt(values @ values / max(1, len(values)))
-                self._table_factors[name] = min(1.0, max(self._width_factor, deviation))
+                self._table_factors[name] = min(1.0, max(factor, deviation))
         self.load_state(None)
 
     def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:

@@ -83,8 +83,8 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         early_stopping: Whether the validation loss ends the job, with `rounds` as the limit. With
             trees, it defaults to whether the job file omits `rounds`. Unset, so false, with gossip.
         validation_fraction: The fraction of each shard that is never trained on.
-        width_scaling: Whether the rate of all tensors but tables is divided by the square root
-            of the model's width. With trees, the default rate of "soap" has it.
+        width_scaling: Whether the rate is divided by the square root of the model's width, and
+            for tables by the fourth root. With trees, the default rate of "soap" has it.
     """
 
     rounds: _PositiveInt = 2000
