@@ -22,10 +22,12 @@ from gradmesh.training.config import TrainingConfig
 from gradmesh.training.defaults import resolve_tree_defaults
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 
+_OVERFIT_PER_ROUND = 1e-7
+
 
 @dataclass(frozen=True, slots=True)
 class QuadraticSource:
-    """`center` is None without rows. `best_position` has the lowest validation loss."""
+    """`center` is None without rows. The validation loss overfits after `best_position`."""
 
     center: FloatVector | None
     best_position: int = 0
@@ -33,8 +35,8 @@ class QuadraticSource:
     def compute_gradient(self, task: GradientTask) -> Gradient:
         values = None if self.center is None else task.model - self.center
         loss = 0.0 if values is None else float(values @ values) / 2
-        distance = float(abs(task.position - self.best_position))
-        validation_loss = distance if task.needs_validation else None
+        overfit = _OVERFIT_PER_ROUND * max(0, task.position - self.best_position)
+        validation_loss = loss + overfit if task.needs_validation else None
         return Gradient(values, loss, task.step_index + task.step_count, 1.0, validation_loss)
 
 

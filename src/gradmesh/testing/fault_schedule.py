@@ -73,6 +73,9 @@ class FaultSchedule:
             if isinstance(fault, fault_type):
                 yield from ((fault, index) for index in sorted(workers))
 
+    def list_active_faults(self) -> list[WorkerFault]:
+        return [fault for fault, _ in self._active]
+
     def find_active(self, fault_type: type[FaultType], index: int) -> FaultType | None:
         for fault, workers in self._active:
             if isinstance(fault, fault_type) and index in workers:

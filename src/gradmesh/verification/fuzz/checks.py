@@ -11,7 +11,7 @@ from gradmesh.simulation.cluster import SimulationError
 from gradmesh.testing.faults import FaultPlan
 from gradmesh.verification.fuzz.cases import FuzzCase, create_case
 from gradmesh.verification.fuzz.reachability import is_quorum
-from gradmesh.verification.fuzz.trial import Trial
+from gradmesh.verification.fuzz.trial import SignedVersion, Trial
 from gradmesh.verification.history import Finding, HistoryReport, check_history
 from gradmesh.worker.publication import TrainedModel, describe_version
 
@@ -21,7 +21,10 @@ _RECONNECTION_TIMEOUTS = 3
 
 
 def check_seed(seed: int) -> HistoryReport:
-    return check_trial(Trial(create_case(seed)))
+    try:
+        return check_trial(Trial(create_case(seed)))
+    except Exception:
+        return HistoryReport([Finding("exception", traceback.format_exc(limit=-3))])
 
 
 def check_trial(trial: Trial) -> HistoryReport:
@@ -29,8 +32,6 @@ def check_trial(trial: Trial) -> HistoryReport:
         trial.run_until_finished()
     except SimulationError as error:
         trial.findings.append(Finding("termination", str(error)))
-    except Exception:
-        trial.findings.append(Finding("exception", traceback.format_exc(limit=-3)))
     report = check_history(
         trial.history,
         damaged_disks=trial.list_damaged_disks(),
@@ -58,14 +59,14 @@ def _may_lose_rounds(trial: Trial) -> bool:
     )
 
 
-def _find_result(trial: Trial) -> tuple[TrainedModel, float] | None:
-    """Return the final model and the time of its proposal, unless every copy was destroyed."""
+def _find_result(trial: Trial) -> tuple[TrainedModel, SignedVersion] | None:
+    """Return the final model and its first proposal, unless every copy was destroyed."""
     for state in trial.simulator.read_states().values():
         if state.final:
             result = describe_version(state.version, state.final, trial.simulator.membership)
             proposals = (version for version in trial.versions if version.header.is_proposal)
             digest = state.final.header.digest
-            return result, next(p.time for p in proposals if p.header.digest == digest)
+            return result, next(p for p in proposals if p.header.digest == digest)
     return None
 
 
@@ -78,11 +79,11 @@ def _measure_weights(trial: Trial, result: TrainedModel) -> FloatVector:
     term = max(s.final.header.term for s in simulator.read_states().values() if s.final)
     members = set(list_term_members(simulator.membership, term))
     weights = result.model[sorted(members - trial.case.empty_workers - set(result.missing_workers))]
-    return weights / weights.mean() if result.missing_workers else weights * len(weights)
+    return weights * len(weights) / (weights.sum() if result.missing_workers else 1)
 
 
 def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) -> None:
-    if (error := np.abs(_measure_weights(trial, result) - 1).max()) <= _WEIGHT_TOLERANCE:
+    if (error := np.abs(_measure_weights(trial, result) - 1).max(initial=0)) <= _WEIGHT_TOLERANCE:
         report.counts["results within 2%"] += 1
         return
     scenario = trial.case.scenario
@@ -105,16 +106,20 @@ def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) ->
 
 
 def _check_named_workers(
-    trial: Trial, result: TrainedModel, proposed_at: float, report: HistoryReport
+    trial: Trial, result: TrainedModel, proposal: SignedVersion, report: HistoryReport
 ) -> None:
     report.counts["results that name a worker"] += bool(result.missing_workers)
     timeout = trial.case.scenario.settings.network.liveness_timeout_seconds
     unexplained = set(result.missing_workers)
     for time, _, _, indexes in reversed(trial.versions):
-        if time <= proposed_at:
+        if time <= proposal.time:
             unexplained -= indexes
-        if time < proposed_at - _RECONNECTION_TIMEOUTS * timeout:
+        if time < proposal.time - _RECONNECTION_TIMEOUTS * timeout:
             break
     if unexplained:
         message = f"the result names workers {sorted(unexplained)}, which could contribute"
-        report.add_finding("named_without_cause", f"{message} at {proposed_at:.2f} s")
+        # Once stalled workers have used up the budget, the job repairs no other fault.
+        has_no_budget = proposal.header.max_age > 0
+        message += f" at {proposal.time:.2f} s" + ", without a budget" * has_no_budget
+        is_exempt = has_no_budget and trial.delayed_seconds > trial.min_budget_seconds / 2
+        report.add_finding("named_without_cause", message, is_exempt=is_exempt)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from gradmesh.runtime.observer import Observer
 from gradmesh.simulation.cluster import SimulationError
 from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.testing.faults import DiskFault, Stall
+from gradmesh.testing.faults import DiskFault, Slow, Stall, WorkerFault
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.injection import FaultInjector
 from gradmesh.verification.fuzz.reachability import find_connected_workers, has_connected_quorum
@@ -39,6 +39,7 @@ class Trial:
     """What the checks need from a run, beside its history.
 
     Attributes:
+        delayed_seconds: The time for which some worker was stalled, or more than ten times slower.
         finished_workers: The workers that have had the final model, even if they lost it later.
     """
 
@@ -48,6 +49,7 @@ class Trial:
         scenario = dataclasses.replace(case.scenario, create_observer=self._create_observer)
         self.simulator = TreeSimulator(scenario)
         self.injector = FaultInjector(self.simulator, case.triggered_faults)
+        self.delayed_seconds = 0.0
         self.findings: list[Finding] = []
         self.finished_workers: set[int] = set()
         self.versions: list[SignedVersion] = []
@@ -64,12 +66,19 @@ class Trial:
             self.finished_workers.update(
                 index for index, worker in simulator.workers.items() if worker.has_final_model()
             )
+            if any(map(_is_long_delay, simulator.schedule.list_active_faults())):
+                self.delayed_seconds += simulator.scenario.timing.round_seconds
             if len(self.versions) > version_count:
                 self._inspect_cluster()
             if self._has_transient_faults:
                 self._changed_at = simulator.queue.now
             elif simulator.schedule.injected_faults:
                 self._heal_if_stalled()
+
+    @property
+    def min_budget_seconds(self) -> float:
+        """The time that a job must be willing to spend on late workers."""
+        return _BUDGET_START_TIMEOUTS * self.case.scenario.settings.network.start_timeout_seconds
 
     def list_damaged_disks(self) -> set[int]:
         planned = {index for _, index in self.simulator.schedule.iterate_targets(DiskFault)}
@@ -124,7 +133,7 @@ class Trial:
         """A job waits for an absent worker to start, and at its end much longer for a live one."""
         seconds = self.case.scenario.settings.network.start_timeout_seconds
         if any(isinstance(fault, Stall) for fault in self.simulator.schedule.injected_faults):
-            return seconds + max(_BUDGET_START_TIMEOUTS * seconds, self._changed_at)
+            return seconds + max(self.min_budget_seconds, self._changed_at)
         return seconds
 
     def _heal_if_stalled(self) -> None:
@@ -141,3 +150,7 @@ class Trial:
             )
         for fault in list(simulator.schedule.injected_faults):
             simulator.remove_fault(fault)
+
+
+def _is_long_delay(fault: WorkerFault) -> bool:
+    return isinstance(fault, Stall) or (isinstance(fault, Slow) and fault.speed < 0.1)
