@@ -53,7 +53,7 @@ def test_speedup_measures_real_workers_and_refuses_incomplete_traces(workspace):
     result = workspace.run_json("speedup", "run")
     assert 0 < result["effective_node_count"] <= 4
     assert sorted(result["worker_weights"]) == ["0", "1", "2", "3"]
-    assert "of 4 traced workers" in workspace.run("speedup", "run")
+    assert "of 4 workers" in workspace.run("speedup", "run")
     assert "is a kit" in workspace.run("speedup", "run/kits/worker-0", exit_code=2)
     paths = list(workspace.path.glob("run/workers/*/trace-1.bin"))
     paths[0].write_bytes(b"x")

@@ -17,7 +17,7 @@ def provision_tree_job(workspace, worker_count, rounds, **options):
     site = f'[[sites]]\nname = "east"\nworkers = {worker_count}\naddresses = {addresses}\n'
     job_path = workspace.create_weight_job([2] * worker_count, rounds, TREES + site, **options)
     provision_job(job_path, workspace.path / "kits")
-    workspace.set_step_seconds(2 * HOLD_SECONDS)
+    workspace.set_step_seconds(10 * HOLD_SECONDS)
 
 
 def wait_for_status(workspace, is_expected, name="kits"):

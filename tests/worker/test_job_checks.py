@@ -58,7 +58,7 @@ def test_check_accepts_a_short_job_on_a_chain_of_sites(workspace):
     output = workspace.run("check", "job.toml")
     assert "candidates: workers 0-1 " in output
     assert "site d has no worker that its own workers can dial, so 4 vectors" in output
-    assert "the loss of any one of a, b stops training" in output
+    assert "sites whose loss alone stops training: a, b" in output
     assert gradmesh.check_job("job.toml")[0].manifest.create_protocol_settings().rounds == 20
 
 

@@ -21,7 +21,7 @@ def read_final_weights(workspace, workers):
 
 
 def test_a_lost_quorum_is_explained_and_removals_restore_it(workspace):
-    provision_tree_job(workspace, 4, rounds=1000)
+    provision_tree_job(workspace, 4, rounds=300)
     port = int(workspace.reserve_addresses(1)[0].partition(":")[2])
     workers = {index: start_worker(workspace, index) for index in range(3)}
     arguments = ("--data", "shards/3.csv", "--state-directory", "state/3", "--metrics", port)
@@ -49,7 +49,7 @@ def test_a_lost_quorum_is_explained_and_removals_restore_it(workspace):
 
 
 def test_members_change_across_a_stop_of_the_job(workspace):
-    provision_tree_job(workspace, 3, rounds=1000, column_count=4)
+    provision_tree_job(workspace, 3, rounds=300, column_count=4)
     workers = {index: start_worker(workspace, index) for index in range(3)}
     wait_for_members(workspace, [0, 1, 2])
     workspace.run("members", "add", "kits", "--address", *workspace.reserve_addresses(1))

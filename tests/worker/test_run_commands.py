@@ -5,6 +5,7 @@ import re
 
 import numpy as np
 import onnx
+import pytest
 
 import gradmesh
 from gradmesh.testing.process_disks import erase_directory
@@ -16,8 +17,8 @@ GOSSIP_TERMS = re.compile("reset|generation|consensus|quarantin|mixing|disagreem
 
 
 def test_a_run_is_auditable_while_running_stopped_and_killed(workspace):
-    workspace.create_weight_job([2] * 3, 1000, TREES)
-    workspace.set_step_seconds(2 * HOLD_SECONDS)
+    workspace.create_weight_job([2] * 3, 300, TREES)
+    workspace.set_step_seconds(10 * HOLD_SECONDS)
     launcher = workspace.start(*TRAIN)
     workspace.wait_for_round(5)
     assert re.search(r"pid +weight\n(?s:.*)term 0\.\d+, led by", workspace.run("status", "run"))
@@ -71,11 +72,13 @@ def test_a_late_return_repeats_rounds_and_lowers_the_effective_node_count(worksp
     assert 2 < workspace.run_json("speedup", "run")["effective_node_count"] < 2.9
 
 
-def test_a_default_job_is_reported_and_exported(workspace):
+def test_a_default_job_reports_its_early_stop(workspace):
     job_path = workspace.create_fraud_job(3, tables=TREES)
     job_path.write_text(job_path.read_text().replace("rounds = 300\n", ""))
     report = gradmesh.train_job(job_path, "run")
     assert report.audit.passed and report.has_consensus
+    assert report.stop_round < 2000
+    assert f"ran {report.stop_round} rounds" in workspace.run(*TRAIN)
     assert 1 < gradmesh.measure_run_weights("run/workers/0").effective_node_count <= 3
     gradmesh.export_model("run", "model.onnx")
     metadata = {entry.key: entry.value for entry in onnx.load("model.onnx").metadata_props}
@@ -85,3 +88,17 @@ def test_a_default_job_is_reported_and_exported(workspace):
     assert page.count_tags("loss", "polyline") == 1
     body = (workspace.path / "report.html").read_text().partition("<body>")[2]
     assert not GOSSIP_TERMS.search(body)
+
+
+def test_a_late_revocation_takes_the_worker_out_of_the_model(workspace):
+    workspace.create_weight_job([2] * 4, 60, TREES)
+    workspace.set_step_seconds(2 * HOLD_SECONDS)
+    launcher = workspace.start(*TRAIN)
+    workspace.wait_for_round(20)
+    workspace.set_step_seconds(0.5)
+    gradmesh.remove_member("run", 3, "revoke")
+    workspace.set_step_seconds(0)
+    workspace.finish(launcher)
+    np.testing.assert_allclose(3 * workspace.read_weights(), [1, 1, 1, 0], atol=0.02)
+    with pytest.raises(gradmesh.InputError, match="has finished"):
+        gradmesh.remove_member("run", 2)

@@ -140,7 +140,8 @@ def print_audit(report: "AuditReport") -> None:
         print(f"  applied weights: {min(weights):.3f} to {max(weights):.3f} of the objective's")
     print_underweighted(report.applied_weights, indent="  ")
     if report.missing_workers:
-        print(f"  not covered: workers {list(report.missing_workers)}")
+        problem = "absent or with a wrong weight" if report.generation is None else "not covered"
+        print(f"  {problem}: workers {list(report.missing_workers)}")
     for remainder in report.remainders:
         print(
             f"  generation {remainder.generation} has a remainder of norm {remainder.norm:.3g} "
@@ -189,11 +190,12 @@ def print_report(report: "JobReport") -> None:
 
 
 def _print_tree_outcome(report: "JobReport") -> None:
-    if report.best_round is not None:
+    if report.stop_round is not None:
         print(
-            f"early stopping: the validation loss was lowest in round {report.best_round}, so the "
-            "job returned to that model"
+            f"early stopping: the validation loss stopped falling; ran {report.stop_round} rounds"
         )
+    if report.best_round is not None:
+        print(f"returned to the model of round {report.best_round}, which validated best")
     if report.extension_rounds:
         print(f"repeated {report.extension_rounds} rounds, to restore the weight of late workers")
     print_missing_workers(report.missing_workers)
@@ -201,7 +203,7 @@ def _print_tree_outcome(report: "JobReport") -> None:
 
 def print_missing_workers(indexes: Sequence[int]) -> None:
     if indexes:
-        print(f"missing workers: {list(indexes)} do not have their full weight in the model")
+        print(f"missing workers: {list(indexes)} do not have the objective's weight in the model")
 
 
 def _print_gossip_outcome(report: "JobReport") -> None:
@@ -288,10 +290,10 @@ def print_layout(layout: "TreeLayout", worker_count: int) -> None:
         )
     if layout.critical_workers:
         indexes = format_indexes(layout.critical_workers)
-        print(f"critical workers: the loss of any one of {indexes} stops training")
+        print(f"workers whose loss alone stops training: {indexes}")
     if layout.critical_sites:
         names = ", ".join(layout.critical_sites)
-        print(f"critical sites: the loss of any one of {names} stops training")
+        print(f"sites whose loss alone stops training: {names}")
     if not layout.critical_workers:
         scope = "worker" if layout.critical_sites else "worker or site"
         print(f"training continues after the loss of any one {scope}")
@@ -300,7 +302,7 @@ def print_layout(layout: "TreeLayout", worker_count: int) -> None:
 def print_applied_weights(weights: "AppliedWeights") -> None:
     values = weights.worker_weights.values()
     print(
-        f"effective node count: {weights.effective_node_count:.1f} of {len(values)} traced "
+        f"effective node count: {weights.effective_node_count:.1f} of {len(values)} "
         f"workers, in rounds {weights.first_round} to {weights.last_round}"
     )
     print(

@@ -32,6 +32,7 @@ from gradmesh.runtime.kit import (
 from gradmesh.runtime.manifest import AmendmentRecord, sign_document
 from gradmesh.runtime.queries import Query
 from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.runtime.states import read_newest_state
 from gradmesh.runtime.statistics_file import read_statistics
 from gradmesh.runtime.topology import check_connectivity, parse_address
 from gradmesh.storage.files import create_directory, sync_directory, write_atomically
@@ -185,6 +186,7 @@ def _amend_kit(
     row_count: int = 0,
     allowance: float = 1.0,
 ) -> Kit:
+    _check_run_is_unfinished(cluster)
     amendment = Amendment(cluster.membership.version + 1, action, member, allowance)
     signed = sign_document(authority, AmendmentRecord(amendment=amendment, row_count=row_count))
     kit = dataclasses.replace(
@@ -195,6 +197,16 @@ def _amend_kit(
         with prefix_errors(f"cannot {action} worker {member.index}"):
             check_connectivity(kit.create_membership())
     return kit
+
+
+def _check_run_is_unfinished(cluster: Cluster) -> None:
+    if cluster.run is None or cluster.kit.manifest.job.tracking.engine == "gossip":
+        return
+    if (state := read_newest_state(cluster.run, cluster.membership.members)) and state.final:
+        raise InputError(
+            f"{cluster.run.path} has finished, so its members no longer affect its model; change "
+            "data.shards, and train in a new output directory"
+        )
 
 
 def _create_member(cluster: Cluster, site: str | None, address: str | None) -> Member:

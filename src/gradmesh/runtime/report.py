@@ -59,6 +59,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
             result later.
         extension_rounds: The rounds that were added after a late reset or return.
         min_correction_factor: Below 1 if most workers found a hidden outflow at some time.
+        stop_round: Set if early stopping has shortened the job to this many rounds.
         best_round: Set if early stopping has returned to this round's model.
         metrics: The result's metrics on the holdout, if the job has one.
     """
@@ -72,6 +73,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
     extension_rounds: int
     restricted_workers: tuple[RestrictedWorker, ...]
     min_correction_factor: float
+    stop_round: int | None = None
     best_round: int | None = None
     metrics: Metrics | None = None
 
@@ -134,7 +136,9 @@ def create_tree_report(
     trained = describe_version(result.version, result.final, membership)
     models = (state.version.state for state in states.values() if state.final)
     others = (s.model for s in models if s.model_digest != result.version.state.model_digest)
-    progress = result.final.header.progress
+    header, progress = result.final.header, result.final.header.progress
+    # A return to the best version leaves none beside the current one.
+    is_restored = progress.best_position and result.version.best is None
     report = JobReport(
         audit=audit_durable_states(states, membership.members, findings),
         result_worker=result.owner.index,
@@ -145,9 +149,8 @@ def create_tree_report(
         extension_rounds=progress.repeated_rounds,
         restricted_workers=(),
         min_correction_factor=1.0,
-        best_round=progress.best_position
-        if progress.best_position and result.version.best is None
-        else None,
+        stop_round=header.number if header.number < progress.position else None,
+        best_round=progress.best_position if is_restored else None,
     )
     return report, trained
 

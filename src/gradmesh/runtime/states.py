@@ -61,10 +61,10 @@ def read_durable_state(directory: Path) -> DurableState | None:
 
 
 def read_durable_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, DurableState], Membership]:
-    """As `read_member_states`, for the tree engine."""
+    """As `read_member_states`, for the tree engine. An amendment counts once it is signed."""
     directories = map(run.get_state_directory, range(kit.create_membership().index_count))
     states = {i: state for i, state in enumerate(map(read_durable_state, directories)) if state}
-    logged = max((state.amendments for state in states.values()), key=len, default=())
+    logged = max([kit.signed_amendments, *(state.amendments for state in states.values())], key=len)
     membership = replace(kit, signed_amendments=logged).create_membership()
     return {i: state for i, state in states.items() if i in membership.members}, membership
 
