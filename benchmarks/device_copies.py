@@ -1,4 +1,4 @@
-"""The time of one round of examples/fraud_model.py on a CUDA device: copies against local steps.
+"""The time of one round of examples/fraud_model.py on a CUDA device: copies against minibatches.
 
 python benchmarks/device_copies.py [--local-steps 32] [--batch-size 256]
 """
@@ -15,11 +15,10 @@ from unittest.mock import patch
 import numpy as np
 import torch
 
-from gradmesh.buffers import allocate_like
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
-from gradmesh.gossip.steps import StepTask
-from gradmesh.pytorch.gossip.local_steps import LocalSteps
+from gradmesh.protocol import GradientTask
+from gradmesh.pytorch.gradients import GradientSum
 from gradmesh.training.config import ModelConfig, TrainingConfig
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
@@ -61,13 +60,6 @@ def time_calls(function, durations):
     return call_and_time
 
 
-def copy_vector(vector):
-    """Return a copy in pooled memory, where a worker has its vectors."""
-    copy = allocate_like(vector)
-    copy[:] = vector
-    return copy
-
-
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--local-steps", type=int, default=32)
@@ -78,22 +70,20 @@ def main():
     batches = create_batches(step_count, arguments.batch_size)
     source = SimpleNamespace(read_batch=lambda index: batches[index % step_count])
     trainer = create_trainer(ModelConfig(), ENCODING)
-    solver = trainer.create_solver(source, TrainingConfig(local_steps=step_count), 1.0)
+    gradient_source = trainer.create_gradient_source(source, 1.0, TrainingConfig())
     model = trainer.create_parameters(0)
-    correction = copy_vector(np.zeros_like(model))
     durations = defaultdict(list)
-    run_round = time_calls(solver.run_steps, durations["whole round"])
+    run_round = time_calls(gradient_source.compute_gradient, durations["whole round"])
     with patch.multiple(
-        LocalSteps,
-        start_round=time_calls(LocalSteps.start_round, durations["copies to the device"]),
-        finish_round=time_calls(LocalSteps.finish_round, durations["copies to the host"]),
+        GradientSum,
+        __init__=time_calls(GradientSum.__init__, durations["copy to the device"]),
+        compute_mean=time_calls(GradientSum.compute_mean, durations["copy to the host"]),
     ):
         for index in range(WARM_UP_ROUNDS + ROUND_COUNT):
-            task = StepTask(copy_vector(model), correction, index, index * step_count)
-            model = run_round(task).model
+            run_round(GradientTask(model, index * step_count, step_count, index))
     total, *copies = durations.values()
-    durations["one local step"] = (np.array(total) - np.sum(copies, axis=0)) / step_count
-    print(f"{torch.cuda.get_device_name()}, {len(model):,} parameters, {step_count} local steps")
+    durations["one minibatch"] = (np.array(total) - np.sum(copies, axis=0)) / step_count
+    print(f"{torch.cuda.get_device_name()}, {len(model):,} parameters, {step_count} minibatches")
     for name, values in durations.items():
         values = [1000 * value for value in values[WARM_UP_ROUNDS:]]
         print(f"{name}: {statistics.median(values):.2f} ms ({min(values):.2f}-{max(values):.2f})")

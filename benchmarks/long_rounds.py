@@ -2,7 +2,7 @@
 
 Usage: python -m benchmarks.long_rounds [--jobs N] [--shapes 20x10,40x100] [--models mlp]
 
-"example" is examples/fraud_model.py at a 240th of its size, with the settings of its job file.
+"example" is examples/fraud_model.py at a 240th of its size.
 Exits with 1 if a held-out loss is more than 2% above that of central training.
 """
 
@@ -11,7 +11,6 @@ import itertools
 import json
 import sys
 import tempfile
-import tomllib
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -49,9 +48,7 @@ FAULT_NAMES = ("none", "absence", "power_losses", "mix")
 
 def create_small_example(config: ModelConfig, encoding: FeatureEncoding) -> TorchTrainer:
     fraud_model.EMBEDDING_SIZE, fraud_model.CROSS_COUNT, fraud_model.HIDDEN_SIZES = 8, 8, (64, 16)
-    create_optimizer = partial(
-        create_job_optimizer, table_rate_factor=fraud_model.TABLE_RATE_FACTOR
-    )
+    create_optimizer = partial(create_job_optimizer, table_rate_factor=16)
     return TorchTrainer(config, lambda: fraud_model.FraudModel(encoding, 20_011), create_optimizer)
 
 
@@ -139,8 +136,11 @@ def measure_loss(job_path: Path, fault_name: str | None) -> float:
 
 
 def write_job(directory: Path, model_name: str, shape: str, *, is_refined: bool) -> Path:
-    job = tomllib.loads(Path(fraud_model.__file__).with_suffix(".toml").read_text())
-    job["model"]["factory"] = "benchmarks.long_rounds:create_small_example"
+    job = {
+        "data": {"shards": "shards/*", "holdout": "holdout.parquet"},
+        "model": {"factory": "benchmarks.long_rounds:create_small_example", "l2": 2e-4},
+        "training": {"batch_size": 256, "learning_rate": 0.01, "epsilon": 1e-4},
+    }
     if model_name != "example":
         job |= {"model": {"kind": model_name}, "training": {}}
     job["training"]["rounds"], job["training"]["local_steps"] = map(int, shape.split("x"))

@@ -3,13 +3,11 @@
 fraud_model.toml is its job file, and has the commands that train it.
 """
 
-from functools import partial
-
 import torch
 from torch import Tensor, nn
 
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.pytorch import TorchTrainer, create_job_optimizer
+from gradmesh.pytorch import TorchTrainer
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.objective import compute_prior_logit
 
@@ -18,8 +16,6 @@ EMBEDDING_SIZE = 32
 CROSS_COUNT = 28
 HIDDEN_SIZES = (256, 64)
 BINS_PER_DEVIATION = 2
-# The table takes one step a round, and the other parameters one for each minibatch.
-TABLE_RATE_FACTOR = 16
 
 
 class FraudModel(nn.Module):
@@ -63,5 +59,4 @@ class FraudModel(nn.Module):
 
 def create_trainer(config: ModelConfig, encoding: FeatureEncoding) -> TorchTrainer:
     device = "cuda" if torch.cuda.is_available() else "cpu"
-    create_optimizer = partial(create_job_optimizer, table_rate_factor=TABLE_RATE_FACTOR)
-    return TorchTrainer(config, lambda: FraudModel(encoding).to(device), create_optimizer)
+    return TorchTrainer(config, lambda: FraudModel(encoding).to(device))

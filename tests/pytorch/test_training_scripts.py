@@ -232,7 +232,7 @@ def test_skipped_and_accumulated_batches_resume_in_order(provision_kits, tmp_pat
                 if optimizer.round == last_round:
                     break
                 if len(batch) > 1:
-                    batches[optimizer.step_index] = optimizer.round, batch.tolist()
+                    batches[optimizer.step_index] = batch.tolist()
                     if len(batches) % 3 == 0:
                         optimizer.step()
         return batches
@@ -243,7 +243,9 @@ def test_skipped_and_accumulated_batches_resume_in_order(provision_kits, tmp_pat
     expected = read_batches(tmp_path / "uninterrupted", None)
     before, after = (read_batches(tmp_path / "restarted", last) for last in (6, None))
     assert list(expected) == [index for index in range(37) if index % 5 != 4]
-    assert min(after) > 0 and before | after == expected
+    assert min(after) in list(expected)[3::3]
+    # Rounds are repeated after a late restart, with the following batches.
+    assert (before | after).items() >= expected.items()
 
 
 def test_batches_before_the_data_position_are_not_loaded():
@@ -261,6 +263,12 @@ def test_batches_before_the_data_position_are_not_loaded():
     expected = torch.cat(list(start_epoch(loader, 7, 0, 0))).tolist()
     loaded_indexes.clear()
     assert torch.cat(list(start_epoch(loader, 7, 0, 8))).tolist() == loaded_indexes == expected[16:]
+
+
+def test_loader_with_persistent_workers_repeats_an_epoch():
+    loader = DataLoader(range(20), 2, shuffle=True, num_workers=1, persistent_workers=True)
+    first, second, rest = (torch.cat(list(start_epoch(loader, 7, 0, i))) for i in (0, 0, 8))
+    assert torch.equal(first, second) and torch.equal(first[16:], rest)
 
 
 def test_non_finite_minibatch_is_skipped(provision_kits, tmp_path):

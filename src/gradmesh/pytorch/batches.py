@@ -23,6 +23,9 @@ def start_epoch(loader: DataLoader[Any], seed: int, epoch: int, start_index: int
 def _skip_batches(loader: DataLoader[Any], count: int) -> Iterator[Any]:
     """Load the skipped batches only if the data set has no indexes."""
     if not count or loader.batch_sampler is None or isinstance(loader.dataset, IterableDataset):
+        if getattr(loader, "_iterator", None) is not None:
+            # Persistent workers draw their seed only once, but a restarted program draws it again.
+            torch.empty((), dtype=torch.int64).random_(generator=loader.generator)
         return islice(loader, count, None)
     remainder = copy.copy(loader)
     # `DataLoader.__setattr__` refuses these attributes.
