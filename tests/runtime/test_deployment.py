@@ -154,8 +154,12 @@ def run_only_worker(workspace, kits, data="shards/shard-0.parquet"):
 
 def test_a_worker_refuses_a_foreign_state_directory_and_a_foreign_shard(workspace, kits):
     workspace.write_file("other.csv", "label,size\n1,2\n")
-    with pytest.raises(InputError, match=r"other\.csv.*column"):
+    with pytest.raises(InputError, match=r"other\.csv has none of the files"):
         run_only_worker(workspace, kits, "other.csv")
+    paths = (workspace.path / "other.csv", workspace.path / "state")
+    with pytest.raises(InputError, match=r"other\.csv.*column"):
+        run_worker(load_kit(kits / "worker-0"), *paths, accept_new_data=True)
+    assert not (workspace.path / "state/shard-identity.json").exists()
     assert run_only_worker(workspace, kits).progress.is_finished
     provision_job(workspace.path / "job.toml", workspace.path / "other-kits")
     with pytest.raises(InputError, match="belongs to job"):

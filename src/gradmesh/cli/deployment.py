@@ -92,6 +92,9 @@ def run_worker_command(
     metrics: Annotated[
         str | None, Option(help="Serve Prometheus metrics on this loopback PORT, or on HOST:PORT.")
     ] = None,
+    accept_new_data: Annotated[
+        bool, Option("--accept-new-data", help="Confirm that --data replaces this worker's shard.")
+    ] = False,
 ) -> None:
     """Run one worker of a provisioned job."""
     import logging
@@ -100,6 +103,12 @@ def run_worker_command(
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     paths = (kit_directory, data_path, state_directory)
-    model_path = run_kit_worker(*paths, listen=listen, metrics=metrics, thread_count=thread_count)
+    model_path = run_kit_worker(
+        *paths,
+        listen=listen,
+        metrics=metrics,
+        thread_count=thread_count,
+        accept_new_data=accept_new_data,
+    )
     if model_path is not None:
         print(f"model: {model_path}")

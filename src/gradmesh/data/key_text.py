@@ -52,14 +52,32 @@ def normalize_keys(
     text = values.replace_aliases(text, values.BOOLEAN_ALIASES).fill_null("")
     if version == 1:
         return pc.replace_substring_regex(text, r"^(-?)0*(\d+)(\.0*)?$", r"\1\2"), key_indices
-    if pc.match_substring_regex(text, r"^([\d+.{\\-]|[a-f][0-9a-f]{7}-)").true_count:
-        is_rounded = _find_rounded_keys(encoded.dictionary, text)
-        if is_rounded.any():
-            raise column.build_error(ROUNDED_KEY_PROBLEM, int(is_rounded[key_indices].argmax()))
-        for pattern, rewrite_text in _REWRITE_RULES:
-            if (is_match := pc.match_substring_regex(text, pattern)).true_count:
-                text = pc.replace_with_mask(text, is_match, rewrite_text(text.filter(is_match)))
-    return text, key_indices
+    text = _rewrite_matches(text, b"x-", _HEXADECIMAL_PATTERN, _extract_hexadecimal_digits)
+    is_rounded = _find_rounded_keys(encoded.dictionary, text)
+    if is_rounded.any():
+        raise column.build_error(ROUNDED_KEY_PROBLEM, int(is_rounded[key_indices].argmax()))
+    text = _rewrite_matches(text, b".+-", _SCIENTIFIC_PATTERN, _expand_exponents)
+    text = _rewrite_matches(text, b".+0", _DECIMAL_PATTERN, _trim_decimals)
+    text = _rewrite_matches(text, b":", _TIME_PATTERN, _trim_fractions)
+    return _rewrite_matches(text, b"-", values.TIMESTAMP_PATTERN, _convert_to_utc), key_indices
+
+
+def _rewrite_matches(
+    text: pa.Array, characters: bytes, pattern: str, rewrite_text: Callable[[pa.Array], pa.Array]
+) -> pa.Array:
+    """Rewrite the values that match `pattern`. Every match has one of `characters`."""
+    if not _has_any_character(text, characters):
+        return text
+    is_match = pc.match_substring_regex(text, pattern)
+    if not is_match.true_count:
+        return text
+    return pc.replace_with_mask(text, is_match, rewrite_text(text.filter(is_match)))
+
+
+def _has_any_character(text: pa.Array, characters: bytes) -> bool:
+    """A search of the whole buffer is much faster than a regular expression on each value."""
+    content = bytes(text.buffers()[2] or b"")
+    return any(character in content for character in characters)
 
 
 def _format_keys(keys: pa.Array, version: EncodingVersion) -> pa.Array:
@@ -82,7 +100,7 @@ def _find_rounded_keys(keys: pa.Array, text: pa.Array) -> NDArray[np.bool_]:
         limit = 2 ** (np.finfo(numbers.dtype).nmant + 1)
         return np.asarray(np.isfinite(numbers) & (np.abs(numbers) >= limit))
     is_rounded = np.zeros(len(keys), np.bool_)
-    if pa.types.is_string(keys.type):
+    if pa.types.is_string(keys.type) and _has_any_character(text, b".+-"):
         indices = pc.indices_nonzero(pc.match_substring_regex(text, _SCIENTIFIC_PATTERN))
         spellings = pc.utf8_normalize(keys.take(indices), "NFKD").to_pylist()
         is_rounded[indices.to_numpy()] = list(map(_is_rounded, spellings))
@@ -105,9 +123,9 @@ def _expand_exponents(text: pa.Array) -> pa.Array:
 
 
 def _extract_hexadecimal_digits(text: pa.Array) -> pa.Array:
-    for decoration in ("0x", "-"):
-        text = pc.replace_substring(text, decoration, "")
-    return pc.ascii_trim(text, "\\x{}")
+    if _has_any_character(text, b"x{}"):
+        text = pc.ascii_trim(pc.replace_substring(text, "0x", ""), "\\x{}")
+    return pc.replace_substring(text, "-", "")
 
 
 def _trim_fractions(text: pa.Array) -> pa.Array:
@@ -134,13 +152,3 @@ def _convert_to_utc(text: pa.Array) -> pa.Array:
 
     timestamps = map(convert_timestamp, text.to_pylist())
     return pa.array([timestamp.removesuffix("T00:00:00+00:00") for timestamp in timestamps])
-
-
-# Each rule applies to the result of the preceding ones.
-_REWRITE_RULES: tuple[tuple[str, Callable[[pa.Array], pa.Array]], ...] = (
-    (_SCIENTIFIC_PATTERN, _expand_exponents),
-    (_HEXADECIMAL_PATTERN, _extract_hexadecimal_digits),
-    (_DECIMAL_PATTERN, _trim_decimals),
-    (_TIME_PATTERN, _trim_fractions),
-    (values.TIMESTAMP_PATTERN, _convert_to_utc),
-)

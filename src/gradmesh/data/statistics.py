@@ -14,6 +14,7 @@ from gradmesh.data.children import run_in_children
 from gradmesh.data.column_names import is_quantity_name
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
+from gradmesh.data.data_file import DataFile
 from gradmesh.data.distribution import (
     Distribution,
     compute_bin_centers,
@@ -31,6 +32,7 @@ from gradmesh.data.encoding import (
 from gradmesh.data.files import read_chunks
 from gradmesh.data.frequencies import estimate_frequencies
 from gradmesh.data.profiling import ColumnKind, ColumnProfiler, ColumnStatistics
+from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fingerprint
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.values import parse_labels
 from gradmesh.errors import InputError
@@ -53,6 +55,7 @@ class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
     row_count: int
     positive_count: int
     columns: dict[str, ColumnStatistics]
+    fingerprint: ShardFingerprint = ()
 
 
 def compute_statistics(path: Path, config: DataConfig) -> ShardStatistics:
@@ -63,6 +66,7 @@ def compute_statistics(path: Path, config: DataConfig) -> ShardStatistics:
         is_optional=lambda name: name not in roles,
     )
     profilers: dict[str, ColumnProfiler] = {}
+    files_with_rows: dict[str, DataFile] = {}
     row_count = positive_count = 0
     for file in list_data_files(path):
         for chunk in read_chunks(file, selection):
@@ -74,6 +78,7 @@ def compute_statistics(path: Path, config: DataConfig) -> ShardStatistics:
                 raise _build_schema_error(min(differing_names), str(first_file), str(file))
             for name, column in chunk.items():
                 profilers[name].add_chunk(column)
+            files_with_rows[file.name] = file
             row_count += len(labels)
             positive_count += int(labels.sum())
     columns = {
@@ -81,7 +86,11 @@ def compute_statistics(path: Path, config: DataConfig) -> ShardStatistics:
         for name in sorted(profilers)
     }
     return ShardStatistics(
-        path=str(path), row_count=row_count, positive_count=positive_count, columns=columns
+        path=str(path),
+        row_count=row_count,
+        positive_count=positive_count,
+        columns=columns,
+        fingerprint=compute_shard_fingerprint(list(files_with_rows.values())),
     )
 
 

@@ -11,6 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.errors import InputError
 from gradmesh.protocol import Amendment, Membership
 from gradmesh.runtime.manifest import AmendmentRecord, Manifest, verify_document
@@ -47,6 +48,14 @@ class Kit:
         """Return the signed row count of a worker."""
         authority_pem = self.credentials.authority_pem
         return _collect_row_counts(self.manifest, authority_pem, self.signed_amendments)[index]
+
+    def get_shard_fingerprints(self) -> dict[int, ShardFingerprint]:
+        """Return the signed fingerprints of the current members' shards, by worker index."""
+        fingerprints = dict(enumerate(self.manifest.shard_fingerprints))
+        for signed in self.signed_amendments:
+            record = verify_document(self.credentials.authority_pem, signed, AmendmentRecord)
+            fingerprints.setdefault(record.amendment.member.index, record.shard_fingerprint)
+        return {index: fingerprints.get(index, ()) for index in self.create_membership().members}
 
     def compute_secret_seed(self) -> int:
         """Return a reproducible seed that the holder of another kit cannot predict."""

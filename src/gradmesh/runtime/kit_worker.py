@@ -20,6 +20,7 @@ def run_kit_worker(
     listen: str | None = None,
     metrics: str | int | None = None,
     thread_count: int = 1,
+    accept_new_data: bool = False,
 ) -> Path | None:
     """Return the path of the final model, or None if the worker ended before the job did."""
     kit = load_kit(kit_directory)
@@ -30,7 +31,12 @@ def run_kit_worker(
     )
     with preserve_stop_handlers():
         published = run_worker(
-            kit, data_path, state_directory, host=host, thread_count=thread_count
+            kit,
+            data_path,
+            state_directory,
+            host=host,
+            thread_count=thread_count,
+            accept_new_data=accept_new_data,
         )
     progress = published.progress if isinstance(published, Publication) else published
     is_finished = progress is not None and progress.is_finished

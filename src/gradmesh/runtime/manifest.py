@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.gossip.messages import PROTOCOL_VERSION
 from gradmesh.job import Job
@@ -39,6 +40,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     bucket_frequencies: dict[int, float] = {}
     refinement_rounds: int = 0
     runs_all_rounds: bool = False
+    shard_fingerprints: tuple[ShardFingerprint, ...] = ()
 
     def create_protocol_settings(self) -> ProtocolSettings:
         settings = self.job.create_protocol_settings(self.refinement_rounds)
@@ -57,11 +59,12 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
 
 class AmendmentRecord(Struct, frozen=True, kw_only=True):
-    """What the authority signs for a membership change. `row_count` is that of an added member."""
+    """What the authority signs for a membership change, with the shard of an added member."""
 
     format_version: Literal[1] = 1
     amendment: Amendment
     row_count: int = 0
+    shard_fingerprint: ShardFingerprint = ()
 
 
 class _SignedDocument(Struct):

@@ -17,6 +17,8 @@ from msgspec.structs import replace
 
 from gradmesh.config_file import suggest_name
 from gradmesh.data.reader import iterate_batches
+from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fingerprint
+from gradmesh.data.shards import list_data_files
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
 from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, Amendment, AmendmentAction, Member
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
@@ -32,6 +34,7 @@ from gradmesh.runtime.kit import (
 from gradmesh.runtime.manifest import AmendmentRecord, sign_document
 from gradmesh.runtime.queries import Query
 from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.runtime.shard_identity import check_new_shard
 from gradmesh.runtime.states import read_newest_state
 from gradmesh.runtime.statistics_file import read_statistics
 from gradmesh.runtime.topology import check_connectivity, parse_address
@@ -65,10 +68,11 @@ def add_member(
     """
     with _open_authority(path) as (cluster, authority):
         member = _create_member(cluster, site, address)
-        row_count = _count_rows(cluster, data_path, statistics_path)
+        row_count, fingerprint = _describe_shard(cluster, data_path, statistics_path)
+        check_new_shard(fingerprint, cluster.kit.get_shard_fingerprints())
         credentials = issue_certificate(authority, member.index)
         member = replace(member, public_key=get_public_key(credentials))
-        kit = _amend_kit(cluster, authority, "add", member, row_count)
+        kit = _amend_kit(cluster, authority, "add", member, row_count, fingerprint)
         directory = get_worker_kit_directory(cluster.kit_directory, member.index)
         write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
         if cluster.run is not None and data_path is not None:
@@ -184,11 +188,15 @@ def _amend_kit(
     action: AmendmentAction,
     member: Member,
     row_count: int = 0,
+    fingerprint: ShardFingerprint = (),
     allowance: float = 1.0,
 ) -> Kit:
     _check_run_is_unfinished(cluster)
     amendment = Amendment(cluster.membership.version + 1, action, member, allowance)
-    signed = sign_document(authority, AmendmentRecord(amendment=amendment, row_count=row_count))
+    record = AmendmentRecord(
+        amendment=amendment, row_count=row_count, shard_fingerprint=fingerprint
+    )
+    signed = sign_document(authority, record)
     kit = dataclasses.replace(
         cluster.kit, signed_amendments=(*cluster.kit.signed_amendments, signed)
     )
@@ -229,19 +237,25 @@ def _create_member(cluster: Cluster, site: str | None, address: str | None) -> M
     return Member(membership.index_count, site, is_dialable, address)
 
 
-def _count_rows(cluster: Cluster, data_path: Path | None, statistics_path: Path | None) -> int:
+def _describe_shard(
+    cluster: Cluster, data_path: Path | None, statistics_path: Path | None
+) -> tuple[int, ShardFingerprint]:
+    """Return the row count and the fingerprint of an added worker's shard."""
     manifest = cluster.kit.manifest
     if data_path is not None:
         if cluster.run is not None:
             _check_shard_is_new(cluster.run, cluster.membership.index_count, data_path)
-        return sum(len(batch.labels) for batch in iterate_batches(data_path, manifest.encoding))
+        batches = iterate_batches(data_path, manifest.encoding)
+        row_count = sum(len(batch.labels) for batch in batches)
+        return row_count, compute_shard_fingerprint(list_data_files(data_path) if row_count else [])
     if cluster.run is not None:
         raise InputError("--data is missing; a run needs the path of the new worker's shard")
     if statistics_path is not None:
-        return read_statistics(statistics_path, manifest.job.data).row_count
+        statistics = read_statistics(statistics_path, manifest.job.data)
+        return statistics.row_count, statistics.fingerprint
     if manifest.job.data.weighting == "rows":
         raise InputError('data.weighting = "rows" needs a row count; pass --statistics or --data')
-    return 0
+    return 0, ()
 
 
 def _check_shard_is_new(run: RunDirectory, index_count: int, data_path: Path) -> None:

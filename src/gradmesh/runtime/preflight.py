@@ -29,6 +29,7 @@ from gradmesh.runtime.allowances import compute_allowances
 from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.pacing import MAX_STEP_COUNT
+from gradmesh.runtime.shard_identity import check_distinct_shards
 from gradmesh.runtime.statistics_file import find_statistics_files, read_statistics
 from gradmesh.runtime.topology import (
     assign_addresses,
@@ -89,6 +90,7 @@ def check_job(
         else:
             shards = [compute_statistics(path, job.data) for path in paths]
         encoding = merge_statistics(shards, job.data)
+        check_distinct_shards(shards)
         trainer = _create_tested_trainer(job.model, encoding)
     layout = trainer.layout
     if job.tracking.engine == "trees":
@@ -99,6 +101,7 @@ def check_job(
         sites=sites,
         members=members,
         row_counts=tuple(shard.row_count for shard in shards),
+        shard_fingerprints=tuple(shard.fingerprint for shard in shards),
         encoding=encoding,
         model_layout=layout.compute_fingerprint(),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),

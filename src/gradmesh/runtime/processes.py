@@ -123,6 +123,8 @@ def run_local_worker(
             run.get_state_directory(index),
             host=LocalHost(table, index),
             may_fork=True,
+            # `train` has assigned the shards and compared their content.
+            accept_new_data=True,
             create_observer=create_observer,
             create_driver=create_driver,
         )

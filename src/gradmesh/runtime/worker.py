@@ -23,6 +23,7 @@ from gradmesh.runtime.kit import (
 )
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.run_directory import MODEL_FILE_NAME
+from gradmesh.runtime.shard_identity import check_own_shard, save_shard_record
 from gradmesh.runtime.worker_loop import DriverFactory, create_default_driver, run_solver
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.learner import create_gradient_source, create_optimizer
@@ -47,6 +48,7 @@ def run_worker(
     host: WorkerHost | None = None,
     thread_count: int = 1,
     may_fork: bool = False,
+    accept_new_data: bool = False,
     create_observer: ObserverFactory = create_null_observer,
     create_driver: DriverFactory = create_default_driver,
 ) -> Publication | TrainedModel | None:
@@ -55,6 +57,7 @@ def run_worker(
     Args:
         thread_count: The size of the BLAS and OpenMP thread pools.
         may_fork: As for `ShardSampler`.
+        accept_new_data: As for `check_own_shard`.
         create_observer: Called once, with the worker's index. `observe_write` and `observe_sync`
             may be called on another thread than the other methods.
 
@@ -70,10 +73,19 @@ def run_worker(
     def open_consumer(
         create_consumer: Callable[[BatchSource], Consumer], step_index: int, event_log: EventLog
     ) -> Iterator[Consumer]:
+        shard_record = check_own_shard(
+            data_path,
+            index,
+            kit.get_shard_fingerprints(),
+            state_directory,
+            event_log.write_event,
+            accept_new_data=accept_new_data,
+        )
         create = partial(create_sampler, manifest, index, data_path, may_fork=may_fork)
         with closing(_open_shard(manifest, create, data_path, state_directory, event_log)) as shard:
             # A shard that does not fit the encoding must fail before the worker joins.
             shard.read_batch(step_index)
+            save_shard_record(state_directory, shard_record)
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
             yield create_consumer(shard)

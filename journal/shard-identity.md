@@ -1,0 +1,38 @@
+# A worker recognizes its shard
+
+## Problem
+
+A worker that was restarted with another worker's `--data` trained on. With a private feature in each
+shard, the final model showed the weights 0 and 2, and the audit passed. Shards also move, grow and
+are compacted, and a start must not read terabytes.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+| Identity | Objection |
+|---|---|
+| The path, or file names and sizes | Containers all mount `/data`, and all sites may have `day-1.csv` |
+| Statistics computed again | A full pass at each start, and any growth changes them |
+| A statistical test on a sample | Shards of one distribution cannot be told apart, and drift looks like a swap |
+| A digest of each file's first rows | Survives a conversion, but finding a renamed file means decoding a chunk of every file |
+| Size and a digest of the first and last 64 KiB of four files | Does not survive a rewrite |
+
+Sizes select the candidates, so a start costs `stat` calls and a few reads. The four files are spread
+over the shard, so that one outlasts a rolling window, and each start records a new sample. The
+manifest has every member's digests, so the error names the other worker, even with an empty state
+directory, and the check needs no message of either protocol engine.
+
+Unknown content is ambiguous. At the previous path it is most likely a compaction, after which an
+unattended restart must work, so it gives a warning. Elsewhere it needs `--accept-new-data`. A wrong
+volume at the same path therefore passes with a warning if none of its provisioned files remain.
+
+Duplicates at provisioning are found from the statistics, which do not depend on format or row order.
+Partial overlap is not detected.
+
+## What failed
+
+- My first plan had no override for another member's files. A worker's kit does not learn of a
+  removal, so it could never have taken over a removed worker's data.
+- The first version gave every single-file shard the size 0, and all workers refused to start. The
+  unit tests used directories, and the one test with a file asserted only acceptance.

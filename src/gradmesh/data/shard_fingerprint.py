@@ -1,0 +1,62 @@
+"""Recognition of a shard by the content of a few files, wherever it is and whatever it gained."""
+
+import os
+from collections.abc import Collection, Sequence
+
+import xxhash
+from msgspec import Struct
+
+from gradmesh.data.data_file import DataFile
+
+_SAMPLE_FILE_COUNT = 4
+_SAMPLE_BYTES = 1 << 16
+
+
+class FileDigest(Struct, frozen=True, array_like=True):
+    """`digest` covers the first and the last `_SAMPLE_BYTES` of the first `size` bytes."""
+
+    size: int
+    digest: str
+
+
+ShardFingerprint = tuple[FileDigest, ...]
+
+
+def compute_shard_fingerprint(files: Sequence[DataFile]) -> ShardFingerprint:
+    """Sample the largest file of each part of `files`, so that one outlasts a rolling window."""
+    sizes = list(map(_get_size, files))
+    digests = []
+    for part in range(_SAMPLE_FILE_COUNT):
+        start, stop = (len(files) * bound // _SAMPLE_FILE_COUNT for bound in (part, part + 1))
+        if start < stop:
+            index = max(range(start, stop), key=sizes.__getitem__)
+            digests.append(_compute_digest(files[index], sizes[index]))
+    return tuple(dict.fromkeys(filter(None, digests)))
+
+
+def find_digests(files: Sequence[DataFile], digests: Collection[FileDigest]) -> set[FileDigest]:
+    """Return those of `digests` that `files` match. A single file may have been appended to."""
+    sizes = {digest.size for digest in digests}
+    if len(files) == 1:
+        candidates = [(files[0], size) for size in sizes]
+    else:
+        candidates = [(file, size) for file in files if (size := _get_size(file)) in sizes]
+    return set(digests).intersection(_compute_digest(file, size) for file, size in candidates)
+
+
+def _get_size(file: DataFile) -> int:
+    try:
+        return file.path.stat().st_size
+    except OSError:
+        return 0
+
+
+def _compute_digest(file: DataFile, size: int) -> FileDigest | None:
+    """Return None for an unreadable file. The shard's reader reports it, if it needs the file."""
+    count = min(size, _SAMPLE_BYTES)
+    try:
+        with file.path.open("rb") as stream:
+            parts = [os.pread(stream.fileno(), count, offset) for offset in (0, size - count)]
+    except OSError:
+        return None
+    return FileDigest(size, xxhash.xxh3_64_hexdigest(b"".join(parts)))

@@ -1,0 +1,146 @@
+"""Checks that each worker has its own shard. A wrong one changes the objective without an error.
+
+journal/shard-identity.md compares the alternatives.
+"""
+
+import logging
+import os
+from collections.abc import Hashable, Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from gradmesh.data.growing_shard import EventWriter
+from gradmesh.data.profiling import ColumnStatistics
+from gradmesh.data.shard_fingerprint import (
+    FileDigest,
+    ShardFingerprint,
+    compute_shard_fingerprint,
+    find_digests,
+)
+from gradmesh.data.shards import list_data_files
+from gradmesh.data.statistics import ShardStatistics
+from gradmesh.errors import InputError
+from gradmesh.storage.files import write_atomically
+
+_RECORD_FILE_NAME = "shard-identity.json"
+
+
+class ShardRecord(Struct, frozen=True):
+    """The shard of a worker's latest start.
+
+    Attributes:
+        path: Without symbolic links.
+        accepted_digests: The signed digests that it matched, also those of other workers.
+    """
+
+    path: bytes = b""
+    fingerprint: ShardFingerprint = ()
+    accepted_digests: frozenset[FileDigest] = frozenset()
+
+
+def check_distinct_shards(shards: Sequence[ShardStatistics]) -> None:
+    """Reject two shards with the same rows, in any format and order."""
+    first_indices: dict[Hashable, int] = {}
+    for index, shard in enumerate(shards):
+        first_index = first_indices.setdefault(_summarize_rows(shard), index)
+        if shard.row_count and first_index != index:
+            raise InputError(
+                f"workers {first_index} and {index} have the same rows, in "
+                f"{shards[first_index].path} and {shard.path}, so these would have twice their "
+                "weight; give each worker its own shard"
+            )
+
+
+def check_new_shard(
+    fingerprint: ShardFingerprint, fingerprints: Mapping[int, ShardFingerprint]
+) -> None:
+    """Reject the shard of an added worker if it is that of a member in `fingerprints`."""
+    for index, other in fingerprints.items():
+        if other and set(other) <= set(fingerprint):
+            raise InputError(
+                f"the new worker has the shard of worker {index}; name another shard, or remove "
+                f"worker {index} first"
+            )
+
+
+def check_own_shard(
+    path: Path,
+    index: int,
+    fingerprints: Mapping[int, ShardFingerprint],
+    state_directory: Path,
+    write_event: EventWriter,
+    *,
+    accept_new_data: bool = False,
+) -> ShardRecord:
+    """Reject `path` unless it is the shard of worker `index`.
+
+    Args:
+        fingerprints: The signed fingerprint of each member's shard. An unknown one is empty.
+        accept_new_data: Accept a shard that would be rejected, with a warning.
+    """
+    previous, files = _read_record(state_directory), list_data_files(path)
+    signed_digests = frozenset().union(*fingerprints.values())
+    found_digests = find_digests(files, signed_digests.union(previous.fingerprint))
+    record = ShardRecord(
+        os.fsencode(path.resolve()),
+        compute_shard_fingerprint(files),
+        signed_digests & found_digests,
+    )
+    own_fingerprints = (fingerprints.get(index, ()), previous.fingerprint)
+    own_overlap = max(_compute_overlap(own, found_digests) for own in own_fingerprints)
+    new_digests = found_digests - previous.accepted_digests
+    other_overlap, other_index = max(
+        ((_compute_overlap(fingerprints[i], new_digests), i) for i in fingerprints if i != index),
+        default=(0.0, index),
+    )
+    problem, is_accepted = "", accept_new_data
+    # Shards may have a file in common. Their parent directory has all files of each.
+    if other_overlap > own_overlap or other_overlap == 1:
+        problem = f"{path} has files of worker {other_index}, but the kit is for worker {index}"
+    elif any(own_fingerprints) and not own_overlap:
+        problem = f"{path} has none of the files that identify the shard of worker {index}"
+        is_accepted |= record.path == previous.path
+    if problem and not is_accepted:
+        raise InputError(
+            f"--data: {problem}; name this worker's own shard, or pass --accept-new-data once if "
+            "these files replace it"
+        )
+    if problem:
+        write_event("shard_changed", f"{problem}; it is now this worker's shard", logging.WARNING)
+    return record
+
+
+def save_shard_record(state_directory: Path, record: ShardRecord) -> None:
+    """Call this once the shard has been read, so that an invalid one is not recorded."""
+    if record != _read_record(state_directory):
+        write_atomically(state_directory / _RECORD_FILE_NAME, msgspec.json.encode(record))
+
+
+def _compute_overlap(fingerprint: ShardFingerprint, digests: set[FileDigest]) -> float:
+    return len(digests.intersection(fingerprint)) / max(len(fingerprint), 1)
+
+
+def _read_record(state_directory: Path) -> ShardRecord:
+    """Without a valid record, the signed fingerprints decide alone."""
+    path = state_directory / _RECORD_FILE_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=ShardRecord)
+    except (FileNotFoundError, ValueError):
+        return ShardRecord()
+
+
+def _summarize_rows(shard: ShardStatistics) -> Hashable:
+    """Return the aggregates that depend on neither the file format nor the row order."""
+    columns = frozenset((name, _summarize_column(column)) for name, column in shard.columns.items())
+    return shard.row_count, shard.positive_count, columns
+
+
+def _summarize_column(column: ColumnStatistics) -> Hashable:
+    if column.kind == "categorical":
+        return column.key_sketch, frozenset(column.key_counts.by_digest.items())
+    # The row order changes the last digits. With the deviation, the sum is not close to 0.
+    distribution = column.distribution
+    magnitude = abs(distribution.mean) + distribution.variance**0.5
+    return f"{magnitude:.9g}", frozenset(distribution.histogram.items())
