@@ -1,4 +1,4 @@
-"""Times every round of real workers, while leaders, aggregators and sites are killed or frozen.
+"""Times every round of real workers, while each role and whole sites are killed or frozen.
 
     python -m benchmarks.faults.stalls [--sites N] [--repeats N]
 
@@ -43,6 +43,7 @@ def open_record(directory, worker_count):
         ("terms", "i8", MAX_VERSION_COUNT),
         ("leader", "i8"),
         ("aggregator", "i8"),
+        ("relay", "i8"),
     ]
     return map_array(directory / "record", np.dtype(fields))[0]
 
@@ -55,8 +56,8 @@ class VersionTimer(Observer):
         message = decode_message(payload)
         if message.push and len(message.push.entries) > 1:
             self.record["aggregator"] = self.index
-        if message.version and message.state.push_path == ():
-            self.record["leader"] = self.index
+        if message.version and message.state.pull_path is not None:
+            self.record["relay" if message.state.pull_path else "leader"] = self.index
         self.record_version(message)
 
     def observe_receive(self, peer, payload):
@@ -120,7 +121,7 @@ def measure_faults(run, record, repeat_count):
         signal.SIGSTOP: NETWORK.liveness_timeout_seconds + 5 * round_seconds,
     }
     for number, limit in limits.items():
-        for role in ("leader", "aggregator", "site"):
+        for role in ("leader", "aggregator", "relay", "site"):
             waits = [measure_stall(run, record, role, number) for _ in range(repeat_count)]
             stalls = sorted(round(1000 * values.max()) for values in waits)
             print(f"{number.name} {role}: stalls of {stalls} ms", flush=True)
