@@ -77,6 +77,7 @@ class TreeCore:
         self._reported_total: EncodedTotal | None = None
         self._round_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._round_seconds = _INITIAL_ROUND_SECONDS
+        self._untrusted_since = math.inf
         self._is_stopping = False
         self._start_roles(now)
         self.handle_amendments((), now)
@@ -251,11 +252,14 @@ class TreeCore:
         self._term = election.term
         self._end_leadership()
         self._start_roles(now)
+        if election.certificate.handover:
+            self._inbox.expect_all_workers()
         self.control.start_term(now, may_lead=True)
         if self.control.is_leading:
             handle_result = partial(self._handle_root_result, self._term)
             arguments = (self._inbox, self._stepper, handle_result, self._handle_final)
-            self.root = Root(self._term, election.roster, *arguments)
+            self.root = Root(self._term, self._verifier.rosters, *arguments)
+            self.root.untrusted_since = self._untrusted_since
             self.root.optimizer_state = self.control.handover.state
         # An aggregator needs an own entry, and must not wait for its own gradient.
         self._log_push(NO_VERSION_ID, None)
@@ -277,7 +281,7 @@ class TreeCore:
 
     def _end_leadership(self) -> None:
         if self.root:
-            self.root = None
+            self._untrusted_since, self.root = self.root.untrusted_since, None
             release_state = partial(self._stepper.optimizer.load_state, None)
             self._add_action(Compute("optimizer", release_state, lambda *_: None))
 
@@ -318,6 +322,7 @@ class TreeCore:
             durations.append(now - self._inbox.started_at)
             self._round_seconds = sorted(durations)[len(durations) // 4]
         self._inbox.start_round(version, now)
+        self._untrusted_since = math.inf
         self._add_action(self.admission.handle_version(version))
         self.control.handle_version(self._round_seconds, now)
         self._outbox.note_version()

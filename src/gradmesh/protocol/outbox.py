@@ -48,6 +48,9 @@ class Outbox:
         self.deadline = math.inf
 
     def set_push(self, push: Push) -> None:
+        """A sum of the previous term can finish after the first push of this one."""
+        if push.entries[0].term != self._election.term:
+            return
         self._push = replace(push, sequence=self._push.sequence + 1 if self._push else 1)
         self._links.due_links[self._links.get_link(push.entries[0].parent)] = None
 

@@ -58,6 +58,10 @@ class Inbox:
         self._delays = deque([round_seconds], _DELAY_SAMPLE_COUNT)
         self._max_delay = 0.0
 
+    def expect_all_workers(self) -> None:
+        """A term's first round has no earlier pushes to use, so wait as long as those last."""
+        self.grace_seconds *= _HOLD_ROUNDS
+
     def start_round(self, version: Version, now: float) -> None:
         self._delays.append(self._max_delay)
         self.grace_seconds = GRACE_FACTOR * statistics.median_low(self._delays)

@@ -20,7 +20,13 @@ from gradmesh.protocol.exchange.tally import Presence, find_missing_workers, get
 from gradmesh.protocol.exchange.totals import Entry, RootInput
 from gradmesh.protocol.exchange.versions import Progress, Version
 from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
-from gradmesh.protocol.membership.roster import TERMS_PER_VERSION, Roster, create_mask, list_indexes
+from gradmesh.protocol.membership.roster import (
+    TERMS_PER_VERSION,
+    Rosters,
+    create_mask,
+    is_quorum_of,
+    list_indexes,
+)
 from gradmesh.protocol.status import WaitReason
 
 
@@ -38,6 +44,7 @@ class Root:
 
     Attributes:
         optimizer_state: What the previous leader has handed over, until the first step loads it.
+        untrusted_since: When the start timeout began. It continues in this worker's next term.
         wait_reason: Why the current round has not closed.
         deadline: The time at which `poll` must be called again.
     """
@@ -45,14 +52,15 @@ class Root:
     def __init__(
         self,
         term: int,
-        roster: Roster,
+        rosters: Rosters,
         inbox: Inbox,
         stepper: Stepper,
         handle_result: Callable[[RootResult, float], None],
         handle_final: Callable[[FinalCertificate, float], None],
     ) -> None:
         self._term = term
-        self._roster = roster
+        self._rosters = rosters
+        self._roster = rosters.get_roster(term)
         self._inbox = inbox
         self._stepper = stepper
         self._settings = stepper.settings
@@ -61,7 +69,7 @@ class Root:
         self._closed_version: Version | None = None
         self._closed_count = 0
         self._excused_nonces = {0}
-        self._quorum_at = self._ready_at = math.inf
+        self.untrusted_since = self._ready_at = math.inf
         self._previous_mask = 0
         self.optimizer_state: Buffer | None = None
         self.wait_reason: WaitReason = "quorum"
@@ -84,8 +92,8 @@ class Root:
         if version is self._closed_version:
             return []
         pushes, reported_mask = self._inbox.select_pushes()
-        self.wait_reason = "gradients" if self._roster.is_quorum(connected_mask) else "quorum"
-        if not self._roster.is_quorum(reported_mask):
+        self.wait_reason = "gradients" if self._is_quorum(connected_mask, version) else "quorum"
+        if not self._is_quorum(reported_mask, version):
             return []
         if not self._closed_count:
             contributor_mask = get_presence_mask(version.state.tally, Presence.CONTRIBUTING)
@@ -124,6 +132,14 @@ class Root:
         self._ready_at, self.optimizer_state = math.inf, None
         return [*actions, Compute("optimizer", run, self._handle_result)]
 
+    def _is_quorum(self, mask: int, version: Version) -> bool:
+        """After an amendment, the members that remain of the version's must be a quorum too.
+
+        Otherwise added members could outvote a majority that has not heard of them.
+        """
+        remaining_mask = self._rosters.get_roster(version.id.term).mask & self._roster.mask
+        return self._roster.is_quorum(mask) and is_quorum_of(mask, remaining_mask)
+
     def _has_newest_version(self, version: Version, entries: dict[int, Entry]) -> bool:
         """The first round waits for a newer version that is on its way up the tree."""
         return bool(self._closed_count) or all(e.version <= version.id for e in entries.values())
@@ -137,10 +153,10 @@ class Root:
         roster = self._roster
         trusted_mask = create_mask(e.index for e in entries if e.nonce in self._excused_nonces)
         if not roster.is_quorum(trusted_mask):
-            self._quorum_at = min(self._quorum_at, now)
+            self.untrusted_since = min(self.untrusted_since, now)
             if absent := list_indexes(roster.mask & ~create_mask(e.index for e in entries)):
                 timeout = self._settings.network.start_timeout_seconds
-                if not self._has_passed(self._quorum_at + timeout, "start", now):
+                if not self._has_passed(self.untrusted_since + timeout, "start", now):
                     return False
                 message = (
                     f"workers {absent} did not report within {timeout:g} s; the others continue "
@@ -148,7 +164,7 @@ class Root:
                 )
                 actions.append(Log("start_timeout", message, is_warning=True))
             self._excused_nonces.update(entry.nonce for entry in entries)
-        self._quorum_at = math.inf
+        self.untrusted_since = math.inf
         return True
 
     def _has_fresh_totals(self, version: Version, entries: list[Entry], mask: int) -> bool:

@@ -185,7 +185,8 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
         best = state
     if delta.restores_best and best:
         tally = state.tally.copy()
-        tally["weight"] = resize_tally(best.tally, len(tally))["weight"]
+        for name in ("weight", "recovery_rounds"):
+            tally[name] = resize_tally(best.tally, len(tally))[name]
         state, best = replace(best, tally=tally), None
     if delta.contributions:
         rows = np.frombuffer(delta.contributions, CONTRIBUTION_TYPE)

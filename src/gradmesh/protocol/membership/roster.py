@@ -40,6 +40,19 @@ def list_term_members(membership: Membership, term: int) -> list[int]:
     return sorted(membership.copy_version(term // TERMS_PER_VERSION).members)
 
 
+def is_quorum_of(mask: int, member_mask: int) -> bool:
+    """Any two quorums share more members than there are tolerated attackers."""
+    doubled_count, threshold = 2 * (mask & member_mask).bit_count(), _compute_threshold(member_mask)
+    lacks_lowest_index = member_mask & -member_mask & ~mask
+    is_half = doubled_count == threshold == member_mask.bit_count()
+    return doubled_count > threshold or (is_half and not lacks_lowest_index)
+
+
+def _compute_threshold(member_mask: int) -> int:
+    member_count = member_mask.bit_count()
+    return member_count + member_count // _MEMBERS_PER_ATTACKER
+
+
 class Roster:
     """Every worker derives the same roster from the seed and the membership.
 
@@ -55,8 +68,7 @@ class Roster:
         self.membership = membership
         self.members = membership.members
         self.mask = create_mask(self.members)
-        self._threshold = len(self.members) + len(self.members) // _MEMBERS_PER_ATTACKER
-        self.complaint_count = -(-self._threshold // 2)
+        self.complaint_count = -(-_compute_threshold(self.mask) // 2)
         # Python keeps the sequence of `random` stable across releases, unlike that of `shuffle`.
         generator = random.Random(seed)
         ranks = {index: generator.random() for index in sorted(self.members)}
@@ -75,11 +87,7 @@ class Roster:
         return group[rank % len(group)]
 
     def is_quorum(self, mask: int) -> bool:
-        """Any two quorums share more members than there are tolerated attackers."""
-        doubled_count = 2 * (mask & self.mask).bit_count()
-        has_lowest_index = bool(mask & self.mask & -self.mask)
-        is_half = doubled_count == self._threshold == len(self.members)
-        return doubled_count > self._threshold or (is_half and has_lowest_index)
+        return is_quorum_of(mask, self.mask)
 
 
 class Rosters:
