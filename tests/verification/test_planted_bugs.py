@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import TreeCore
-from gradmesh.protocol.exchange import aggregator, stepping
+from gradmesh.protocol.exchange import aggregator, root, stepping
 from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.membership.roster import Roster
+from gradmesh.protocol.membership import roster
 from gradmesh.protocol.membership.terms import Election
 from gradmesh.protocol.records import Committer
 from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
@@ -159,7 +159,8 @@ def test_rows_that_are_repeated_or_skipped(monkeypatch, factor):
 
 
 def test_minority_that_finishes_alone(monkeypatch):
-    monkeypatch.setattr(Roster, "is_quorum", lambda _, mask: bool(mask))
+    for module in (roster, root):
+        monkeypatch.setattr(module, "is_quorum_of", lambda mask, _: bool(mask))
     partition = TriggeredFault(Partition(), "round", "leader", 0.8, seconds=5)
     rules, audit = run_trial(partition, topology=FLAT)
     assert "final_agreement" in rules and audit.verdict == "failed"

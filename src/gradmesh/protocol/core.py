@@ -172,7 +172,8 @@ class TreeCore:
 
     def poll(self, now: float) -> list[Action]:
         if not self._is_stopping:
-            self._poll_control(now)
+            if now >= self.control.deadline:
+                self._poll_control(now)
             self._add_action(self.relay.poll())
             if self._is_exchanging:
                 self._poll_roles(now)

@@ -12,7 +12,7 @@ from gradmesh.protocol.exchange.versions import VersionId, encode_version
 from gradmesh.protocol.membership.completion import Completion
 from gradmesh.protocol.membership.handover import Handover
 from gradmesh.protocol.membership.links import UNKNOWN_STATE, Link, LinkTable
-from gradmesh.protocol.membership.roster import TERMS_PER_VERSION, decode_mask
+from gradmesh.protocol.membership.roster import TERMS_PER_VERSION, decode_mask, list_indexes
 from gradmesh.protocol.membership.terms import Election
 from gradmesh.protocol.messages import LinkState, Message
 
@@ -77,7 +77,7 @@ class Outbox:
     def _probe_unacknowledged_links(self, now: float) -> None:
         self.deadline = math.inf
         for link in self._links.open_links:
-            if link.awaited_sequence > link.acknowledged:
+            if link.awaited_sequence > link.acknowledged and link.asked_at > -math.inf:
                 if now >= link.retry_at:
                     self._links.request_probe(link)
                     link.retry_seconds *= 2
@@ -149,14 +149,13 @@ class Outbox:
             message.final = final
         if peer_state.term < election.term:
             self._attach_term(link, message)
-        elif peer_state.term == election.term and election.complaint_mask:
+        elif peer_state.term == election.term and (mask := decode_mask(message.state.complainers)):
             known_mask, sent = decode_mask(peer_state.complainers), link.find_transfer("complaints")
             if isinstance(sent, tuple) and sent[0] == election.term:
                 known_mask |= sent[1]
-            if election.complaint_mask & ~known_mask:
-                link.start_transfer("complaints", (election.term, election.complaint_mask))
-                complaints = election.complaints.values()
-                message.complaints = tuple(c for c in complaints if not known_mask >> c.index & 1)
+            if indexes := list_indexes(mask & ~known_mask):
+                link.start_transfer("complaints", (election.term, mask))
+                message.complaints = tuple(election.complaints[index] for index in indexes)
         return any((message.final, message.amendments, message.certificate, message.complaints))
 
     def _attach_term(self, link: Link, message: Message) -> None:
@@ -168,6 +167,8 @@ class Outbox:
         # A handover normally arrives with its version. Sent ahead of that, it would make the peer
         # begin the term at an outdated version.
         is_needed = message.push or message.version or message.is_probe or message.is_answer
-        is_due = link.state.term < certificate.term and bool(is_needed or certificate.complaints)
-        if is_due and link.start_transfer("certificate", certificate.term):
+        is_due = link.state.term < election.certified_term and bool(
+            is_needed or certificate.complaints
+        )
+        if is_due and link.start_transfer("certificate", election.certified_term):
             message.certificate = certificate

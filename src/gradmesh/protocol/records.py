@@ -153,8 +153,9 @@ class Committer:
         if not totals or totals[-1] is not total:
             applied = [old for old in totals if old.total.next_step_index <= step_index]
             # After a restart, the current version can be older than the ones that applied these.
-            later = [old for old in totals if old.total.version_number > total.total.version_number]
-            self.write(totals=(*(later[-2:] or applied[-1:]), total))
+            number = total.total.version_number
+            later = [old for old in totals if old.total.version_number >= number]
+            self.write(totals=(*(later[:2] or applied[-1:]), total))
 
     def write_version(self, version: Version) -> None:
         if version.id > self.pending.version.id and not self.pending.final:

@@ -3,6 +3,8 @@
 It runs only in a tick and when a peer's state has changed, so a normal round does not involve it.
 """
 
+import math
+
 from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.root import Root
 from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
@@ -22,6 +24,8 @@ TICKS_PER_TIMEOUT = 8
 # A worker complains when no version has arrived for this many liveness timeouts, and this many
 # typical rounds. The leader's disk or optimizer may hang while it still answers.
 _STALL_FACTOR = 10
+# A large job collects changes for a while, or every complaint would cost a message on every link.
+_MEMBERS_PER_BATCH_MILLISECOND = 50
 
 
 class ControlPlane:
@@ -56,12 +60,13 @@ class ControlPlane:
         self._source: Link | None = None
         self._inherited_id = relay.version.id
         self._stall_at = now + _STALL_FACTOR * self._timeout_seconds
-        self._tick_at = self._version_at = self._quorum_at = now
+        self._tick_at = self._version_at = self._quorum_at = self._batch_end = now
         self._has_changed = True
 
     @property
     def deadline(self) -> float:
-        return min(self._tick_at, self.election.deadline, self.completion.exit_at)
+        change_deadline = self._batch_end if self._has_changed else math.inf
+        return min(change_deadline, self._tick_at, self.election.deadline, self.completion.exit_at)
 
     def start_term(self, now: float, *, may_lead: bool) -> None:
         election, version = self.election, self._relay.version
@@ -70,7 +75,8 @@ class ControlPlane:
         self.router.start_term(election.term, next_term, election.roster, self._present_mask)
         self.handover.start_term(now)
         self.is_leading = may_lead and election.leader == self._index
-        self._inherited_id, self._quorum_at, self._has_changed = version.id, now, True
+        self._inherited_id, self._has_changed = version.id, True
+        self._quorum_at = self._batch_end = now
 
     def receive_message(self, peer: int, is_dialed: bool, message: Message, now: float) -> Link:
         link = self.links.get_link(peer, is_dialed=is_dialed)
@@ -107,9 +113,9 @@ class ControlPlane:
         self._has_changed = True
 
     def poll(self, root: Root | None, now: float) -> None:
-        """The term may have changed afterwards, through the worker's own complaint."""
-        if not self._has_changed and now < self.deadline:
-            return
+        """Call this at `deadline`. The term can change, through the worker's own complaint."""
+        member_count = len(self.election.roster.members)
+        self._batch_end = now + member_count // _MEMBERS_PER_BATCH_MILLISECOND / 1000
         links, router, is_tick = self.links, self.router, now >= self._tick_at
         if is_tick:
             self._tick_at = now + self._timeout_seconds / TICKS_PER_TIMEOUT

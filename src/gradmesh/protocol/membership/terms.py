@@ -19,7 +19,7 @@ class Election:
     """The caller compares `term` after each call, to notice that a term has started.
 
     Attributes:
-        certificate: The newest one. A term that an amendment started needs none.
+        certificate: That of `certified_term`. A later term, which an amendment started, needs none.
     """
 
     def __init__(
@@ -40,7 +40,8 @@ class Election:
     def update_term(self) -> None:
         """Follow a new certificate or amendment."""
         rosters = self._verifier.rosters
-        term = max(self.certificate.term, rosters.membership.version * TERMS_PER_VERSION)
+        self.certified_term = self.certificate.term
+        term = max(self.certified_term, rosters.membership.version * TERMS_PER_VERSION)
         if term > self.term:
             self.term, self.roster = term, rosters.get_roster(term)
             self.leader = self.roster.get_leader(term)
