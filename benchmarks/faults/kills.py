@@ -177,9 +177,11 @@ def reserve_addresses(stack):
         yield f"127.0.0.1:{reserved.getsockname()[1]}"
 
 
-def run_trial(directory, layout, seed):
+def run_trial(directory, layout, seed, key_column_count):
     with ExitStack() as stack:
-        create_job(directory, layout, reserve_addresses(stack), ROUNDS, NETWORK_KEYS)
+        create_job(
+            directory, layout, reserve_addresses(stack), ROUNDS, NETWORK_KEYS, key_column_count
+        )
         trial = Trial(directory, random.Random(seed))
         try:
             trial.run_job()
@@ -194,6 +196,7 @@ def main():
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--faults", type=int, default=1000, help="The faults that send SIGKILL.")
     parser.add_argument("--seed", type=int, default=0, help="That of the first job.")
+    parser.add_argument("--key-columns", type=int, default=0, help="They enlarge the model.")
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     PROCESS_CONTEXT.set_forkserver_preload([crash_points.__name__, promises.__name__])
@@ -201,7 +204,8 @@ def main():
     for seed in itertools.count(arguments.seed):
         name = list(LAYOUTS)[seed % len(LAYOUTS)]
         directory = arguments.output_directory.absolute() / f"{seed}-{name}"
-        if summary.add_job(directory.name, *run_trial(directory, LAYOUTS[name], seed)):
+        result = run_trial(directory, LAYOUTS[name], seed, arguments.key_columns)
+        if summary.add_job(directory.name, *result):
             shutil.rmtree(directory)
         if summary.counts["kill faults"] >= arguments.faults:
             sys.exit(summary.print_totals())

@@ -26,14 +26,18 @@ LAYOUTS = {
 }
 
 
-def create_job(directory, layout, addresses, rounds, network_keys):
-    """Write the shards and the kits. `addresses` is an iterator."""
+def create_job(directory, layout, addresses, rounds, network_keys, key_column_count=0):
+    """Write the shards and the kits. `addresses` is an iterator. Each key column adds a table."""
+    key_columns = [f"key{column}" for column in range(key_column_count)]
     worker_count = sum(count for count, _ in layout.values())
     (directory / "shards").mkdir(parents=True)
     for index in range(worker_count):
-        pq.write_table(create_shard(index, worker_count), get_shard_path(directory, index))
+        pq.write_table(
+            create_shard(index, worker_count, key_columns), get_shard_path(directory, index)
+        )
     text = (
-        f'[data]\nshards = "shards/*"\nstandardize = false\n[tracking]\nengine = "trees"\n'
+        f'[data]\nshards = "shards/*"\nstandardize = false\n'
+        f'categorical = {json.dumps(key_columns)}\n[tracking]\nengine = "trees"\n'
         f"[model]\nl2 = {L2_TIMES_WORKER_COUNT / worker_count}\n"
         f"[training]\nrounds = {rounds}\nbatch_size = {ROW_COUNT}\n[network]\n{network_keys}\n"
     )
@@ -51,13 +55,14 @@ def get_shard_path(directory, index):
     return directory / "shards" / f"{index}.parquet"
 
 
-def create_shard(index, worker_count):
+def create_shard(index, worker_count, key_columns):
     generator = np.random.default_rng(index)
     features = np.zeros((worker_count + SHARED_FEATURE_COUNT, ROW_COUNT))
     features[index] = generator.uniform(-1.5, 1.5, ROW_COUNT)
     features[worker_count:] = generator.normal(size=(SHARED_FEATURE_COUNT, ROW_COUNT))
     labels = 2 * features[index] + features[-1] > generator.logistic(size=ROW_COUNT)
     columns = {f"x{column:03}": values for column, values in enumerate(features)}
+    columns |= {name: generator.integers(2**30, size=ROW_COUNT) for name in key_columns}
     return pa.table(columns | {"label": labels.astype(int)})
 
 
@@ -66,10 +71,11 @@ def compute_model_weights(directory, model_path):
     manifest, tensors = read_manifest(directory / "kits"), load_file(model_path)
     names = [feature.name for feature in manifest.encoding.numeric_features]
     coefficients, weights = tensors["numeric.weight"].ravel().astype(float), []
+    scores_path = directory / "scores.parquet"
     for index in range(len(manifest.members)):
-        table, column = pq.read_table(get_shard_path(directory, index)), names.index(f"x{index:03}")
-        features = np.array([table[name].to_numpy() for name in names])
-        probabilities = 1 / (1 + np.exp(-coefficients @ features - tensors["bias"].item()))
-        gradient = np.mean((probabilities - table["label"].to_numpy()) * features[column])
+        shard_path, name = get_shard_path(directory, index), f"x{index:03}"
+        gradmesh.predict_file(model_path, shard_path, scores_path, copied_columns=["label", name])
+        labels, features, scores = map(np.array, pq.read_table(scores_path).columns)
+        gradient, column = np.mean((scores - labels) * features), names.index(name)
         weights.append(-L2_TIMES_WORKER_COUNT * coefficients[column] / gradient)
     return np.array(weights)

@@ -106,4 +106,6 @@ def _find_push(entry: Entry, states: Mapping[int, DurableState]) -> Push | None:
     if entry.total is None or entry.total.weight == 0:
         return Push((entry,), None)
     totals = states[entry.index].totals if entry.index in states else ()
-    return next((Push((entry,), t.share) for t in totals if t.total == entry.total), None)
+    # A restarted worker may have logged the same vector again, with another duration.
+    shares = (logged.share for logged in totals if logged.total.checksum == entry.total.checksum)
+    return next((Push((entry,), share) for share in shares), None)
