@@ -49,3 +49,12 @@ def test_job_with_a_fault_file_skips_no_round(job_path, monkeypatch):
     reports = [simulation.simulate_job(job_path, path) for path in (None, faults_path)]
     assert version_counts[0] < 300 < 400 <= version_counts[1]
     assert reports[0].best_round == reports[1].best_round < 200
+
+
+def test_worker_that_misses_the_best_round_does_not_make_the_model_overfit(job_path):
+    job_path.write_text(f"{job_path.read_text()}[training]\nrounds = 400\nearly_stopping = true\n")
+    faults_path = job_path.with_name("faults.toml")
+    faults_path.write_text('faults = [{kind = "kill", workers = [2], start = 0.01, end = 0.3}]')
+    clean, faulty = (simulation.simulate_job(job_path, path) for path in (None, faults_path))
+    assert faulty.audit.passed and faulty.extension_rounds and not faulty.missing_workers
+    assert faulty.metrics.log_loss < 1.05 * clean.metrics.log_loss

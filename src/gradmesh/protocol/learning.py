@@ -85,3 +85,10 @@ class ExactStepOptimizer(Protocol):
     """
 
     exact_indexes: NDArray[np.intp]
+
+
+@runtime_checkable
+class RestartableOptimizer(Protocol):
+    """A `RootOptimizer` whose job may start again, if a repeat would overfit its best model."""
+
+    def create_initial_model(self) -> FloatVector: ...

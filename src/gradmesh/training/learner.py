@@ -1,6 +1,7 @@
 """Adapts a `Trainer` to the protocol: gradients at every worker, and steps at the root."""
 
 import dataclasses
+from functools import partial
 from pathlib import Path
 from typing import Protocol, cast, runtime_checkable
 
@@ -10,7 +11,13 @@ from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.data.validation import CountedSource, split_shard
 from gradmesh.optimizers import create_root_optimizer
-from gradmesh.protocol.learning import Gradient, GradientSource, GradientTask, RootOptimizer
+from gradmesh.protocol.learning import (
+    ExactStepOptimizer,
+    Gradient,
+    GradientSource,
+    GradientTask,
+    RootOptimizer,
+)
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.trainer import Trainer
 
@@ -60,6 +67,24 @@ def create_gradient_source(
 
 def create_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootOptimizer:
     """Create the root optimizer. `trainer.table_names` is optional."""
+    optimizer = _create_step_optimizer(trainer, training_config)
+    if not training_config.early_stopping:
+        return optimizer
+    return _RestartableOptimizer(optimizer, trainer, training_config.seed)
+
+
+class _RestartableOptimizer:
+    def __init__(self, optimizer: RootOptimizer, trainer: Trainer, seed: int) -> None:
+        self.create_initial_model = partial(trainer.create_parameters, seed)
+        self.compute_step = optimizer.compute_step
+        self.get_rate_factor = optimizer.get_rate_factor
+        self.export_state = optimizer.export_state
+        self.load_state = optimizer.load_state
+        if isinstance(optimizer, ExactStepOptimizer):
+            self.exact_indexes = optimizer.exact_indexes
+
+
+def _create_step_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootOptimizer:
     if isinstance(trainer, LearnerProvider):
         return trainer.create_optimizer(training_config)
     long_names = [t.name for t in trainer.layout.tensors if t.shape >= (_MIN_TABLE_ROW_COUNT,)]

@@ -19,7 +19,7 @@ from gradmesh.protocol.exchange.blocks import (
     extract_exact_values,
     is_within_limit,
 )
-from gradmesh.protocol.exchange.stopping import Validation, judge_version
+from gradmesh.protocol.exchange.stopping import Validation, judge_version, needs_restart
 from gradmesh.protocol.exchange.tally import (
     CONTRIBUTION_TYPE,
     RECOVERY_ROUNDS,
@@ -36,7 +36,7 @@ from gradmesh.protocol.exchange.totals import (
     sum_shares,
 )
 from gradmesh.protocol.exchange.versions import Delta, Header, Progress, Version, apply_delta
-from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer
+from gradmesh.protocol.learning import ExactStepOptimizer, RestartableOptimizer, RootOptimizer
 from gradmesh.protocol.membership.roster import list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, has_valid_signature, sign_struct
@@ -97,7 +97,16 @@ class Stepper:
             )
             delta, progress = validation.delta, self._select_position(closed, validation)
             if progress.position < self.settings.rounds:
-                delta, root_input = self._add_step(delta, closed, totals, progress.position)
+                target = None
+                if needs_restart(parent, progress) and isinstance(
+                    self.optimizer, RestartableOptimizer
+                ):
+                    target = self.optimizer.create_initial_model()
+                    repeated_rounds = progress.repeated_rounds + progress.position
+                    progress = replace(
+                        progress, position=0, best_position=0, repeated_rounds=repeated_rounds
+                    )
+                delta, root_input = self._add_step(delta, closed, totals, progress.position, target)
                 progress = replace(progress, position=progress.position + 1)
             else:
                 # A quorum must have a version of this term first. A leader that then loses its
@@ -129,8 +138,14 @@ class Stepper:
         return replace(progress, position=start, repeated_rounds=repeated_rounds)
 
     def _add_step(
-        self, delta: Delta, closed: ClosedRound, totals: dict[int, Total], position: int
+        self,
+        delta: Delta,
+        closed: ClosedRound,
+        totals: dict[int, Total],
+        position: int,
+        target: FloatVector | None,
     ) -> tuple[Delta, RootInput]:
+        """With `target`, the step leads there, and all earlier contributions lose their weight."""
         parent = closed.parent
         tracker, _ = sum_shares(closed.pushes, len(parent.state.model))
         root_input = RootInput(
@@ -142,21 +157,29 @@ class Stepper:
         gradient = convert_balance(tracker, parent.state.model)
         del tracker
         gradient /= sum(total.weight for total in totals.values())
-        step, exact_step = self._compute_step(parent, gradient, position)
+        step, exact_step = self._compute_step(parent, gradient, position, target)
         rate_factor = self.optimizer.get_rate_factor(position)
         delta = replace(
             delta,
             contributions=_encode_contributions(closed, totals),
-            discount=schedule.compute_discount(self.settings, rate_factor),
+            discount=schedule.compute_discount(self.settings, rate_factor)
+            if target is None
+            else 1.0,
             step=step,
             exact_step=exact_step,
         )
         return delta, root_input
 
     def _compute_step(
-        self, parent: Version, gradient: FloatVector, position: int
+        self, parent: Version, gradient: FloatVector, position: int, target: FloatVector | None
     ) -> tuple[Buffer, bytes]:
-        step = self.optimizer.compute_step(parent.state.model, gradient, position)
+        model = parent.state.model
+        if target is None:
+            step = self.optimizer.compute_step(model, gradient, position)
+        else:
+            self.optimizer.load_state(None)
+            # A buffer may have infinite values.
+            step = np.subtract(model, target, out=np.zeros_like(model), where=model != target)
         exact_step = b""
         if isinstance(self.optimizer, ExactStepOptimizer):
             exact_step = extract_exact_values(step, self.optimizer.exact_indexes)

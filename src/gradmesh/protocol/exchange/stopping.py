@@ -2,7 +2,7 @@
 
 A job whose loss has stopped falling skips through the rest of its schedule, so every job ends at
 its last position, with a decayed learning rate. There the best version replaces a worse last one.
-If it underweights a worker, the job repeats its last part, like any other.
+If it underweights a worker, the job repeats its last part, or starts again if that is shorter.
 journal/early-stopping.md compares the alternatives.
 """
 
@@ -61,9 +61,16 @@ def judge_version(
         can_repeat = schedule.compute_remaining_budget(settings, progress) > 0
         return Validation(Delta(losses, restores_best=can_repeat or has_equal_weights(best.tally)))
     is_improving = progress.position - progress.best_position < _PLATEAU_VALIDATION_COUNT * interval
-    if is_improving or progress.repeated_rounds or settings.runs_all_rounds:
+    is_repairing = progress.repeated_rounds and not has_equal_weights(version.state.tally)
+    if is_improving or is_repairing or settings.runs_all_rounds:
         return Validation(Delta(losses))
     return Validation(Delta(losses), remaining_rounds // (2 * interval) * interval)
+
+
+def needs_restart(parent: Version, progress: Progress) -> bool:
+    """Return whether `progress` repeats more rounds than the restored best model has had."""
+    repeat_length = parent.header.progress.position - progress.position
+    return parent.best is None and 0 < progress.best_position < repeat_length
 
 
 @np.errstate(over="ignore", invalid="ignore")
