@@ -322,7 +322,7 @@ class TreeCore:
             durations = self._round_durations
             durations.append(now - self._inbox.started_at)
             self._round_seconds = sorted(durations)[len(durations) // 4]
-        self._inbox.start_round(version, now)
+        self._inbox.start_round(version, now, is_inherited=version.id.term < self._term)
         self._untrusted_since = math.inf
         self._add_action(self.admission.handle_version(version))
         self.control.handle_version(self._round_seconds, now)

@@ -62,9 +62,11 @@ class Inbox:
         """A term's first round has no earlier pushes to use, so wait as long as those last."""
         self.grace_seconds *= _HOLD_ROUNDS
 
-    def start_round(self, version: Version, now: float) -> None:
-        self._delays.append(self._max_delay)
-        self.grace_seconds = GRACE_FACTOR * statistics.median_low(self._delays)
+    def start_round(self, version: Version, now: float, *, is_inherited: bool) -> None:
+        """An inherited version does not end a round of this term, so it gives no delay."""
+        if not is_inherited:
+            self._delays.append(self._max_delay)
+            self.grace_seconds = GRACE_FACTOR * statistics.median_low(self._delays)
         self.version, self.started_at, self._max_delay = version, now, 0.0
         self._start_times[version.id] = now
         if len(self._start_times) > _MAX_TIMED_ROUNDS:
