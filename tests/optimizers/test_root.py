@@ -134,3 +134,11 @@ def test_only_the_default_rate_is_scaled_by_the_width(settings, expected):
     optimizer = create_root_optimizer(layout, config, ["unit_table", "zero_table"], model)
     *steps, _ = layout.split_vector(optimizer.compute_step(model, np.ones_like(model), 0)).values()
     np.testing.assert_allclose([step.mean() for step in steps], expected, rtol=1e-4)
+
+
+def test_one_rounding_unit_after_zeros_moves_a_vector_by_at_most_the_rate():
+    config = create_config(rounds=50, learning_rate=0.01, schedule="constant")
+    optimizer = create_root_optimizer(ParameterLayout([TensorSpec("bias", (1,))]), config)
+    model = np.zeros(1, np.float32)
+    models = run_steps(optimizer, model, range(50), lambda _, step: model + 1e-3 * (step == 49))
+    assert models[-1][0] == pytest.approx(-0.01)

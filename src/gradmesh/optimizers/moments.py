@@ -69,3 +69,15 @@ class Adam:
         decays = settings.first_decay, settings.second_decay
         apply_adam(step, (first, second), gradient, None, decays, settings.epsilon, -settings.rate)
         return step
+
+
+class ClippedAdam(Adam):
+    """Adam whose step is at most the rate.
+
+    After `k` gradients that are exactly zero, as a converged value's rounded ones are, Adam's next
+    step is `sqrt(k)` times the rate.
+    """
+
+    def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
+        step = super().compute_step(gradient, settings)
+        return step.clip(-settings.rate, settings.rate, out=step)

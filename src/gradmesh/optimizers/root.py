@@ -15,6 +15,7 @@ from gradmesh.optimizers.averaging import ModelAverager
 from gradmesh.optimizers.handover import decode_state, encode_state
 from gradmesh.optimizers.moments import (
     Adam,
+    ClippedAdam,
     Momentum,
     StepSettings,
     UpdateRule,
@@ -32,6 +33,12 @@ _CHUNK_SIZE = 1 << 16
 _RESTART_WARMUP_STEPS = 4
 # SOAP's momentum averages over at most this fraction of the remaining rounds.
 _MOMENTUM_HORIZON_FRACTION = 0.05
+_VECTOR_RULES: dict[str, type[UpdateRule]] = {
+    "momentum": Momentum,
+    "adam": Adam,
+    "adamw": Adam,
+    "soap": ClippedAdam,
+}
 
 
 def create_root_optimizer(
@@ -158,6 +165,8 @@ class _Optimizer:
                 for tile in split_tiles(tensor.reshape(shape)):
                     yield _Part(tile, Soap, factor)
             else:
+                # The rare rows of a table need their large steps.
+                rule_type = Adam if is_table and optimizer == "soap" else _VECTOR_RULES[optimizer]
                 for start in range(0, tensor.size, _CHUNK_SIZE):
                     chunk = tensor.reshape(-1)[start : start + _CHUNK_SIZE]
-                    yield _Part(chunk, Momentum if optimizer == "momentum" else Adam, factor)
+                    yield _Part(chunk, rule_type, factor)

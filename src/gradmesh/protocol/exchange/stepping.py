@@ -97,15 +97,7 @@ class Stepper:
             )
             delta, progress = validation.delta, self._select_position(closed, validation)
             if progress.position < self.settings.rounds:
-                target = None
-                if needs_restart(parent, progress) and isinstance(
-                    self.optimizer, RestartableOptimizer
-                ):
-                    target = self.optimizer.create_initial_model()
-                    repeated_rounds = progress.repeated_rounds + progress.position
-                    progress = replace(
-                        progress, position=0, best_position=0, repeated_rounds=repeated_rounds
-                    )
+                progress, target = self._plan_restart(parent, progress)
                 delta, root_input = self._add_step(delta, closed, totals, progress.position, target)
                 progress = replace(progress, position=progress.position + 1)
             else:
@@ -137,6 +129,18 @@ class Stepper:
         repeated_rounds = progress.repeated_rounds + progress.position - start
         return replace(progress, position=start, repeated_rounds=repeated_rounds)
 
+    def _plan_restart(
+        self, parent: Version, progress: Progress
+    ) -> tuple[Progress, FloatVector | None]:
+        """Return position 0 and the initial model, if starting again is shorter than a repeat."""
+        if not needs_restart(parent, progress) or not isinstance(
+            self.optimizer, RestartableOptimizer
+        ):
+            return progress, None
+        repeated_rounds = progress.repeated_rounds + progress.position
+        progress = replace(progress, position=0, best_position=0, repeated_rounds=repeated_rounds)
+        return progress, self.optimizer.create_initial_model()
+
     def _add_step(
         self,
         delta: Delta,
@@ -158,13 +162,13 @@ class Stepper:
         del tracker
         gradient /= sum(total.weight for total in totals.values())
         step, exact_step = self._compute_step(parent, gradient, position, target)
-        rate_factor = self.optimizer.get_rate_factor(position)
+        discount = schedule.compute_discount(
+            self.settings, self.optimizer.get_rate_factor(position)
+        )
         delta = replace(
             delta,
             contributions=_encode_contributions(closed, totals),
-            discount=schedule.compute_discount(self.settings, rate_factor)
-            if target is None
-            else 1.0,
+            discount=discount if target is None else 1.0,
             step=step,
             exact_step=exact_step,
         )
