@@ -65,6 +65,8 @@ lets `safetensors` save at any time. On CUDA it should keep the alignment that c
   `while optimizer.round < rounds` left before the job was final. The wrapper now answers that request with zeros.
 - Seeding each epoch did not make it repeatable with `persistent_workers`: only the first iterator draws the workers'
   seed before the sampler's.
+- Gossip first refused an added group. In 5 of about 65 runs on two workers, one exited with that error and the other
+  kept waiting. Tracking the group takes less code than refusing it.
 
 ## Results
 

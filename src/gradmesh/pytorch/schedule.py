@@ -98,5 +98,6 @@ class ClockSchedule:
         self.round, states, groups = copy.deepcopy(latest)
         for scheduler, state in zip(self._schedulers, states, strict=True):
             scheduler.load_state_dict(state)
-        for group, saved_group in zip(self._list_groups(), groups, strict=True):
+        # A group that was added after the checkpoint keeps its values.
+        for group, saved_group in zip(self._list_groups(), groups, strict=False):
             group.update(saved_group)

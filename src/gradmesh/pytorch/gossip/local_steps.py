@@ -67,7 +67,6 @@ class LocalSteps:
         self._min_step_count = self._step_count = step_count
         self._l2 = l2
         self._objective_weight = objective_weight
-        self._optimized = collect_parameters(optimizers)
         self._sparse_only = collect_parameters(
             [optimizer for optimizer in optimizers if isinstance(optimizer, SparseAdam)]
         )
@@ -84,12 +83,8 @@ class LocalSteps:
 
     def start_round(self, task: StepTask) -> None:
         """Load the mixed model into the module, and set the round's hyperparameters."""
-        if collect_parameters(self._optimizers) != self._optimized:
-            raise InputError(
-                "gossip cannot train a parameter group that is added during training; set "
-                'tracking.engine = "trees", or give the optimizer the frozen parameters at first'
-            )
-        flat_module = self._flat_module
+        flat_module, optimized = self._flat_module, collect_parameters(self._optimizers)
+        flat_module.check_optimizers(self._optimizers)
         flat_module.bind_vector(task.model)
         self._schedule.set_round(task.schedule_round)
         self._mean_gradient = _create_zeros(task, flat_module.device)
@@ -102,7 +97,7 @@ class LocalSteps:
                 flat_module.layout.tensors,
                 strict=True,
             )
-            if tensor.requires_grad and tensor in self._optimized
+            if tensor.requires_grad and tensor in optimized
         ]
         self._step_count = task.count_steps(self._min_step_count)
         self._remaining_step_count = self._step_count
