@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.exchange import schedule
-from gradmesh.protocol.exchange.tally import Tally
+from gradmesh.protocol.exchange.tally import RECOVERY_ROUNDS, Tally
 from gradmesh.protocol.exchange.totals import Total
 from gradmesh.protocol.exchange.versions import Delta, Progress, Version
 from gradmesh.protocol.settings import ProtocolSettings
@@ -64,7 +64,8 @@ def judge_version(
     is_repairing = progress.repeated_rounds and not has_equal_weights(version.state.tally)
     if is_improving or is_repairing or settings.runs_all_rounds:
         return Validation(Delta(losses))
-    return Validation(Delta(losses), remaining_rounds // (2 * interval) * interval)
+    skippable_rounds = max(0, remaining_rounds - RECOVERY_ROUNDS)
+    return Validation(Delta(losses), skippable_rounds // (2 * interval) * interval)
 
 
 def needs_restart(parent: Version, progress: Progress) -> bool:
