@@ -5,9 +5,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from gradmesh.protocol import Member, Membership, Site
-from gradmesh.protocol.exchange.trees import TreePlan
-from gradmesh.protocol.membership.roster import Roster, create_mask
+from gradmesh.protocol import Member, Membership, Roster, Site, TreePlan, create_mask
 from gradmesh.runtime.topology import create_fixed_membership
 
 

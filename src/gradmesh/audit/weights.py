@@ -2,8 +2,7 @@
 
 from collections.abc import Mapping
 
-from gradmesh.protocol import WorkerStatus
-from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE
+from gradmesh.protocol import WEIGHT_TOLERANCE, WorkerStatus
 
 
 def get_applied_weights(status: WorkerStatus) -> dict[int, float]:

@@ -16,8 +16,7 @@ from gradmesh.audit.weights import get_applied_weights, is_underweighted
 from gradmesh.errors import GradmeshError
 from gradmesh.monitoring.history import VERDICTS
 from gradmesh.monitoring.recorder import compute_site_losses
-from gradmesh.protocol import WorkerStateName, WorkerStatus
-from gradmesh.protocol.status import WaitReason
+from gradmesh.protocol import WaitReason, WorkerStateName, WorkerStatus
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.transport.handshake import Address
 

@@ -23,7 +23,7 @@ from gradmesh.optimizers.moments import (
     flush_small_values,
 )
 from gradmesh.optimizers.soap import Soap, split_tiles
-from gradmesh.protocol.learning import RootOptimizer
+from gradmesh.protocol import RootOptimizer
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout
 from gradmesh.training.schedule import compute_learning_rate, compute_schedule_factor

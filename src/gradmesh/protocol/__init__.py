@@ -3,7 +3,11 @@
 from gradmesh.protocol.actions import Compute, Log, Persist, QueueName, Send
 from gradmesh.protocol.core import TreeCore
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither
-from gradmesh.protocol.exchange.tally import compute_applied_weights, find_missing_workers
+from gradmesh.protocol.exchange.tally import (
+    WEIGHT_TOLERANCE,
+    compute_applied_weights,
+    find_missing_workers,
+)
 from gradmesh.protocol.exchange.totals import (
     EncodedTotal,
     Entry,
@@ -12,8 +16,15 @@ from gradmesh.protocol.exchange.totals import (
     merge_pushes,
     sum_shares,
 )
+from gradmesh.protocol.exchange.trees import TreePlan
 from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.learning import Gradient, GradientSource, GradientTask, RootOptimizer
+from gradmesh.protocol.learning import (
+    ExactStepOptimizer,
+    Gradient,
+    GradientSource,
+    GradientTask,
+    RootOptimizer,
+)
 from gradmesh.protocol.membership.certificates import FinalCertificate
 from gradmesh.protocol.membership.control import TICKS_PER_TIMEOUT
 from gradmesh.protocol.membership.members import (
@@ -24,7 +35,7 @@ from gradmesh.protocol.membership.members import (
     Membership,
     Site,
 )
-from gradmesh.protocol.membership.roster import list_term_members
+from gradmesh.protocol.membership.roster import Roster, create_mask, list_term_members
 from gradmesh.protocol.messages import compute_max_message_bytes, decode_message, encode_message
 from gradmesh.protocol.records import DurableState, create_state, recover_state
 from gradmesh.protocol.reporting import create_status
@@ -48,6 +59,7 @@ from gradmesh.protocol.status import (
     Generation,
     MemberStatus,
     ResetCause,
+    TermStatus,
     Verdict,
     WaitReason,
     WorkerStateName,
@@ -63,6 +75,7 @@ __all__ = [
     "SIGNATURE_SIZE",
     "THROTTLE_REASON",
     "TICKS_PER_TIMEOUT",
+    "WEIGHT_TOLERANCE",
     "AccusationReason",
     "Amendment",
     "AmendmentAction",
@@ -72,6 +85,7 @@ __all__ = [
     "DurableState",
     "EncodedTotal",
     "Entry",
+    "ExactStepOptimizer",
     "FinalCertificate",
     "Finding",
     "FindingKind",
@@ -93,11 +107,14 @@ __all__ = [
     "ResetCause",
     "RootInput",
     "RootOptimizer",
+    "Roster",
     "Send",
     "Signer",
     "Site",
+    "TermStatus",
     "TrackingConfig",
     "TreeCore",
+    "TreePlan",
     "Verdict",
     "Version",
     "WaitReason",
@@ -106,6 +123,7 @@ __all__ = [
     "compute_applied_weights",
     "compute_dither",
     "compute_max_message_bytes",
+    "create_mask",
     "create_state",
     "create_status",
     "decode_message",

@@ -8,7 +8,7 @@ from torch import Tensor, nn
 from gradmesh.arrays import FloatVector
 from gradmesh.buffers import allocate_like
 from gradmesh.data.batch import Batch, BatchSource
-from gradmesh.protocol.learning import Gradient, GradientTask
+from gradmesh.protocol import Gradient, GradientTask
 from gradmesh.pytorch.buffer_averaging import encode_buffer_change
 from gradmesh.pytorch.flat_module import FlatModule
 

@@ -17,7 +17,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.buffers import allocate_like
-from gradmesh.protocol.learning import RootOptimizer
+from gradmesh.protocol import RootOptimizer
 from gradmesh.pytorch.buffer_averaging import compute_buffer_step
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.optimizer_copies import Group, copy_groups, copy_optimizer, copy_scheduler

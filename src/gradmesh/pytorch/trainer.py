@@ -14,7 +14,7 @@ from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.errors import InputError
 from gradmesh.gossip.steps import LocalSolver
 from gradmesh.optimizers import create_root_optimizer
-from gradmesh.protocol.learning import GradientSource, RootOptimizer
+from gradmesh.protocol import GradientSource, RootOptimizer
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.gossip.local_steps import LocalSteps
 from gradmesh.pytorch.gossip.solver import ModuleSolver

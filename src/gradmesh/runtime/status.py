@@ -23,13 +23,13 @@ from gradmesh.gossip.heartbeats import Phase
 from gradmesh.protocol import (
     AccusationReason,
     MemberStatus,
+    TermStatus,
     Verdict,
     WorkerStateName,
     WorkerStatus,
     compute_applied_weights,
     get_quarantine_weight,
 )
-from gradmesh.protocol.status import TermStatus
 from gradmesh.runtime.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.runtime.run_directory import RunDirectory
 from gradmesh.runtime.states import read_newest_state, read_progress

@@ -11,7 +11,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.data.validation import CountedSource, split_shard
 from gradmesh.optimizers import create_root_optimizer
-from gradmesh.protocol.learning import (
+from gradmesh.protocol import (
     ExactStepOptimizer,
     Gradient,
     GradientSource,

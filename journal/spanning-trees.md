@@ -1,0 +1,83 @@
+# Push-pull over spanning trees
+
+## The problem
+
+Gossip pushes to one neighbor and pulls from one in each round. It needed far more rounds than synchronous training
+for a loss, and it trained a wrong objective while its audit passed: after a bridged partition, six of 20 workers ended at
+weight 0.001. Its audit could not see that, because nobody ever holds a worker's whole contribution. Push-pull needs only
+two spanning trees with a common root, so we kept the algorithm and changed its matrices.
+
+Commit 470ffbb is the first that ran the main job from start to finish under the standard fault mix, without attackers: 24
+processes in six sites, held-out loss 0.10596 against 0.10597 without faults. `terms.md` has the term rule,
+`applied-weights.md` the end of a job, and `root-optimizer.md` the optimizer.
+
+## Against gossip
+
+Loss for the rounds: on the long task, 256 rounds end 0.4% to 1.3% below 2,048 steps of tuned Adam, and gossip 3.5% to 7.6%
+above (`root-optimizer.md`, which also separates the optimizer's gain from the exchange's).
+
+Time of `gradmesh train`, for the MLP on `generate` data with 25,000 rows a worker and no faults. These are medians of three
+alternating runs of 5a22982 and 021745e on 32 idle cores, with the slowest in parentheses.
+
+| Workers | Job | Gossip | Trees |
+|---|---|---|---|
+| 8 | 500 rounds | 3.1 s (3.7), 0.0962 | 5.4 s (6.0), 0.0956 |
+| 24 | 500 rounds | 4.5 s (5.3), 0.0967 | 9.0 s (10.4), 0.0953 |
+| 96 | 500 rounds | 11.5 s (13.4), 0.0963 | 16.6 s (20.6), 0.0949 |
+| 8 | Default | 6.3 s (7.0), 0.0960 | 6.2 s (7.5), 0.0965 |
+| 24 | Default | 9.8 s (13.7), 0.0964 | 8.3 s (8.3), 0.0957 |
+| 96 | Default | 28.1 s (36.8), 0.0958 | 16.1 s (31.0), 0.0952 |
+
+A round of the trees takes up to twice as long, because nothing overlaps: gradient, sync, sum, step, sync, signature. With 24 and
+96 workers, 500 of them still beat gossip's 2,000 in time and in loss. The default job of 8 workers loses 0.5%: it stops early, at a
+version that is 1% worse than running in full. A profile of one worker is flat; the sync and the gradient are its largest parts.
+We have done no speed work beyond the table below.
+
+## Choices in the exchange
+
+Simulated weight test, 600 rounds with 10 ms gradients, the standard fault mix without attackers, mean of three seeds. One
+setting differs in each row. Cells are simulated seconds and repeated rounds. Every run ended with equal weights.
+
+| | Six sites of 4, 20 ms round trip | One site of 30 |
+|---|---|---|
+| No faults | 23.1, 0 | 10.4, 0 |
+| **As built** | 43.3, 0 | 19.8, 0 |
+| A parent holds no earlier push | 61.6, 152 | 28.9, 151 |
+| Stragglers compute all minibatches | 44.2, 0 | 33.8, 0 |
+| Grace of 1.2 typical delays, not 1.5 | 38.3, 58 | 14.8, 0 |
+| Grace of 2 | 53.6, 0 | 28.1, 0 |
+| No early probe in the last part and a term's first round | 47.2, 0 | 26.2, 33 |
+| An early probe in every round | 34.7, 0 | 13.8, 44 |
+
+Message loss nearly doubles the time: some push is lost in most rounds, and the grace periods of the levels multiply. At 300
+workers, 0.3% of loss does the same. An early probe in every round is the best lead. We did not take it, because it sent a
+fifth more bytes here, all in small messages, and TCP loses no message. A grace of 1.2 looks good only because simulated
+jitter is bounded; we did not try it on real cores.
+
+**Data positions are in the version.** The first design let each worker infer from the versions which of its totals had been
+applied. That fails when it skips a version, when a term continues from an older checkpoint, and when it loses its disk. With
+the position in the tally there is no inference, and the same rule tells a parent that a held total is superseded.
+
+**One outstanding total.** A straggler first began its next total before the previous one was applied. When the second was ready
+too early, neither was valid, and the straggler's weight fell to 0.76. It now waits for the version that applies its total. A
+worker that needs more than a round for one minibatch reads fewer rows for it.
+
+**A straggler's slack** was half a typical round. That feeds back, because the straggler then sets the typical round. A quarter
+took the site of 30 from 33.5 s to 21.5 s.
+
+**Dither, not error feedback.** A value far below the largest of its block rounds to zero in every round, which biases the
+objective. Error feedback needs a model-sized residual for each role, and fills in sparse tables. One offset for each push, from
+the golden-ratio sequence, needs no state and keeps zeros. We did not compare their losses.
+
+**Messages state, and attach.** There is one message type. It says what the sender has, and carries what the receiver is known to lack.
+No attachment has its own timer or acknowledgement. A round costs 3.6 messages for each worker at 30 workers, and 4.2 at 904.
+
+## Wrong guesses
+
+- A median delay for each child, instead of the median of each round's slowest, should have stopped losses from inflating the
+  grace period. It changed 43.9 s to 42.9 s, and 21.5 s to 21.5 s. Reverted.
+- Healthy real workers were left out of the first round of a term, and fault-free jobs repeated 200 rounds. We blamed the next
+  term's TLS handshakes, and staggered them: no change. A trace showed the cause. The inherited version counted as a round with
+  no delay, so the first grace period was zero. After the fix, six jobs had no absence. No test had shown it, because
+  the repeat made every result right.
+- We expected a core of 3,000 lines. It has 4,300, with the members, settings and status that gossip shares.
