@@ -30,7 +30,7 @@ SAMPLE_ROUNDS = 5
 SITE_COUNT = 6
 LAYOUT = ParameterLayout([TensorSpec("mean", (BLOCK_SIZE,))])
 TRAINING = TrainingConfig(optimizer="sgd", learning_rate=0.15, schedule="constant")
-TIMING = Timing(round_seconds=0.7, sync_seconds=0.05, restart_seconds=1.0)
+TIMING = Timing(round_seconds=0.25, sync_seconds=0.02, restart_seconds=1.0)
 NETWORK = NetworkConfig(liveness_timeout_seconds=20, start_timeout_seconds=200)
 
 
@@ -129,8 +129,8 @@ def save_plot(path, worker_count, results):
         axes.semilogy(SAMPLE_ROUNDS * np.arange(1, len(errors) + 1), errors, style, label=name)
     axes.set(
         title=f"{worker_count} simulated workers, {LOSS_RATE:.1%} of messages lost",
-        xlabel="round (about one second each)",
-        ylabel="relative distance of the mean model\nfrom the optimum",
+        xlabel="round",
+        ylabel="relative distance of the model\nfrom the optimum",
     )
     axes.legend()
     path.parent.mkdir(parents=True, exist_ok=True)
