@@ -1,8 +1,9 @@
 """The result of checking a history."""
 
-from collections import Counter
-from dataclasses import dataclass, field
-from typing import Literal, NamedTuple
+from typing import Literal
+
+from gradmesh.verification.history.report import Finding as Finding
+from gradmesh.verification.history.report import HistoryReport as HistoryReport
 
 Rule = Literal[
     "push_durability",
@@ -19,41 +20,3 @@ Rule = Literal[
     "round_monotonicity",
     "dial_rules",
 ]
-
-_MAX_LISTED_FINDINGS = 20
-
-
-class Finding(NamedTuple):
-    rule: Rule
-    message: str
-
-    def __str__(self) -> str:
-        return f"{self.rule}: {self.message}"
-
-
-@dataclass(slots=True)
-class HistoryReport:
-    """What was checked, and what was found.
-
-    Attributes:
-        exemptions: What would be a violation if no disk had been damaged and no member removed.
-        counts: The number of checked items of each kind.
-    """
-
-    violations: list[Finding] = field(default_factory=list)
-    exemptions: list[Finding] = field(default_factory=list)
-    counts: Counter[str] = field(default_factory=Counter)
-
-    @property
-    def passed(self) -> bool:
-        return not self.violations
-
-    def add_finding(self, rule: Rule, message: str, *, is_exempt: bool = False) -> None:
-        (self.exemptions if is_exempt else self.violations).append(Finding(rule, message))
-
-    def __str__(self) -> str:
-        lines = [", ".join(f"{name}: {count}" for name, count in sorted(self.counts.items()))]
-        for name, findings in (("exemptions", self.exemptions), ("violations", self.violations)):
-            lines.append(f"{name}: {len(findings)}")
-            lines += [f"  {finding}" for finding in findings[:_MAX_LISTED_FINDINGS]]
-        return "\n".join(lines)
