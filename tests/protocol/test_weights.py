@@ -81,6 +81,12 @@ def test_a_worker_that_never_returns_is_named():
     assert simulator.audit().verdict == "incomplete"
 
 
+def test_the_last_part_is_repeated_once_without_a_worker_that_left_in_it():
+    simulator = run_simulator("flat", 300, [{"kind": "kill", "workers": [1], "start": 0.97}])
+    assert 32 <= get_final_header(simulator).progress.repeated_rounds < 64
+    assert simulator.audit().missing_workers == (1,)
+
+
 def test_a_worker_that_exceeds_the_budget_is_named():
     faults, network = (
         [{"kind": "slow", "workers": [1], "speed": 1e-4}],

@@ -257,9 +257,15 @@ class TreeCore:
             self._inbox.expect_all_workers()
         self.control.start_term(now, may_lead=True)
         if self.control.is_leading:
-            handle_result = partial(self._handle_root_result, self._term)
-            arguments = (self._inbox, self._stepper, handle_result, self._handle_final)
-            self.root = Root(self._term, self._verifier.rosters, *arguments)
+            self.root = Root(
+                self._term,
+                self._verifier.rosters,
+                self._inbox,
+                self._stepper,
+                lambda: self.control.version_at,
+                partial(self._handle_root_result, self._term),
+                self._handle_final,
+            )
             self.root.untrusted_since = self._untrusted_since
             self.root.optimizer_state = self.control.handover.state
         # An aggregator needs an own entry, and must not wait for its own gradient.

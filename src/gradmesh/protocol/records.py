@@ -151,11 +151,12 @@ class Committer:
         """`step_index` is the data position in the current version."""
         totals = self.pending.totals
         if not totals or totals[-1] is not total:
-            applied = [old for old in totals if old.total.next_step_index <= step_index]
             # After a restart, the current version can be older than the ones that applied these.
             number = total.total.version_number
             later = [old for old in totals if old.total.version_number >= number]
-            self.write(totals=(*(later[:2] or applied[-1:]), total))
+            earlier = [old for old in totals if old.total.version_number < number]
+            applied = [old for old in earlier if old.total.next_step_index <= step_index]
+            self.write(totals=(*applied[-1:], *later[:2], total))
 
     def write_version(self, version: Version) -> None:
         if version.id > self.pending.version.id and not self.pending.final:

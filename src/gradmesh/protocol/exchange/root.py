@@ -14,9 +14,9 @@ from msgspec.structs import replace
 from gradmesh.arrays import Buffer
 from gradmesh.protocol.actions import Action, Compute, Log
 from gradmesh.protocol.exchange.aggregator import GRACE_FACTOR, Inbox, sign_own_push
-from gradmesh.protocol.exchange.schedule import compute_remaining_budget
+from gradmesh.protocol.exchange.schedule import compute_remaining_budget, lacks_worker
 from gradmesh.protocol.exchange.stepping import ClosedRound, Stepper
-from gradmesh.protocol.exchange.tally import Presence, find_missing_workers, get_presence_mask
+from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
 from gradmesh.protocol.exchange.totals import Entry, RootInput
 from gradmesh.protocol.exchange.versions import Progress, Version
 from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
@@ -55,6 +55,7 @@ class Root:
         rosters: Rosters,
         inbox: Inbox,
         stepper: Stepper,
+        get_version_time: Callable[[], float],
         handle_result: Callable[[RootResult, float], None],
         handle_final: Callable[[FinalCertificate, float], None],
     ) -> None:
@@ -64,6 +65,7 @@ class Root:
         self._inbox = inbox
         self._stepper = stepper
         self._settings = stepper.settings
+        self._get_version_time = get_version_time
         self._handle_result = handle_result
         self._handle_final = handle_final
         self._closed_version: Version | None = None
@@ -187,7 +189,10 @@ class Root:
         if header.is_proposal:
             return True
         grace_end = self._compute_grace_end(version)
-        budget_end = grace_end + max(0.0, compute_remaining_budget(settings, header.progress))
+        # A new term must not restart a wait, or frequent elections would make it endless.
+        waited_seconds = self._inbox.started_at - self._get_version_time()
+        budget_seconds = compute_remaining_budget(settings, header.progress) - waited_seconds
+        budget_end = grace_end + max(0.0, budget_seconds)
         # The workers of the previous round may be reconnecting, above all in a term's first round.
         expected_mask = connected_mask | self._previous_mask
         required_mask = 0 if header.max_age else expected_mask & ~reported_mask
@@ -203,11 +208,10 @@ class Root:
             return False
         if header.progress.position < settings.rounds:
             return True
-        missing = find_missing_workers(version.state.tally, self._roster.members)
-        if not create_mask(missing) & self._roster.mask & ~connected_mask:
+        if not lacks_worker(version.state.tally, connected_mask, self._roster.mask):
             return True
         absent_seconds = header.progress.elapsed_seconds - header.progress.departure_seconds
-        end = self._inbox.started_at + settings.network.start_timeout_seconds - absent_seconds
+        end = self._get_version_time() + settings.network.start_timeout_seconds - absent_seconds
         return self._has_passed(min(end, budget_end), "restart", now)
 
     def _compute_grace_end(self, version: Version) -> float:
@@ -234,6 +238,7 @@ class Root:
             elapsed_seconds=elapsed_seconds,
             overtime_seconds=progress.overtime_seconds + max(0.0, overtime),
             departure_seconds=elapsed_seconds if has_departure else progress.departure_seconds,
+            departure_position=progress.position if has_departure else progress.departure_position,
         )
 
     def _certify_proposal(self, version: Version, entries: dict[int, Entry], now: float) -> None:

@@ -14,9 +14,10 @@ from gradmesh.protocol.exchange.tally import (
     Tally,
     compute_applied_weights,
     compute_former_weights,
+    find_missing_workers,
 )
 from gradmesh.protocol.exchange.versions import Progress
-from gradmesh.protocol.membership.roster import list_indexes
+from gradmesh.protocol.membership.roster import create_mask, list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
 
 # The applied weights only estimate the model's, so the job aims well inside their tolerance.
@@ -39,13 +40,13 @@ def compute_remaining_budget(settings: ProtocolSettings, progress: Progress) -> 
     return max(regular_seconds, min_seconds) - progress.overtime_seconds
 
 
-def is_in_last_part(settings: ProtocolSettings, position: int) -> bool:
-    return position >= settings.rounds - _count_last_part_rounds(settings)
+def compute_last_part_start(settings: ProtocolSettings) -> int:
+    return max(0, settings.rounds - _count_last_part_rounds(settings))
 
 
 def compute_max_age(settings: ProtocolSettings, progress: Progress) -> int:
     has_budget = compute_remaining_budget(settings, progress) > 0
-    if has_budget and is_in_last_part(settings, progress.position):
+    if has_budget and progress.position >= compute_last_part_start(settings):
         return 0
     return min(_MAX_AGE_ROUNDS, _count_last_part_rounds(settings) // 2)
 
@@ -55,6 +56,12 @@ def compute_weight_error(tally: Tally, connected_mask: int, member_mask: int) ->
     weights = compute_applied_weights(tally, list_indexes(connected_mask))
     former_weights = compute_former_weights(tally, list_indexes(member_mask))
     return max([1 - min(weights.values(), default=1), *former_weights.values()])
+
+
+def lacks_worker(tally: Tally, connected_mask: int, member_mask: int) -> bool:
+    """Return whether the result would name a member that is not connected."""
+    missing_mask = create_mask(find_missing_workers(tally, list_indexes(member_mask)))
+    return bool(missing_mask & member_mask & ~connected_mask)
 
 
 def compute_discount(settings: ProtocolSettings, rate_factor: float) -> float:

@@ -69,6 +69,10 @@ class ClosedRound:
         row_counts = len(self.parent.state.tally), self.connected_mask.bit_length()
         return max(*row_counts, max(self.entries) + 1)
 
+    @property
+    def lacks_worker(self) -> bool:
+        return schedule.lacks_worker(self.parent.state.tally, self.connected_mask, self.member_mask)
+
     def compute_weight_error(self, tally: Tally) -> float:
         return schedule.compute_weight_error(tally, self.connected_mask, self.member_mask)
 
@@ -120,12 +124,20 @@ class Stepper:
         start = progress.position
         if start < rounds and closed.term not in (header.term, header.next_term):
             start = min(start, max(0, rounds - RECOVERY_ROUNDS))
-        if schedule.is_in_last_part(self.settings, start):
+        if start >= (last_part_start := schedule.compute_last_part_start(self.settings)):
             tally, get_rate_factor = closed.parent.state.tally, self.optimizer.get_rate_factor
             error = closed.compute_weight_error(tally)
             start = schedule.find_repeat_position(self.settings, get_rate_factor, error, start)
             recovery_rounds = count_recovery_rounds(tally, list_indexes(closed.connected_mask))
             start = min(start, max(0, rounds - recovery_rounds))
+        if (
+            start == rounds
+            and progress.departure_position > last_part_start
+            and closed.lacks_worker
+        ):
+            # The model is between the optima with and without that worker.
+            start = last_part_start
+        progress = replace(progress, departure_position=min(progress.departure_position, start))
         repeated_rounds = progress.repeated_rounds + progress.position - start
         return replace(progress, position=start, repeated_rounds=repeated_rounds)
 

@@ -52,6 +52,7 @@ class Progress(Struct, frozen=True, array_like=True):
         departure_seconds: `elapsed_seconds` when a worker last became absent.
         best_position: The position of the best validated model.
         failed_number: The first version whose input failed the audit, or 0.
+        departure_position: The lowest position since a worker last became absent.
     """
 
     position: Counter = 0
@@ -63,6 +64,7 @@ class Progress(Struct, frozen=True, array_like=True):
     departure_seconds: Quantity = 0.0
     best_position: Counter = 0
     failed_number: Count = 0
+    departure_position: Counter = 0
 
 
 class Header(Struct, frozen=True, array_like=True):

@@ -33,6 +33,7 @@ class ControlPlane:
 
     Attributes:
         is_leading: Whether this process leads the term, and has not resigned.
+        version_at: When this process got its current version, in whichever term.
         wait_reason: Why no version has arrived for a liveness timeout, if none has.
     """
 
@@ -60,7 +61,10 @@ class ControlPlane:
         self._source: Link | None = None
         self._inherited_id = relay.version.id
         self._stall_at = now + _STALL_FACTOR * self._timeout_seconds
-        self._tick_at = self._version_at = self._quorum_at = self._batch_end = now
+        self._tick_seconds = self._timeout_seconds / TICKS_PER_TIMEOUT
+        # Workers that start together must not probe and dial together.
+        self._tick_at = now + self._tick_seconds * index / verifier.rosters.membership.index_count
+        self.version_at = self._quorum_at = self._batch_end = now
         self._has_changed = True
 
     @property
@@ -71,8 +75,7 @@ class ControlPlane:
     def start_term(self, now: float, *, may_lead: bool) -> None:
         election, version = self.election, self._relay.version
         self._update_presence()
-        next_term = election.find_next_term(self._present_mask)
-        self.router.start_term(election.term, next_term, election.roster, self._present_mask)
+        self.router.start_term(election.term, election.roster, self._present_mask)
         self.handover.start_term(now)
         self.is_leading = may_lead and election.leader == self._index
         self._inherited_id, self._has_changed = version.id, True
@@ -96,7 +99,7 @@ class ControlPlane:
 
     def handle_version(self, round_seconds: float, now: float) -> None:
         self._stall_at = now + _STALL_FACTOR * max(self._timeout_seconds, round_seconds)
-        version_id, self._version_at = self._relay.version.id, now
+        version_id, self.version_at = self._relay.version.id, now
         if version_id.term < self.election.term:
             self._inherited_id, self._has_changed = version_id, True
         elif not self._relay.version.header.next_term:
@@ -118,13 +121,18 @@ class ControlPlane:
         self._batch_end = now + member_count // _MEMBERS_PER_BATCH_MILLISECOND / 1000
         links, router, is_tick = self.links, self.router, now >= self._tick_at
         if is_tick:
-            self._tick_at = now + self._timeout_seconds / TICKS_PER_TIMEOUT
+            self._tick_at = now + self._tick_seconds
             links.expire_links(now)
             self._update_presence()
             completion = self.completion
             reached_mask = completion.finished_mask if completion.final else self._present_mask
             router.probe_peers(~reached_mask, now)
         router.update_routes(now, is_leading=self.is_leading)
+        # The next term's handshakes must not delay the first round, which waits for everybody.
+        is_term_open = self._relay.version.id.term == self.election.term
+        if (is_tick and is_term_open) or not router.has_parents:
+            next_term = self.election.find_next_term(self._present_mask)
+            router.prepare_term(next_term, self._present_mask)
         self.handover.update_links(self._stalled_mask, now, is_leading=self.is_leading)
         self._update_leadership(root, now)
         self._source = self._select_source(root)
@@ -141,7 +149,7 @@ class ControlPlane:
             self._stall_at = max(self._stall_at, now + _STALL_FACTOR * self._timeout_seconds)
         if now >= self._stall_at:
             # Each complaint doubles the wait, so that a slow round ends in some term.
-            self._stall_at = now + 2 * (now - self._version_at)
+            self._stall_at = now + 2 * (now - self.version_at)
             self.election.sign_complaint(self._present_mask)
         else:
             self.election.check_path(has_path, self._present_mask, now)
@@ -183,7 +191,7 @@ class ControlPlane:
                 self._quorum_at = now
             has_quorum = now < self._quorum_at + self._timeout_seconds
             self.is_leading = has_quorum and not root.is_duplicate
-        if self.completion.final or now < self._version_at + self._timeout_seconds:
+        if self.completion.final or now < self.version_at + self._timeout_seconds:
             self.wait_reason = None
         elif root and self.is_leading:
             self.wait_reason = root.wait_reason

@@ -94,21 +94,23 @@ class Router:
         self.children: set[int] = set()
         self.subtree_mask = 1 << index
 
-    def start_term(self, term: int, next_term: int, roster: Roster, present_mask: int) -> None:
-        index, links = self._index, self._links
+    def start_term(self, term: int, roster: Roster, present_mask: int) -> None:
+        index = self._index
         if roster is not self._roster:
             peers = [peer for peer in roster.members if roster.membership.can_dial(index, peer)]
             # Each worker has its own order, so that together they soon try every peer.
             peers.sort(key=lambda peer: hash((index, peer)))
             self._search_order, self._probe_order = cycle(peers), cycle(peers)
         self._term, self._roster = term, roster
-        # The next term's links hide its handshakes, and carry complaints if the leader fails.
-        self.push, self.pull, *_ = routes = [
-            Route(index, route_term, roster, present_mask, links, is_pull=is_pull)
-            for route_term in (term, next_term)
-            for is_pull in (False, True)
-        ]
-        self._planned_peers = [peer for route in routes for peer in route.ancestors[:1]]
+        self.push, self.pull = self._plan_routes(term, present_mask)
+        self._planned_peers = self.push.ancestors[:1] + self.pull.ancestors[:1]
+        self._upcoming_peers: list[int] | None = None
+
+    def prepare_term(self, next_term: int, present_mask: int) -> None:
+        """Its links hide its handshakes, and carry complaints if the current leader fails."""
+        if self._upcoming_peers is None:
+            routes = self._plan_routes(next_term, present_mask)
+            self._upcoming_peers = [peer for route in routes for peer in route.ancestors[:1]]
 
     def update_routes(self, now: float, *, is_leading: bool) -> None:
         if not is_leading:
@@ -128,8 +130,8 @@ class Router:
                 self.subtree_mask |= decode_mask(link.state.subtree) & self._roster.mask
 
     def list_kept_links(self) -> list[Link]:
-        links = map(self._links.get_link, self._planned_peers + self._searched_peers)
-        return [*self.parents, *links]
+        peers = self._planned_peers + (self._upcoming_peers or []) + self._searched_peers
+        return [*self.parents, *map(self._links.get_link, peers)]
 
     def probe_peers(self, absent_mask: int, now: float) -> None:
         """Continue the search for a parent, and take a turn at probing the absent and the failed.
@@ -141,6 +143,11 @@ class Router:
         for peer in islice(self._probe_order, 1):
             if absent_mask >> peer & 1 or not self._links.is_responsive(peer, now):
                 self._links.request_probe(self._links.get_link(peer))
+
+    def _plan_routes(self, term: int, present_mask: int) -> list[Route]:
+        assert self._roster is not None
+        arguments = (self._index, term, self._roster, present_mask, self._links)
+        return [Route(*arguments, is_pull=is_pull) for is_pull in (False, True)]
 
     def _search_parents(self) -> None:
         self._searched_peers = list(islice(self._search_order, _SEARCH_WIDTH))
