@@ -39,7 +39,7 @@ def list_violated_rules(history, **options):
 def history():
     history = History()
     run_simulator(
-        "flat", 20, network={"reroute_rounds": 8}, create_observer=history.create_observer
+        "flat", 36, network={"reroute_rounds": 8}, create_observer=history.create_observer
     )
     assert not list_violated_rules(history, expect_final=True)
     return history

@@ -78,7 +78,7 @@ class TreeCore:
         self._round_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._round_seconds = _INITIAL_ROUND_SECONDS
         self._untrusted_since = math.inf
-        self._is_stopping = False
+        self._is_stopping = self._is_releasing_state = False
         self._start_roles(now)
         self.handle_amendments((), now)
         if not self._is_stopping:
@@ -250,12 +250,13 @@ class TreeCore:
         election = self.control.election
         if election.term == self._term:
             return False
-        self._term = election.term
+        # An optimizer that is still busy with an earlier term may hang.
+        self._term, may_lead = election.term, not self._is_releasing_state
         self._end_leadership()
         self._start_roles(now)
         if election.certificate.handover:
             self._inbox.expect_all_workers()
-        self.control.start_term(now, may_lead=True)
+        self.control.start_term(now, may_lead=may_lead)
         if self.control.is_leading:
             self.root = Root(
                 self._term,
@@ -290,7 +291,11 @@ class TreeCore:
         if self.root:
             self._untrusted_since, self.root = self.root.untrusted_since, None
             release_state = partial(self._stepper.optimizer.load_state, None)
-            self._add_action(Compute("optimizer", release_state, lambda *_: None))
+            self._add_action(Compute("optimizer", release_state, self._finish_release))
+            self._is_releasing_state = True
+
+    def _finish_release(self, *_: object) -> None:
+        self._is_releasing_state = False
 
     def _receive_push(self, link: Link, push: Push, now: float) -> None:
         own, members = push.entries[0], self.control.election.roster.members

@@ -156,6 +156,7 @@ class Committer:
             later = [old for old in totals if old.total.version_number >= number]
             earlier = [old for old in totals if old.total.version_number < number]
             applied = [old for old in earlier if old.total.next_step_index <= step_index]
+            applied.sort(key=lambda old: old.total.next_step_index)
             self.write(totals=(*applied[-1:], *later[:2], total))
 
     def write_version(self, version: Version) -> None:

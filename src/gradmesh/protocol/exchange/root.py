@@ -94,8 +94,8 @@ class Root:
         if version is self._closed_version:
             return []
         pushes, reported_mask = self._inbox.select_pushes()
-        self.wait_reason = "gradients" if self._is_quorum(connected_mask, version) else "quorum"
-        if not self._is_quorum(reported_mask, version):
+        self.wait_reason = "gradients" if self.is_quorum(connected_mask, version) else "quorum"
+        if not self.is_quorum(reported_mask, version):
             return []
         if not self._closed_count:
             contributor_mask = get_presence_mask(version.state.tally, Presence.CONTRIBUTING)
@@ -134,7 +134,7 @@ class Root:
         self._ready_at, self.optimizer_state = math.inf, None
         return [*actions, Compute("optimizer", run, self._handle_result)]
 
-    def _is_quorum(self, mask: int, version: Version) -> bool:
+    def is_quorum(self, mask: int, version: Version) -> bool:
         """After an amendment, the members that remain of the version's must be a quorum too.
 
         Otherwise added members could outvote a majority that has not heard of them.

@@ -224,6 +224,8 @@ class Stepper:
             committed_round=progress.round,
         )
         seconds = sorted(total.seconds for total in totals.values() if total.weight) or [0.0]
+        # A handover can fail, and the model could not recover from the loss of the state in time.
+        may_hand_over = progress.position < self.settings.rounds - RECOVERY_ROUNDS
         return Header(
             term=closed.term,
             number=number,
@@ -233,7 +235,7 @@ class Stepper:
             compute_seconds=seconds[math.ceil(_COMPUTE_TIME_QUANTILE * len(seconds)) - 1],
             nonces=tuple(entry.nonce for entry in entries if entry.nonce),
             is_proposal=is_proposal,
-            next_term=closed.next_term if progress.position < self.settings.rounds else None,
+            next_term=closed.next_term if may_hand_over else None,
         )
 
     def _audit_input(self, root_input: RootInput) -> bool:

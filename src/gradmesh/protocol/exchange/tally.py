@@ -73,6 +73,16 @@ def add_contributions(tally: Tally, contributions: NDArray[np.void], discount: f
     return tally
 
 
+def restore_tally(tally: Tally, best_tally: Tally) -> Tally:
+    """Return the best version's weights and absences, with the current data positions."""
+    tally, best_tally = tally.copy(), resize_tally(best_tally, len(tally))
+    # Selecting a version without a worker's loss favors the others, as a step without it does.
+    was_omitted = np.isnan(best_tally["validation_loss"]) & ~np.isnan(tally["validation_loss"])
+    recovery_rounds = np.maximum(best_tally["recovery_rounds"], RECOVERY_ROUNDS * was_omitted)
+    tally["weight"], tally["recovery_rounds"] = best_tally["weight"], recovery_rounds
+    return tally
+
+
 def get_presence_mask(tally: Tally, *kinds: Presence) -> int:
     return create_mask(i for i, kind in enumerate(tally["presence"].tolist()) if kind in kinds)
 

@@ -22,6 +22,7 @@ from gradmesh.protocol.exchange.tally import (
     Tally,
     add_contributions,
     resize_tally,
+    restore_tally,
 )
 from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
 
@@ -186,10 +187,7 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
     if delta.keeps_parent:
         best = state
     if delta.restores_best and best:
-        tally = state.tally.copy()
-        for name in ("weight", "recovery_rounds"):
-            tally[name] = resize_tally(best.tally, len(tally))[name]
-        state, best = replace(best, tally=tally), None
+        state, best = replace(best, tally=restore_tally(state.tally, best.tally)), None
     if delta.contributions:
         rows = np.frombuffer(delta.contributions, CONTRIBUTION_TYPE)
         state = replace(state, tally=add_contributions(state.tally, rows, delta.discount))

@@ -185,9 +185,9 @@ class ControlPlane:
 
     def _update_leadership(self, root: Root | None, now: float) -> None:
         """Resign without a quorum, and if an earlier process has signed versions of this term."""
-        election, parent = self.election, self.router.push.parent
+        parent = self.router.push.parent
         if root and self.is_leading:
-            if election.roster.is_quorum(self.router.subtree_mask):
+            if root.is_quorum(self.router.subtree_mask, self._relay.version):
                 self._quorum_at = now
             has_quorum = now < self._quorum_at + self._timeout_seconds
             self.is_leading = has_quorum and not root.is_duplicate
