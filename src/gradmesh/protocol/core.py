@@ -278,7 +278,9 @@ class TreeCore:
 
     def _start_roles(self, now: float) -> None:
         version = self.relay.version
-        self._inbox = Inbox(self.index, version, self._round_seconds, now)
+        # A round includes grace periods, so without a limit they could grow from term to term.
+        max_seconds = version.header.compute_seconds + self.settings.network.link_timeout_seconds
+        self._inbox = Inbox(self.index, version, min(self._round_seconds, max_seconds), now)
         self._aggregator = Aggregator(
             self._inbox,
             self._stepper.signer,
