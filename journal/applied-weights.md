@@ -55,6 +55,14 @@ like a deficit.
 Early stopping once restored a version that had been stepped without a worker. It validated best because the absent worker was not
 asked. The restored version now brings its absences with it, and the job repairs them.
 
+It also selected versions by the losses of whichever workers were fresh, which favors those: up to 38% off. A restored version that some
+worker did not validate now counts as an absence of that worker. Making every validation round synchronous would remove the cause, but a very
+slow worker would then spend the budget before the end. We did not measure that.
+
+A worker that was killed in the last 5% was named, but the others ended 3% off: the model was between the optima with and without it. The
+last part is now repeated once without such a worker (0.00% in three runs). Repeating until the tally has forgotten it would cost a quarter of the job, only to
+discard its data.
+
 ## The cost
 
 One missed round at the peak rate is a deficit of up to 10%. If early stopping selects a version shortly after it, about 200 rounds

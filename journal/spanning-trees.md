@@ -80,4 +80,7 @@ No attachment has its own timer or acknowledgement. A round costs 3.6 messages f
   term's TLS handshakes, and staggered them: no change. A trace showed the cause. The inherited version counted as a round with
   no delay, so the first grace period was zero. After the fix, six jobs had no absence. No test had shown it, because
   the repeat made every result right.
-- We expected a core of 3,000 lines. It has 4,300, with the members, settings and status that gossip shares.
+- Having reverted that, we found on idle cores that a term change cost 1.9 to 2.4 rounds, and that the handshakes were the cause of this.
+  Dialing the next term's parents in a staggered tick after the first version gives 0.7 to 0.8. The slowest 1% of rounds fell from 49 to 59 ms
+  to 27 to 29 ms, with the same median.
+- We expected a core of 3,000 lines. It has 4,400, with the members, settings and status that gossip shares.

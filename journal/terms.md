@@ -28,7 +28,7 @@ special case. It costs a start timeout when a restart leaves the others without 
 
 ## The failures that shaped it
 
-An independent fuzzer found all of these but the first and the last two. 27 of its first 300 seeds failed.
+An independent fuzzer found most of these. 27 of its first 300 seeds failed.
 
 | Failure | The wrong rule | Now |
 |---|---|---|
@@ -42,6 +42,8 @@ An independent fuzzer found all of these but the first and the last two. 27 of i
 | One added member gave two final models: {0, 3} of four, and {1, 2} of three | An amendment replaced the quorum at once | The first version also needs a quorum of the members that remain |
 | A healthy job stood for 120 s | The previous term's sum finished late, and replaced the new push | A push of another term is ignored |
 | A paused aggregator's old sum displaced fresh totals (real processes) | Only the sender checked a total's age and order | The receiver checks both against its own version |
+| A broken link at a handover five rounds before the end left the model 7% off. A hung optimizer got the lead again after each repeat | A term could end in any round | No handover in the last 16 rounds, and a worker whose optimizer is still busy declines to lead |
+| Rounds grew to over 3 s, with a hung worker at the end of a chain | A term's first grace period came from the previous term's rounds, which include grace periods | It is bounded by the gradient's time and a link timeout |
 | The start of 304 simulated workers took 1,296 messages each, and that of 904 did not finish in eight minutes | Every complaint was forwarded at once | Changes are collected for 1 ms per 50 members, and failed links are probed only in ticks: 261, and 320 at 904 |
 
 With 904 simulated workers in six firewalled sites and 42 ms rounds, a killed leader stalls the others for 153 ms.
