@@ -110,7 +110,10 @@ def _check_named_workers(
 ) -> None:
     report.counts["results that name a worker"] += bool(result.missing_workers)
     timeout = trial.case.scenario.settings.network.liveness_timeout_seconds
-    unexplained = set(result.missing_workers)
+    # An amendment that follows the proposal is a cause too.
+    membership = trial.simulator.membership
+    amended = membership.members.keys() ^ list_term_members(membership, proposal.header.term)
+    unexplained = set(result.missing_workers) - amended
     for time, _, _, indexes in reversed(trial.versions):
         if time <= proposal.time:
             unexplained -= indexes

@@ -102,7 +102,8 @@ class FaultInjector:
     def _select_workers(self, role: Role) -> list[int]:
         """Any one worker stands in for a role that nobody has."""
         indexes = list(workers := self._simulator.workers)
-        controls = [worker.core.control for worker in workers.values() if worker.core]
+        cores = (worker.core for worker in workers.values() if worker.core)
+        controls = [core.control for core in cores if core.index in core.membership.members]
         if not controls:
             return [self._rng.choice(indexes)]
         election = max((control.election for control in controls), key=lambda e: e.term)
