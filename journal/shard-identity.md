@@ -28,7 +28,8 @@ unattended restart must work, so it gives a warning. Elsewhere it needs `--accep
 volume at the same path therefore passes with a warning if none of its provisioned files remain.
 
 Duplicates at provisioning are found from the statistics, which do not depend on format or row order.
-Partial overlap is not detected.
+Partial overlap is not detected. `check` first refused duplicates too. That broke a natural use of it, which is to compare two exports of
+one table, so it now prints the plan and every pair, and only the commands that train refuse.
 
 ## What failed
 

@@ -10,6 +10,7 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 import pytest
 
+from gradmesh.cli.deployment import run_check_command
 from gradmesh.errors import InputError
 from gradmesh.runtime.kit import load_kit
 from gradmesh.runtime.members import add_member, remove_member
@@ -132,6 +133,15 @@ def test_same_rows_in_another_format_and_order_are_rejected():
     pq.write_table(table.sort_by("amount"), "shards/2.parquet")
     with pytest.raises(InputError, match="workers 0 and 2 have the same rows"):
         check_job(JOB_PATH)
+
+
+def test_check_prints_the_plan_and_every_duplicate(capsys):
+    for index in (1, 2):
+        shutil.copy("statistics/0.json", f"statistics/{index}.json")
+    run_check_command(JOB_PATH, Path("statistics"))
+    output = capsys.readouterr().out
+    assert "parameters:" in output and "the job is valid" not in output
+    assert all(f"refuse this job: workers 0 and {index} have" in output for index in (1, 2))
 
 
 def test_statistics_that_were_sent_twice_are_rejected():

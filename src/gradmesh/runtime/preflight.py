@@ -29,7 +29,7 @@ from gradmesh.runtime.allowances import compute_allowances
 from gradmesh.runtime.factory_path import allow_factory_import
 from gradmesh.runtime.manifest import Manifest
 from gradmesh.runtime.pacing import MAX_STEP_COUNT
-from gradmesh.runtime.shard_identity import check_distinct_shards
+from gradmesh.runtime.shard_identity import describe_duplicate_shards
 from gradmesh.runtime.statistics_file import find_statistics_files, read_statistics
 from gradmesh.runtime.topology import (
     assign_addresses,
@@ -64,6 +64,7 @@ def check_job(
     *,
     needs_addresses: bool = False,
     may_fork: bool = False,
+    allows_duplicates: bool = False,
 ) -> JobPlan:
     """Validate the topology, the model and every row, or raise InputError.
 
@@ -72,6 +73,7 @@ def check_job(
             shard and no holdout is read.
         needs_addresses: Whether the workers run on the machines that `sites.addresses` names.
         may_fork: Read the shards in child processes, on all cores.
+        allows_duplicates: The caller reports shards with equal rows itself, and trains nothing.
     """
     job = load_job(job_path)
     allow_factory_import(job.model.factory, job_path.parent)
@@ -90,7 +92,8 @@ def check_job(
         else:
             shards = [compute_statistics(path, job.data) for path in paths]
         encoding = merge_statistics(shards, job.data)
-        check_distinct_shards(shards)
+        if not allows_duplicates and (message := next(describe_duplicate_shards(shards), None)):
+            raise InputError(message)
         trainer = _create_tested_trainer(job.model, encoding)
     layout = trainer.layout
     if job.tracking.engine == "trees":
@@ -116,10 +119,17 @@ def check_job(
     return JobPlan(manifest, shards, layout.parameter_count)
 
 
-def check_job_as_written(job_path: Path, statistics_directory: Path | None) -> JobPlan:
+def check_job_as_written(
+    job_path: Path, statistics_directory: Path | None, *, allows_duplicates: bool = False
+) -> JobPlan:
     """Check a job as a deployment if it names any address, and else as a local run."""
     has_addresses = any(site.addresses for site in load_job(job_path).sites)
-    return check_job(job_path, statistics_directory, needs_addresses=has_addresses)
+    return check_job(
+        job_path,
+        statistics_directory,
+        needs_addresses=has_addresses,
+        allows_duplicates=allows_duplicates,
+    )
 
 
 def analyze_provisioned_schedule(manifest: Manifest) -> ScheduleReport | TreeLayout:

@@ -5,7 +5,7 @@ journal/shard-identity.md compares the alternatives.
 
 import logging
 import os
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Hashable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -40,13 +40,13 @@ class ShardRecord(Struct, frozen=True):
     accepted_digests: frozenset[FileDigest] = frozenset()
 
 
-def check_distinct_shards(shards: Sequence[ShardStatistics]) -> None:
-    """Reject two shards with the same rows, in any format and order."""
+def describe_duplicate_shards(shards: Sequence[ShardStatistics]) -> Iterator[str]:
+    """Name each shard that has the rows of an earlier one, in any format and order."""
     first_indices: dict[Hashable, int] = {}
     for index, shard in enumerate(shards):
         first_index = first_indices.setdefault(_summarize_rows(shard), index)
         if shard.row_count and first_index != index:
-            raise InputError(
+            yield (
                 f"workers {first_index} and {index} have the same rows, in "
                 f"{shards[first_index].path} and {shard.path}, so these would have twice their "
                 "weight; give each worker its own shard"
