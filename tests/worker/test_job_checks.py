@@ -84,6 +84,7 @@ def test_only_tree_kits_need_a_new_release(workspace):
     )
     assert (trees["format_version"], gossip["format_version"]) == (4, 2)
     assert "engine" not in gossip["job"]["tracking"]
+    assert "max_bucket_count" not in gossip["job"]["data"]
     manifest = read_manifest(workspace.path / "kits")
     other = replace(manifest, job=replace(manifest.job, tracking=TrackingConfig()))
     with pytest.raises(RefusedError, match="protocol version differs: 2 here and 1"):

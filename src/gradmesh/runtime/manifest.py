@@ -82,8 +82,10 @@ def sign_document(authority: Authority, document: Manifest | AmendmentRecord) ->
     """Return one line of JSON with `document` and its signature."""
     fields = msgspec.to_builtins(document)
     if isinstance(document, Manifest) and document.job.tracking.engine == "gossip":
-        # Release 0.3.0 refuses this key.
+        # Release 0.3.0 refuses this key, and a bucket limit of null.
         del fields["job"]["tracking"]["engine"]
+        if document.job.data.max_bucket_count is None:
+            del fields["job"]["data"]["max_bucket_count"]
     content = msgspec.json.encode(fields)
     signature = sign_bytes(authority, _SIGNATURE_DOMAINS[type(document)], content)
     return msgspec.json.encode(_SignedDocument(signature, msgspec.Raw(content)))
