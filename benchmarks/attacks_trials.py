@@ -161,8 +161,8 @@ def create_scenario(trial, dataset, trainer):
         [dataset.allowances[m.index].apply_to(m) for m in members],
         trainer.create_parameters(trial.seed),
         lambda index: create_solver(trainer, samplers[index], training, scaler=scaler),
-        FaultPlan(faults=(parse_fault(trial.attack, selected),) if trial.attack else ()),
-        trial.seed,
+        faults=FaultPlan(faults=(parse_fault(trial.attack, selected),) if trial.attack else ()),
+        seed=trial.seed,
         create_flipped_solver=lambda i: create_solver(
             trainer, FlippedLabels(samplers[i]), training, scaler=scaler
         ),

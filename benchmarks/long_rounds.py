@@ -114,7 +114,7 @@ def train_simulated(
     )
     topology, model = (manifest.sites, manifest.members), trainer.create_parameters(settings.seed)
     simulator = Simulator(
-        Scenario(settings, *topology, model, create_shard_solver, faults, timing=timing)
+        Scenario(settings, *topology, model, create_shard_solver, faults=faults, timing=timing)
     )
     simulator.run()
     return simulator.get_final_models()[0]

@@ -68,7 +68,7 @@ def create_scenario(topology, worker_count, rounds, dimension, create_worker_sol
         *create_topology(sizes, dials, outbound_only),
         np.zeros(dimension, np.float32),
         create_worker_solver,
-        FaultPlan(faults=(Slow(workers=tuple(slow.tolist())),)),
+        faults=FaultPlan(faults=(Slow(workers=tuple(slow.tolist())),)),
     )
 
 

@@ -47,7 +47,7 @@ def run_job(
             *(topology or create_topology([10, 10])),
             np.zeros(PARAMETER_COUNT),
             lambda index: QuadraticSolver(centers[index], 0.05),
-            faults.FaultPlan(faults=fault_list, **plan),
+            faults=faults.FaultPlan(faults=fault_list, **plan),
         )
     )
     errors = []

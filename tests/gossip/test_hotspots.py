@@ -69,7 +69,7 @@ def train_job(*fault_list, has_label_deviation=True):
             [allowances[member.index].apply_to(member) for member in members],
             -3 * np.eye(FEATURE_COUNT, dtype=np.float32)[0],
             lambda index: create_solver(LogisticTrainer(), shards[index], config),
-            faults.FaultPlan(faults=fault_list),
+            faults=faults.FaultPlan(faults=fault_list),
         )
     )
     simulator.run()

@@ -122,12 +122,12 @@ def test_four_bits_nearly_halve_the_bytes_of_a_round():
 class MeteredCluster(Cluster):
     cross_site_bytes = 0
 
-    def _transmit(self, sender, receiver, is_request, payload):
+    def transmit(self, sender, receiver, is_request, payload):
         message = decode_message(payload)
         push = message.push if isinstance(message, Request) else None
         if self._sites[sender] != self._sites[receiver]:
             self.cross_site_bytes += len(message.model or b"") + len(push.share if push else b"")
-        super()._transmit(sender, receiver, is_request, payload)
+        super().transmit(sender, receiver, is_request, payload)
 
 
 @pytest.mark.parametrize("cap", [0.025, None])
