@@ -1,0 +1,61 @@
+# Verifying the tree engine
+
+## Problem
+
+The audit shares the protocol's code, and sees only what is on the disks. Gossip passed 10,000 seeds and
+still trained wrong weights after a bridged partition, because its fuzzer generated none, and ended most faults early.
+The checker and the fuzzer were written apart from the engine. Everything below is simulated.
+
+## The checker
+
+- **Sums are checked at each node,** against its own logged total and its children's sent pushes. A comparison at the root
+  alone needs a tolerance that grows with the depth.
+- **Checksums are not enough.** An aggregator declares the checksum of what it kept by rounding, so it can declare a whole
+  worker. The online audit passes that planted bug. The checker also compares values, within one unit of the encoding.
+- **Data positions.** The first rule, that a repeated total must be identical, failed on honest slow workers, which
+  computed the same rows again. Now a repeat must end at the data position, and be computed before those rows were applied.
+  The rule found totals of abandoned versions, and totals 14 to 23 rounds old, in the root's sum.
+
+Of 20 planted bugs the audit fails 8, and calls 1 incomplete. It passes all seven about syncs and published rounds, both
+about data positions, a biased step and a leader that is never replaced. The checker finds 17, and the fuzzer's other
+rules the other three. The biased step passed even those at first, because the run without faults had the same bug
+and excused it. That run must now treat all workers alike.
+
+The matrix test measures `X`, `Y` and `G` from bytes, and builds `R` and `C` only from who sent to whom. A tree's matrix
+is the limit of its one-hop matrix. An absent worker's column follows the links that it had, which is how its total expires.
+
+## The fuzzer
+
+| Choice | What it found |
+|---|---|
+| Faults that start at log records, on the holder of a role | A worker absent from the last round ended 4% to 20% off, unnamed |
+| Connections with handshakes, resets and retransmission | Rounds closed without workers that were only dialing: 30 rounds became 759 |
+| Partial reachability that lasts, with a separate computation of who is connected | A resigned leader dialed nobody; a quorum without rows kept its term; each term restarted the start timeout |
+| Stalls of a sync or a step, in a process that still answers | Such a leader was never replaced |
+| A named worker needs a cause | An old term's sum replaced the new term's push, and a healthy job used up its budget |
+| Early stopping in 15% of the seeds | Best versions that were stepped or validated without some workers, up to 38% off |
+
+| Engine | Seeds | Failed |
+|---|---|---|
+| 2d00e51 | 0 to 1,499 | 185 |
+| c4e3469 | 0 to 1,499 | 10 |
+| f75b39a | 100,000 to 109,999 | 64, of which at least 3 were errors of the fuzzer |
+| 9446106 | 200,000 to 208,523 | 19; `docs/verification.md` lists them |
+
+Reading the code found one hole that the first 1,500 seeds had not: after one addition, "the half with the lowest index"
+and a majority of the old members can be disjoint, and both sides finished.
+
+## Wrong guesses, and changes to the checks
+
+- The first validation loss was the distance from a chosen round. It made early stopping select unconverged models, which
+  is no fault of the engine. It is now the real loss, plus 1e-7 a round after that round.
+- A healthy worker may be named once stalled workers have used up half of the budget, and after an amendment that follows
+  the proposal. Any other exhausted budget still fails.
+- The run without faults is a noisy reference. With few rounds and short terms it converges by the luck of its phase, so
+  some failures are the optimizer's, with equal weights. They still count.
+- A failing seed that passes after a change proves little, because any change reorders the events. Only the rate over a
+  range does, and each fresh range found new causes.
+- Cumulative totals make a lost push harmless, but not free: at 300 workers, losing 0.3% of the messages made 40 rounds
+  take 87 s instead of 45 s (3e625d9). The likely cause is that the grace periods of three levels add up.
+- The fuzzer limits simulated time and versions, but not events. One later seed ran for minutes, and the results behind it
+  were lost, because they are printed in order.
