@@ -2,12 +2,13 @@ import csv
 import io
 
 import pytest
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 from gradmesh.data import csv_escapes
 from gradmesh.errors import InputError
 from tests.data.rows import iterate_rows, read_column
+from tests.hypothesis_settings import seeded
 
 VALUES = ['Cafe "Luna"', 'Cafe "Luna", Ltd', "C:\\dir\\", "a\\b, c", "a,b\\", 'x\\"y', '"', "\\N"]
 TEXT = st.text('aN"\\,\n', min_size=1, max_size=6)
@@ -41,7 +42,9 @@ def test_both_dialects_give_the_written_values(write_file, format_rows, name, de
     assert read_column(write_file(name, text.rstrip()), "note") == VALUES
 
 
+@seeded
 @given(st.lists(st.tuples(TEXT, st.just("1"), TEXT), min_size=1, max_size=4), st.booleans())
+@example(rows=[("N", "1", '"'), ("\nN", "1", '"')], is_spark=True)
 def test_any_values_are_read_as_written(tmp_path_factory, rows, is_spark):
     # Without a quote in any value, Spark's output is also valid RFC 4180.
     rows += [('a"b', "1", "a")] * is_spark

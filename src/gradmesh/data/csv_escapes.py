@@ -45,8 +45,8 @@ def detect_escapes(stream: TextIO, delimiter: str, field_count: int) -> bool:
         start, stop, text = 0, len(text), text + block
         while (index := text.find(_ESCAPED_QUOTE, start, stop)) >= 0:
             start = skip_rows(start, index)
-            is_escaped = bool(escaped_row.match(text, start))
-            if is_escaped != bool(standard_row.match(text, start)):
+            is_escaped = _compare_dialects(escaped_row, standard_row, text, start)
+            if is_escaped is not None:
                 return is_escaped
             if (row := any_row.match(text, start)) is None:
                 return False
@@ -79,6 +79,22 @@ def convert_escapes(file: Path, stream: TextIO, delimiter: str) -> Iterator[list
             f"{file}: a quote is not closed in data row {row_count + 1}; the file escapes quotes "
             r"with a backslash, so write \" for a quote and \\ for a backslash between quotes"
         )
+
+
+def _compare_dialects(
+    escaped_row: re.Pattern[str], standard_row: re.Pattern[str], text: str, start: int
+) -> bool | None:
+    """Return whether only the escaped dialect fits at `start`, or None if both or neither do.
+
+    If they end that row at different line breaks, the following rows decide.
+    """
+    escaped, standard = escaped_row.match(text, start), standard_row.match(text, start)
+    while escaped and standard and escaped.end() != standard.end():
+        if escaped.end() < standard.end():
+            escaped = escaped_row.match(text, escaped.end())
+        else:
+            standard = standard_row.match(text, standard.end())
+    return None if bool(escaped) == bool(standard) else bool(escaped)
 
 
 def _read_blocks(stream: TextIO) -> Iterator[str]:
