@@ -97,7 +97,7 @@ class Root:
         self.wait_reason = "gradients" if self.is_quorum(connected_mask, version) else "quorum"
         if not self.is_quorum(reported_mask, version):
             return []
-        if not self._closed_count:
+        if not self.has_stepped:
             contributor_mask = get_presence_mask(version.state.tally, Presence.CONTRIBUTING)
             self._previous_mask = contributor_mask & self._roster.mask
         entries = {entry.index: entry for push in pushes for entry in push.entries}
@@ -112,7 +112,7 @@ class Root:
             return actions
         pushes = sign_own_push(pushes, self._inbox.index, self._stepper.signer)
         entries[self._inbox.index] = pushes[0].entries[0]
-        if version.header.is_proposal and self._closed_count:
+        if version.header.is_proposal and self.has_stepped:
             self._certify_proposal(version, entries, now)
             return actions
         self._closed_count, self.wait_reason = self._closed_count + 1, "gradients"
@@ -144,7 +144,7 @@ class Root:
 
     def _has_newest_version(self, version: Version, entries: dict[int, Entry]) -> bool:
         """The first round waits for a newer version that is on its way up the tree."""
-        return bool(self._closed_count) or all(e.version <= version.id for e in entries.values())
+        return self.has_stepped or all(e.version <= version.id for e in entries.values())
 
     def _has_trusted_quorum(self, entries: list[Entry], now: float, actions: list[Action]) -> bool:
         """A process that has not caught up may have an old disk, so its vote does not count.
