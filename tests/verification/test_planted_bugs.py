@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import TreeCore
-from gradmesh.protocol.exchange import aggregator, root, stepping
+from gradmesh.protocol.exchange import aggregator, root, summing
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership import roster
 from gradmesh.protocol.membership.terms import Election
@@ -43,7 +43,7 @@ def change_last_push(monkeypatch, role, change):
     def sum_changed_pushes(original, pushes, *arguments):
         return original([*pushes[:-1], *change(pushes[-1])], *arguments)
 
-    target = {"aggregator": (aggregator, "merge_pushes"), "root": (stepping, "sum_shares")}[role]
+    target = {"aggregator": (aggregator, "merge_pushes"), "root": (summing, "sum_shares")}[role]
     wrap_function(monkeypatch, *target, sum_changed_pushes)
 
 
@@ -100,7 +100,7 @@ def test_biased_step(monkeypatch):
     def add_bias(original, *arguments):
         return original(*arguments) + np.eye(5, dtype=np.float32)[0] / 10
 
-    wrap_function(monkeypatch, stepping, "convert_balance", add_bias)
+    wrap_function(monkeypatch, summing, "convert_balance", add_bias)
     assert "weights" in run_trial()[0]
 
 

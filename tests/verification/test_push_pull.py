@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from gradmesh.protocol import TreeCore
-from gradmesh.protocol.exchange import stepping
+from gradmesh.protocol.exchange import summing
 from gradmesh.runtime.observer import Observer
 from gradmesh.simulation.tree_cluster import TreeSimulator
 from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
@@ -187,7 +187,7 @@ def test_run_is_push_pull_gradient_tracking():
 
 
 def test_step_from_another_vector_is_not_push_pull(monkeypatch):
-    convert_balance = stepping.convert_balance
-    monkeypatch.setattr(stepping, "convert_balance", lambda *a: 1.0001 * convert_balance(*a))
+    convert_balance = summing.convert_balance
+    monkeypatch.setattr(summing, "convert_balance", lambda *a: 1.0001 * convert_balance(*a))
     with pytest.raises(AssertionError, match="models"):
         assert_push_pull(*record_run())

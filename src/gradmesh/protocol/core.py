@@ -10,8 +10,8 @@ from collections.abc import Iterable
 from functools import partial
 
 from gradmesh.protocol.actions import Action, Compute, Log
+from gradmesh.protocol.exchange.acceptance import check_push
 from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
-from gradmesh.protocol.exchange.blocks import check_share
 from gradmesh.protocol.exchange.contributor import Contributor
 from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.root import Root, RootResult
@@ -300,16 +300,11 @@ class TreeCore:
         self._is_releasing_state = False
 
     def _receive_push(self, link: Link, push: Push, now: float) -> None:
-        own, members = push.entries[0], self.control.election.roster.members
+        own = push.entries[0]
         is_child = link.state.subtree and link.state.term == own.term == self._term
         if link.is_dialed or not is_child or push.sequence <= link.held_push_sequence:
             return
-        if (own.index, own.parent) != (link.peer, self.index):
-            raise ValueError(f"a push begins with the entry of worker {own.index} to {own.parent}")
-        if any(entry.term != own.term or entry.index not in members for entry in push.entries):
-            raise ValueError("a push has an entry of another term, or of no member")
-        if push.share is not None:
-            check_share(push.share, len(self.relay.version.state.model), (4, 8, 16, 64))
+        check_push(push, link.peer, self.index, self.control.election.roster, self.relay.version)
         link.held_push_sequence = push.sequence
         self._inbox.add_push(push, now)
 

@@ -9,8 +9,7 @@ from msgspec.structs import replace
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.errors import DivergenceError
-from gradmesh.kernels.shares import MAX_SHARE_VALUE, convert_balance
-from gradmesh.kernels.sketches import compute_sketch
+from gradmesh.kernels.shares import MAX_SHARE_VALUE
 from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.blocks import (
     MIN_SUM_BITS,
@@ -20,6 +19,7 @@ from gradmesh.protocol.exchange.blocks import (
     is_within_limit,
 )
 from gradmesh.protocol.exchange.stopping import Validation, judge_version, needs_restart
+from gradmesh.protocol.exchange.summing import audit_input, compute_mean_gradient
 from gradmesh.protocol.exchange.tally import (
     CONTRIBUTION_TYPE,
     RECOVERY_ROUNDS,
@@ -32,14 +32,12 @@ from gradmesh.protocol.exchange.totals import (
     Push,
     RootInput,
     Total,
-    sum_rounding_checksums,
-    sum_shares,
 )
 from gradmesh.protocol.exchange.versions import Delta, Header, Progress, Version, apply_delta
 from gradmesh.protocol.learning import ExactStepOptimizer, RestartableOptimizer, RootOptimizer
 from gradmesh.protocol.membership.roster import list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
-from gradmesh.protocol.signatures import Signer, has_valid_signature, sign_struct
+from gradmesh.protocol.signatures import Signer, sign_struct
 
 # At most the slowest quarter of the workers counts as slow, so most of a sum is always fresh.
 _COMPUTE_TIME_QUANTILE = 0.75
@@ -163,16 +161,7 @@ class Stepper:
     ) -> tuple[Delta, RootInput]:
         """With `target`, the step leads there, and all earlier contributions lose their weight."""
         parent = closed.parent
-        tracker, _ = sum_shares(closed.pushes, len(parent.state.model))
-        root_input = RootInput(
-            parent.id,
-            tuple(closed.entries.values()),
-            compute_sketch(tracker),
-            sum_rounding_checksums(closed.pushes),
-        )
-        gradient = convert_balance(tracker, parent.state.model)
-        del tracker
-        gradient /= sum(total.weight for total in totals.values())
+        gradient, root_input = compute_mean_gradient(closed.pushes, parent)
         step, exact_step = self._compute_step(parent, gradient, position, target)
         discount = schedule.compute_discount(
             self.settings, self.optimizer.get_rate_factor(position)
@@ -216,7 +205,7 @@ class Stepper:
         is_proposal: bool,
     ) -> Header:
         entries, number = closed.entries.values(), closed.parent.header.number + 1
-        if root_input and not progress.failed_number and not self._audit_input(root_input):
+        if root_input and not progress.failed_number and not audit_input(root_input, self.signer):
             progress = replace(progress, failed_number=number)
         progress = replace(
             progress,
@@ -237,12 +226,6 @@ class Stepper:
             is_proposal=is_proposal,
             next_term=closed.next_term if may_hand_over else None,
         )
-
-    def _audit_input(self, root_input: RootInput) -> bool:
-        """Check the tracker sum, and the signature of one entry, which that sum selects."""
-        entries = root_input.entries
-        entry = entries[(root_input.sketch.checksum + root_input.parent.number) % len(entries)]
-        return root_input.is_conserved and has_valid_signature(self.signer, entry.index, entry)
 
 
 def _encode_contributions(closed: ClosedRound, totals: dict[int, Total]) -> bytes:
