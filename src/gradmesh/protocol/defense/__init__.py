@@ -1,0 +1,1 @@
+"""Pure functions that bound the influence of a worker or an aggregator."""
