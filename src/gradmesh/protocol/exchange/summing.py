@@ -9,7 +9,7 @@ from gradmesh.protocol.signatures import Signer, has_valid_signature
 
 
 def compute_mean_gradient(pushes: list[Push], parent: Version) -> tuple[FloatVector, RootInput]:
-    entries = tuple(entry for push in pushes for entry in push.entries)
+    entries = tuple({entry.index: entry for push in pushes for entry in push.entries}.values())
     tracker, _ = sum_shares(pushes, len(parent.state.model))
     root_input = RootInput(
         parent.id, entries, compute_sketch(tracker), sum_rounding_checksums(pushes)
