@@ -9,19 +9,16 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from msgspec.structs import replace
-
 from gradmesh.arrays import Buffer
 from gradmesh.protocol.actions import Action, Compute, Log
-from gradmesh.protocol.exchange.aggregator import GRACE_FACTOR, Inbox, sign_own_push
-from gradmesh.protocol.exchange.schedule import compute_remaining_budget, lacks_worker
-from gradmesh.protocol.exchange.stepping import ClosedRound, Stepper
-from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
+from gradmesh.protocol.exchange.aggregator import Inbox, sign_own_push
+from gradmesh.protocol.exchange.rounds import ClosedRound
+from gradmesh.protocol.exchange.stepping import Stepper
 from gradmesh.protocol.exchange.totals import Entry, RootInput
-from gradmesh.protocol.exchange.versions import Progress, Version
+from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.exchange.waiting import RoundTimer
 from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
 from gradmesh.protocol.membership.roster import (
-    TERMS_PER_VERSION,
     Rosters,
     create_mask,
     is_quorum_of,
@@ -65,14 +62,13 @@ class Root:
         self._inbox = inbox
         self._stepper = stepper
         self._settings = stepper.settings
-        self._get_version_time = get_version_time
+        self._timer = RoundTimer(self._settings, term, self._roster.mask, inbox, get_version_time)
         self._handle_result = handle_result
         self._handle_final = handle_final
         self._closed_version: Version | None = None
         self._closed_count = 0
         self._excused_nonces = {0}
-        self.untrusted_since = self._ready_at = math.inf
-        self._previous_mask = 0
+        self.untrusted_since = math.inf
         self.optimizer_state: Buffer | None = None
         self.wait_reason: WaitReason = "quorum"
         self.deadline = math.inf
@@ -97,9 +93,6 @@ class Root:
         self.wait_reason = "gradients" if self.is_quorum(connected_mask, version) else "quorum"
         if not self.is_quorum(reported_mask, version):
             return []
-        if not self.has_stepped:
-            contributor_mask = get_presence_mask(version.state.tally, Presence.CONTRIBUTING)
-            self._previous_mask = contributor_mask & self._roster.mask
         entries = {entry.index: entry for push in pushes for entry in push.entries}
         current = [entry for entry in entries.values() if entry.version == version.id]
         actions: list[Action] = []
@@ -107,7 +100,9 @@ class Root:
             self._has_newest_version(version, entries)
             and self._has_trusted_quorum(current, now, actions)
             and self._has_fresh_totals(version, current, connected_mask)
-            and self._is_waiting_over(version, entries, connected_mask, reported_mask, now)
+            and self._has_passed(
+                *self._timer.compute_wait(version, entries, connected_mask, now), now
+            )
         ):
             return actions
         pushes = sign_own_push(pushes, self._inbox.index, self._stepper.signer)
@@ -117,7 +112,7 @@ class Root:
             return actions
         self._closed_count, self.wait_reason = self._closed_count + 1, "gradients"
         is_last = self._closed_count >= self._settings.network.reroute_rounds
-        progress = self._add_times(version, connected_mask, now)
+        progress = self._timer.close_round(version, connected_mask, now)
         closed = ClosedRound(
             self._term,
             version,
@@ -130,8 +125,7 @@ class Root:
             next_term if is_last and self._closed_count > 1 else None,
         )
         run = partial(self._compute_result, closed, self._closed_count == 1, self.optimizer_state)
-        self._closed_version, self._previous_mask = version, connected_mask
-        self._ready_at, self.optimizer_state = math.inf, None
+        self._closed_version, self.optimizer_state = version, None
         return [*actions, Compute("optimizer", run, self._handle_result)]
 
     def is_quorum(self, mask: int, version: Version) -> bool:
@@ -176,70 +170,10 @@ class Root:
         worker_count = mask.bit_count() - sum(total.weight == 0 for total in totals)
         return version.header.is_proposal or 2 * fresh_count >= max(1, worker_count)
 
-    def _is_waiting_over(
-        self,
-        version: Version,
-        entries: dict[int, Entry],
-        connected_mask: int,
-        reported_mask: int,
-        now: float,
-    ) -> bool:
-        self._ready_at = min(self._ready_at, now)
-        header, settings = version.header, self._settings
-        if header.is_proposal:
-            return True
-        grace_end = self._compute_grace_end(version)
-        # A new term must not restart a wait, or frequent elections would make it endless.
-        waited_seconds = self._inbox.started_at - self._get_version_time()
-        budget_seconds = compute_remaining_budget(settings, header.progress) - waited_seconds
-        budget_end = grace_end + max(0.0, budget_seconds)
-        # The workers of the previous round may be reconnecting, above all in a term's first round.
-        expected_mask = connected_mask | self._previous_mask
-        required_mask = 0 if header.max_age else expected_mask & ~reported_mask
-        if header.progress.repeated_rounds:
-            # A repeat that left a worker out would have to be repeated.
-            required_mask |= expected_mask & ~create_mask(i for i in entries if entries[i].total)
-        end = grace_end if expected_mask & ~reported_mask else now
-        if required_mask & connected_mask:
-            end = budget_end
-        elif required_mask:
-            end = min(budget_end, grace_end + settings.network.link_timeout_seconds)
-        if not self._has_passed(end, "stragglers", now):
-            return False
-        if header.progress.position < settings.rounds:
-            return True
-        if not lacks_worker(version.state.tally, connected_mask, self._roster.mask):
-            return True
-        absent_seconds = header.progress.elapsed_seconds - header.progress.departure_seconds
-        end = self._get_version_time() + settings.network.start_timeout_seconds - absent_seconds
-        return self._has_passed(min(end, budget_end), "restart", now)
-
-    def _compute_grace_end(self, version: Version) -> float:
-        """A round that is late for all workers gets a grace period too, but a bounded one."""
-        inbox, timeout = self._inbox, self._settings.network.liveness_timeout_seconds
-        seconds = min(self._ready_at - inbox.started_at, version.header.compute_seconds + timeout)
-        late_end = self._ready_at + (GRACE_FACTOR - 1) * seconds
-        return max(inbox.started_at + inbox.grace_seconds, late_end)
-
     def _has_passed(self, deadline: float, reason: WaitReason, now: float) -> bool:
         if now < deadline:
             self.deadline, self.wait_reason = deadline, reason
         return now >= deadline
-
-    def _add_times(self, version: Version, connected_mask: int, now: float) -> Progress:
-        progress, seconds = version.header.progress, now - self._inbox.started_at
-        overtime = seconds if progress.repeated_rounds else now - self._compute_grace_end(version)
-        elapsed_seconds = progress.elapsed_seconds + seconds
-        # An added member gets as long to start as a killed one gets to restart.
-        is_amended = version.header.term // TERMS_PER_VERSION < self._term // TERMS_PER_VERSION
-        has_departure = is_amended or self._previous_mask & ~connected_mask
-        return replace(
-            progress,
-            elapsed_seconds=elapsed_seconds,
-            overtime_seconds=progress.overtime_seconds + max(0.0, overtime),
-            departure_seconds=elapsed_seconds if has_departure else progress.departure_seconds,
-            departure_position=progress.position if has_departure else progress.departure_position,
-        )
 
     def _certify_proposal(self, version: Version, entries: dict[int, Entry], now: float) -> None:
         signer = self._stepper.signer

@@ -18,61 +18,24 @@ from gradmesh.protocol.exchange.blocks import (
     extract_exact_values,
     is_within_limit,
 )
-from gradmesh.protocol.exchange.stopping import Validation, judge_version, needs_restart
+from gradmesh.protocol.exchange.positions import may_hand_over, plan_round
+from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.summing import audit_input, compute_mean_gradient
 from gradmesh.protocol.exchange.tally import (
     CONTRIBUTION_TYPE,
-    RECOVERY_ROUNDS,
     Presence,
-    Tally,
-    count_recovery_rounds,
 )
 from gradmesh.protocol.exchange.totals import (
-    Entry,
-    Push,
     RootInput,
     Total,
 )
 from gradmesh.protocol.exchange.versions import Delta, Header, Progress, Version, apply_delta
-from gradmesh.protocol.learning import ExactStepOptimizer, RestartableOptimizer, RootOptimizer
-from gradmesh.protocol.membership.roster import list_indexes
+from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, sign_struct
 
 # At most the slowest quarter of the workers counts as slow, so most of a sum is always fresh.
 _COMPUTE_TIME_QUANTILE = 0.75
-
-
-@dataclass(frozen=True, slots=True)
-class ClosedRound:
-    """What the leader has decided before it computes.
-
-    Attributes:
-        entries: Those of `pushes`, by worker index.
-        connected_mask: The workers that have a path to the leader.
-        progress: That of `parent`, with the times of this round.
-    """
-
-    term: int
-    parent: Version
-    pushes: list[Push]
-    entries: dict[int, Entry]
-    connected_mask: int
-    member_mask: int
-    progress: Progress
-    next_term: int | None
-
-    @property
-    def row_count(self) -> int:
-        row_counts = len(self.parent.state.tally), self.connected_mask.bit_length()
-        return max(*row_counts, max(self.entries) + 1)
-
-    @property
-    def lacks_worker(self) -> bool:
-        return schedule.lacks_worker(self.parent.state.tally, self.connected_mask, self.member_mask)
-
-    def compute_weight_error(self, tally: Tally) -> float:
-        return schedule.compute_weight_error(tally, self.connected_mask, self.member_mask)
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,21 +48,11 @@ class Stepper:
 
     def create_version(self, closed: ClosedRound) -> tuple[Version, RootInput | None]:
         """Return the signed version, and its input if it took a step."""
-        parent, root_input = closed.parent, None
-        totals = {index: entry.total for index, entry in closed.entries.items() if entry.total}
+        parent, totals, root_input = closed.parent, closed.totals, None
         delta, progress, is_proposal = Delta(), closed.progress, parent.header.is_proposal
         if not is_proposal:
-            validation = judge_version(
-                self.settings,
-                parent,
-                progress,
-                totals,
-                closed.compute_weight_error,
-                closed.row_count,
-            )
-            delta, progress = validation.delta, self._select_position(closed, validation)
+            delta, progress, target = plan_round(self.settings, self.optimizer, closed)
             if progress.position < self.settings.rounds:
-                progress, target = self._plan_restart(parent, progress)
                 delta, root_input = self._add_step(delta, closed, totals, progress.position, target)
                 progress = replace(progress, position=progress.position + 1)
             else:
@@ -110,46 +63,6 @@ class Stepper:
         version = apply_delta(parent, header, delta)
         header = sign_struct(self.signer, replace(header, digest=version.compute_digest()))
         return dataclasses.replace(version, header=header), root_input
-
-    def _select_position(self, closed: ClosedRound, validation: Validation) -> Progress:
-        progress, rounds, header = closed.progress, self.settings.rounds, closed.parent.header
-        if validation.delta.keeps_parent:
-            progress = replace(progress, best_position=progress.position)
-        progress = replace(progress, position=progress.position + validation.skipped_rounds)
-        has_budget = schedule.compute_remaining_budget(self.settings, progress) > 0
-        if validation.delta.restores_best or not has_budget:
-            return progress
-        start = progress.position
-        if start < rounds and closed.term not in (header.term, header.next_term):
-            start = min(start, max(0, rounds - RECOVERY_ROUNDS))
-        if start >= (last_part_start := schedule.compute_last_part_start(self.settings)):
-            tally, get_rate_factor = closed.parent.state.tally, self.optimizer.get_rate_factor
-            error = closed.compute_weight_error(tally)
-            start = schedule.find_repeat_position(self.settings, get_rate_factor, error, start)
-            recovery_rounds = count_recovery_rounds(tally, list_indexes(closed.connected_mask))
-            start = min(start, max(0, rounds - recovery_rounds))
-        if (
-            start == rounds
-            and progress.departure_position > last_part_start
-            and closed.lacks_worker
-        ):
-            # The model is between the optima with and without that worker.
-            start = last_part_start
-        progress = replace(progress, departure_position=min(progress.departure_position, start))
-        repeated_rounds = progress.repeated_rounds + progress.position - start
-        return replace(progress, position=start, repeated_rounds=repeated_rounds)
-
-    def _plan_restart(
-        self, parent: Version, progress: Progress
-    ) -> tuple[Progress, FloatVector | None]:
-        """Return position 0 and the initial model, if starting again is shorter than a repeat."""
-        if not needs_restart(parent, progress) or not isinstance(
-            self.optimizer, RestartableOptimizer
-        ):
-            return progress, None
-        repeated_rounds = progress.repeated_rounds + progress.position
-        progress = replace(progress, position=0, best_position=0, repeated_rounds=repeated_rounds)
-        return progress, self.optimizer.create_initial_model()
 
     def _add_step(
         self,
@@ -213,8 +126,6 @@ class Stepper:
             committed_round=progress.round,
         )
         seconds = sorted(total.seconds for total in totals.values() if total.weight) or [0.0]
-        # A handover can fail, and the model could not recover from the loss of the state in time.
-        may_hand_over = progress.position < self.settings.rounds - RECOVERY_ROUNDS
         return Header(
             term=closed.term,
             number=number,
@@ -224,7 +135,7 @@ class Stepper:
             compute_seconds=seconds[math.ceil(_COMPUTE_TIME_QUANTILE * len(seconds)) - 1],
             nonces=tuple(entry.nonce for entry in entries if entry.nonce),
             is_proposal=is_proposal,
-            next_term=closed.next_term if may_hand_over else None,
+            next_term=closed.next_term if may_hand_over(self.settings, progress) else None,
         )
 
 
