@@ -18,6 +18,7 @@ from gradmesh.protocol.exchange.totals import (
 )
 from gradmesh.protocol.exchange.trees import TreePlan
 from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.imports import import_model
 from gradmesh.protocol.learning import (
     ExactStepOptimizer,
     Gradient,
@@ -130,6 +131,7 @@ __all__ = [
     "encode_message",
     "find_missing_workers",
     "get_quarantine_weight",
+    "import_model",
     "list_term_members",
     "merge_pushes",
     "recover_state",

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from functools import partial
 
 from gradmesh.protocol.actions import Action, Compute, Log
+from gradmesh.protocol.defense.clipping import is_defended
 from gradmesh.protocol.exchange.acceptance import check_push
 from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
 from gradmesh.protocol.exchange.contributor import Contributor
@@ -17,7 +18,7 @@ from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.root import Root, RootResult
 from gradmesh.protocol.exchange.stepping import Stepper
 from gradmesh.protocol.exchange.totals import EncodedTotal, Entry, Push
-from gradmesh.protocol.exchange.versions import NO_VERSION_ID, EncodedVersion, VersionId
+from gradmesh.protocol.exchange.versions import NO_VERSION_ID, EncodedVersion, Header, VersionId
 from gradmesh.protocol.learning import GradientSource, RootOptimizer
 from gradmesh.protocol.membership.admission import Admission
 from gradmesh.protocol.membership.certificates import FinalCertificate, TermCertificate, Verifier
@@ -66,6 +67,7 @@ class TreeCore:
         self.committer = Committer(state)
         self.admission = Admission(nonce, index, state.round)
         self.contributor = Contributor(settings, index, source)
+        self.contributor.first_step_index = state.owner.first_step_index
         self.relay = Relay(state.version, self._handle_version, self._add_action)
         self.control = control = ControlPlane(settings, state, self._verifier, self.relay, now)
         self._outbox = Outbox(
@@ -153,7 +155,8 @@ class TreeCore:
         finally:
             self._follow_term(now)
         if message.final and not control.completion.final:
-            self._verifier.verify_final(message.final)
+            if not self._accepts_import(message.final.header, is_final=True):
+                self._verifier.verify_final(message.final)
             self._handle_final(message.final, now)
         if message.version:
             self._receive_version(link, message.version)
@@ -311,8 +314,19 @@ class TreeCore:
     def _receive_version(self, link: Link, encoded: EncodedVersion) -> None:
         is_root = self.root and self.root.has_stepped and not self.control.completion.final
         if not is_root and self.relay.is_needed(encoded.header):
-            self._verifier.verify_header(encoded.header)
+            if not self._accepts_import(encoded.header):
+                self._verifier.verify_header(encoded.header)
             link.needs_answer |= not self.relay.receive_version(encoded)
+
+    def _accepts_import(self, header: Header, *, is_final: bool = False) -> bool:
+        """Any signed version replaces an imported one, but nothing replaces a final one.
+
+        So an attacker must not be able to end a worker that has merely lost its disk.
+        """
+        has_own_import = self.committer.pending.owner.first_step_index > 0
+        is_exposed = not has_own_import and is_defended(self.settings, self.control.election.roster)
+        is_open = self.settings.accepts_imports and self.relay.received_id.term == 0
+        return header.is_imported and is_open and not (is_final and is_exposed)
 
     def _handle_root_result(self, term: int, result: RootResult, _: float) -> None:
         if self.root and term == self._term and not self.control.completion.final:

@@ -31,12 +31,13 @@ _RECORD_OVERHEAD_BYTES = 16
 
 
 class Owner(Struct, frozen=True):
-    """Whose log it is, and the shape of its model."""
+    """Whose log it is, the shape of its model, and its data position in an imported job."""
 
     job_id: str
     index: int
     parameter_count: int
     dtype: str
+    first_step_index: int = 0
 
 
 class Record(Struct, frozen=True, omit_defaults=True):
@@ -95,8 +96,8 @@ _REPLACED_FIELDS = ("amendments", "certificate", "root_input", "final", "finishe
 decode_record = msgspec.msgpack.Decoder(Record).decode
 
 
-def create_state(job_id: str, index: int, model: FloatVector) -> DurableState:
-    owner = Owner(job_id, index, len(model), model.dtype.str)
+def create_state(job_id: str, index: int, model: FloatVector, step_index: int = 0) -> DurableState:
+    owner = Owner(job_id, index, len(model), model.dtype.str, step_index)
     return DurableState(owner, create_initial_version(model))
 
 

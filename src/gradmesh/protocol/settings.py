@@ -77,6 +77,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         rounds: Includes `refinement_rounds`.
         validation_rounds: The rounds between two validations, or 0 for a job that runs in full.
         runs_all_rounds: Validation selects the result, but skips no round that a fault may name.
+        accepts_imports: Whether the job may begin with a version from `import_model`.
     """
 
     rounds: int
@@ -84,6 +85,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     local_steps: int = 1
     validation_rounds: int = 0
     runs_all_rounds: bool = False
+    accepts_imports: bool = False
     seed: int = 0
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)

@@ -49,6 +49,8 @@ class Contributor:
         self._task_version_id: VersionId | None = None
         self._step_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._is_slow = False
+        # An imported tally has the data position of only one worker.
+        self.first_step_index = 0
 
     def get_total(self, version: Version) -> EncodedTotal | None:
         """Return the latest total, if the round of `version` may include it."""
@@ -112,7 +114,7 @@ class Contributor:
 
     def _compute_total(self, task: GradientTask, version_number: int) -> EncodedTotal:
         """Skip the minibatches whose gradient cannot be encoded."""
-        attempt = task
+        attempt = replace(task, step_index=max(task.step_index, self.first_step_index))
         for _ in range(_MAX_ATTEMPTS):
             gradient = self._source.compute_gradient(attempt)
             create_total = partial(Total, version_number, task.step_index, gradient.next_step_index)

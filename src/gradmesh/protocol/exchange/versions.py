@@ -96,6 +96,11 @@ class Header(Struct, frozen=True, array_like=True):
     def id(self) -> VersionId:
         return VersionId(self.term, self.number, int.from_bytes(self.signature[:8]))
 
+    @property
+    def is_imported(self) -> bool:
+        """Whether it is an unsigned version from `import_model`."""
+        return self.term == 0 < self.number and self.next_term is None
+
 
 class Delta(Struct, frozen=True, array_like=True):
     """The change from one version to the next. Its parts apply in the order of the fields.
@@ -196,7 +201,7 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
         model = subtract_share(state.model, delta.step)
         if delta.exact_step:
             subtract_exact_values(model, delta.exact_step)
-        state = _create_state(model, state.tally)
+        state = create_model_state(model, state.tally)
     return Version(header, state, best, delta)
 
 
@@ -227,8 +232,8 @@ def _decode_snapshot(snapshot: Snapshot, template: FloatVector) -> ModelState:
     # The copy aligns the model, and releases the message that it arrived in.
     model = allocate_like(template)
     view_bytes(model)[:] = snapshot.model
-    return _create_state(model, np.frombuffer(snapshot.tally, TALLY_TYPE))
+    return create_model_state(model, np.frombuffer(snapshot.tally, TALLY_TYPE))
 
 
-def _create_state(model: FloatVector, tally: Tally) -> ModelState:
+def create_model_state(model: FloatVector, tally: Tally) -> ModelState:
     return ModelState(model, hashlib.sha256(view_bytes(model)).digest(), tally)

@@ -37,7 +37,9 @@ def format_term(term: int) -> str:
 
 
 def list_term_members(membership: Membership, term: int) -> list[int]:
-    return sorted(membership.copy_version(term // TERMS_PER_VERSION).members)
+    """A model of term 0 was imported, after all amendments that its worker had."""
+    version = term // TERMS_PER_VERSION if term else membership.version
+    return sorted(membership.copy_version(version).members)
 
 
 def is_quorum_of(mask: int, member_mask: int) -> bool:

@@ -1,0 +1,95 @@
+"""Jobs that begin with the different models that their workers trained in an earlier release."""
+
+import dataclasses
+
+import msgspec
+import numpy as np
+import pytest
+
+from gradmesh.protocol import TreeCore, create_state, import_model
+from tests.protocol.cluster import (
+    TOPOLOGIES,
+    assert_equal_weights,
+    create_settings,
+    create_simulator,
+    list_cores,
+    list_events,
+    run_until,
+)
+
+ROUNDS = 400
+FINISHED = ROUNDS + 1
+
+
+def create_imported_simulator(topology, numbers, accepts_imports=True):
+    """`numbers` has the round of each worker with a stored model."""
+    worker_count = len(TOPOLOGIES[topology][1])
+
+    def create_core(settings, membership, state, *arguments):
+        index = state.owner.index
+        if number := numbers.get(index):
+            model = np.random.default_rng(index).uniform(0.8, 1.2, worker_count) / worker_count
+            model, position = model.astype(np.float32), min(number, ROUNDS)
+            state = create_state(state.owner.job_id, index, model, step_index=30 + index)
+            state = import_model(
+                dataclasses.replace(state, round=position),
+                model,
+                range(worker_count),
+                number=number,
+                position=position,
+                is_final=number == FINISHED,
+            )
+        return TreeCore(settings, membership, state, *arguments)
+
+    settings = msgspec.structs.replace(create_settings(ROUNDS), accepts_imports=accepts_imports)
+    return create_simulator(topology, settings=settings, core_type=create_core)
+
+
+@pytest.mark.parametrize("topology", ["flat", "outbound_only", "six_sites", "chain"])
+def test_a_job_continues_from_the_newest_import_at_each_data_position(topology):
+    numbers = {0: 10, 2: 200, 3: 190}
+    simulator = create_imported_simulator(topology, numbers)
+
+    def check_workers():
+        for core in list_cores(simulator):
+            version, number = core.relay.version, numbers.get(core.index, 0)
+            assert core.reported_round is None or core.reported_round >= number
+            if version.id.term and number:
+                assert version.id.number > 200
+                assert not 0 < version.get_step_index(core.index) < 30 + core.index
+
+    simulator.run_until_finished(check_workers)
+
+    assert_equal_weights(simulator)
+
+
+@pytest.mark.parametrize("topology", ["flat", "outbound_only", "six_sites", "chain"])
+def test_all_workers_get_the_model_of_one_that_had_finished(topology):
+    numbers = dict.fromkeys(range(len(TOPOLOGIES[topology][1])), 390) | {3: FINISHED}
+    simulator = create_imported_simulator(topology, numbers)
+
+    simulator.run_until_finished()
+
+    finals = [state.final.header for state in simulator.read_states().values()]
+    assert len(finals) == len(numbers)
+    assert {(header.number, header.digest) for header in finals} == {(FINISHED, finals[3].digest)}
+
+
+@pytest.mark.parametrize(("topology", "accepts_imports"), [("flat", False), ("six_sites", True)])
+def test_an_unsigned_final_model_ends_no_new_job_and_no_defended_worker_with_an_empty_disk(
+    topology, accepts_imports
+):
+    simulator = create_imported_simulator(topology, {3: FINISHED}, accepts_imports)
+
+    run_until(simulator, lambda: simulator.queue.now > 5)
+
+    assert list_events(simulator, "invalid_message")
+    assert [core.index for core in list_cores(simulator) if core.is_finished] == [3]
+
+
+def test_a_new_job_refuses_an_unsigned_version():
+    simulator = create_imported_simulator("flat", {3: 200}, accepts_imports=False)
+
+    run_until(simulator, lambda: list_events(simulator, "invalid_message"))
+
+    assert [c.index for c in list_cores(simulator) if c.relay.version.header.is_imported] == [3]
