@@ -17,7 +17,7 @@ from gradmesh.data.statistics import compute_statistics, merge_frequencies, merg
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.data.transactions import TransactionModel
 from gradmesh.protocol import InfluenceConfig
-from gradmesh.runtime.allowances import Allowance, compute_allowances
+from gradmesh.provisioning.allowances import Allowance, compute_allowances
 
 HOLDOUT_ROW_COUNT = 100_000
 SOURCE_POSITIVE_RATE = 0.2

@@ -2,7 +2,7 @@
 
 from typing import get_args
 
-from gradmesh.testing.faults.attacks import Concealment
+from gradmesh.simulation.faults.attacks import Concealment
 
 
 def sweep_scales(text, *scales):

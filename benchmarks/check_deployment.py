@@ -11,13 +11,13 @@ import sys
 from pathlib import Path
 
 from gradmesh.audit.offline import audit_states
+from gradmesh.client.report import evaluate_holdout
+from gradmesh.client.states import read_state
 from gradmesh.data.shards import find_shards
-from gradmesh.runtime.kit import read_manifest
-from gradmesh.runtime.report import evaluate_holdout
-from gradmesh.runtime.states import read_state
-from gradmesh.runtime.worker import create_checked_trainer, create_sampler
-from gradmesh.testing.history import check_history
+from gradmesh.provisioning.kit import read_manifest
 from gradmesh.training.central import train_centrally
+from gradmesh.verification.gossip_history import check_history
+from gradmesh.worker.job_worker import create_checked_trainer, create_sampler
 
 EVALUATED_MODEL_COUNT = 10
 

@@ -30,10 +30,10 @@ from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.shards import list_files
 from gradmesh.data.statistics import compute_statistics, merge_statistics
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.runtime.kit import load_kit
-from gradmesh.runtime.preflight import check_job
-from gradmesh.runtime.provision import write_kits
-from gradmesh.runtime.worker import run_worker
+from gradmesh.provisioning.kit import load_kit
+from gradmesh.provisioning.preflight import check_job
+from gradmesh.provisioning.provision import write_kits
+from gradmesh.worker.job_worker import run_worker
 
 CONFIG = DataConfig(shards="*")
 BATCH_SIZE = 256

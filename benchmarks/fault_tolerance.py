@@ -13,15 +13,15 @@ from pathlib import Path
 
 import numpy as np
 
+from gradmesh.client.report import evaluate_holdout
+from gradmesh.client.run_directory import RunDirectory
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.runtime.kit import read_manifest
-from gradmesh.runtime.launcher import LaunchListener
-from gradmesh.runtime.report import evaluate_holdout
-from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.runtime.train import train_job
-from gradmesh.runtime.worker import create_checked_trainer, create_sampler
-from gradmesh.testing.history import FileRecorder, check_history
+from gradmesh.launcher.launcher import LaunchListener
+from gradmesh.launcher.train import train_job
+from gradmesh.provisioning.kit import read_manifest
 from gradmesh.training.central import train_centrally
+from gradmesh.verification.gossip_history import FileRecorder, check_history
+from gradmesh.worker.job_worker import create_checked_trainer, create_sampler
 
 SITES = ["north", "east", "south", "west"]
 SITE_SIZE = 5

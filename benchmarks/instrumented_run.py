@@ -13,18 +13,18 @@ from pathlib import Path
 import numpy as np
 
 from gradmesh.chunks import MIN_CHUNK_BYTES
+from gradmesh.client.run_directory import RunDirectory
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.gossip.messages import decode_message
+from gradmesh.gossip.runtime.driver import WorkerDriver
 from gradmesh.gossip.steps import StepResult
-from gradmesh.runtime.driver import WorkerDriver
-from gradmesh.runtime.launcher import FaultInjector, Launcher, LaunchListener
-from gradmesh.runtime.observer import Observer
-from gradmesh.runtime.processes import WorkerProcesses
-from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.runtime.run_setup import open_run
+from gradmesh.launcher.launcher import FaultInjector, Launcher, LaunchListener
+from gradmesh.launcher.processes import WorkerProcesses
+from gradmesh.launcher.run_setup import open_run
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.endpoint import Endpoint
+from gradmesh.worker.observer import Observer
 
 SO_MAX_PACING_RATE = 47
 # Only a reply with a model is this long.

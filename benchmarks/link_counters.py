@@ -16,11 +16,11 @@ from gradmesh.gossip.delivery import Delivery
 from gradmesh.gossip.routing import Router
 from gradmesh.gossip.state import create_state
 from gradmesh.gossip.tags import Tagger
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.kernels.shares import decode_share, encode_share
 from gradmesh.protocol import Membership, ProtocolSettings
 from gradmesh.simulation.scenario import decode_amendment
-from gradmesh.testing.quadratic import create_topology
-from gradmesh.testing.signer import KeyedHashSigner
+from gradmesh.simulation.signer import KeyedHashSigner
 
 COMPACTION_RATIO = 8
 REPETITION_COUNT = 3

@@ -8,7 +8,7 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-from gradmesh.runtime.run_directory import RunDirectory
+from gradmesh.client.run_directory import RunDirectory
 
 COMMAND = (sys.executable, "-m", "gradmesh")
 

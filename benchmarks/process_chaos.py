@@ -20,11 +20,11 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.stop import send_signal
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.runtime.stop import send_signal
-from gradmesh.runtime.train import train_job
-from gradmesh.testing.history import FileRecorder, check_history
+from gradmesh.launcher.train import train_job
+from gradmesh.verification.gossip_history import FileRecorder, check_history
 
 MAX_LOSS_RATIO = 1.01
 PAUSE_COUNT = 20

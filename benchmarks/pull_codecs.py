@@ -16,7 +16,7 @@ from instrumented_run import create_job
 from gradmesh.arrays import view_bytes
 from gradmesh.gossip.pulls import PullCodec
 from gradmesh.kernels.deltas import encode_delta
-from gradmesh.runtime.simulation import simulate_job
+from gradmesh.simulation.job_simulation import simulate_job
 
 
 def round_to_bfloat16(model, previous):

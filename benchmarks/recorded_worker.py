@@ -14,14 +14,14 @@ from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
-from gradmesh.runtime.driver import WorkerDriver
-from gradmesh.runtime.kit import load_kit
-from gradmesh.runtime.worker import run_worker
-from gradmesh.testing.fault_schedule import FaultSchedule
-from gradmesh.testing.history import FileRecorder
-from gradmesh.testing.process_attacks import install_attacker
-from gradmesh.testing.process_faults import load_fault_plan
-from gradmesh.testing.process_worker import FaultyDriver
+from gradmesh.gossip.runtime.driver import WorkerDriver
+from gradmesh.gossip.testing.process_attacks import install_attacker
+from gradmesh.launcher.process_faults import load_fault_plan
+from gradmesh.launcher.process_worker import FaultyDriver
+from gradmesh.provisioning.kit import load_kit
+from gradmesh.simulation.fault_schedule import FaultSchedule
+from gradmesh.verification.gossip_history import FileRecorder
+from gradmesh.worker.job_worker import run_worker
 
 
 class OwnSchedule:

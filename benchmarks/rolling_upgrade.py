@@ -19,16 +19,16 @@ from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
+from gradmesh.client.report import create_report
+from gradmesh.client.states import read_progress, read_state
 from gradmesh.data.reader import read_all
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.runtime.event_log import LOG_FILE_NAME
-from gradmesh.runtime.kit import read_manifest
-from gradmesh.runtime.report import create_report
-from gradmesh.runtime.states import read_progress, read_state
-from gradmesh.runtime.worker import create_sampler, limit_threads
+from gradmesh.provisioning.kit import read_manifest
 from gradmesh.training.central import train_centrally
 from gradmesh.training.logistic import LogisticTrainer
 from gradmesh.training.scoring import evaluate_parameters
+from gradmesh.worker.event_log import LOG_FILE_NAME
+from gradmesh.worker.job_worker import create_sampler, limit_threads
 
 REPOSITORY = Path(__file__).parents[1]
 OUTBOUND_ONLY_COUNT = 2

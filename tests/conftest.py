@@ -6,9 +6,9 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import pytest
 
-pytest.register_assert_rewrite("tests.runtime.workspace")
+pytest.register_assert_rewrite("tests.workspace")
 
-from tests.runtime.workspace import Workspace  # noqa: E402
+from tests.workspace import Workspace  # noqa: E402
 
 # A shell starts background jobs with SIGINT ignored, and commands under test would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 import gradmesh
-from tests.runtime.test_deployment import create_site
-from tests.runtime.workspace import ENDLESS_ROUNDS, TRAIN
+from tests.provisioning.test_deployment import create_site
+from tests.workspace import ENDLESS_ROUNDS, TRAIN
 
 MANUAL = (Path(__file__).parents[1] / "docs/python-api.md").read_text()
 

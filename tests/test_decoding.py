@@ -3,9 +3,9 @@
 import msgspec
 import pytest
 
+from gradmesh.client.queries import decode_query
 from gradmesh.gossip.messages import Generation, Header, Request, decode_message
-from gradmesh.runtime.manifest import AmendmentRecord, verify_document
-from gradmesh.runtime.queries import decode_query
+from gradmesh.provisioning.manifest import AmendmentRecord, verify_document
 
 DEPTH = 20_000
 NESTED_ARRAYS = b"\x91" * DEPTH + b"\xc0"

@@ -10,12 +10,12 @@ from contextlib import suppress
 from unittest.mock import patch
 
 from benchmarks.faults.private_features import get_shard_path
-from gradmesh.runtime.kit import load_kit
-from gradmesh.runtime.worker import run_worker
+from gradmesh.provisioning.kit import load_kit
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.verification.history.events import CompletionSent, PushSent, Sync, VersionSent, Write
 from gradmesh.verification.history.files import HistoryFile
 from gradmesh.verification.history.recorder import Recorder
+from gradmesh.worker.job_worker import run_worker
 
 
 def list_commit_points(*record_kinds):

@@ -24,8 +24,8 @@ from pathlib import Path
 
 from benchmarks.faults import crash_points, promises
 from benchmarks.faults.private_features import LAYOUTS, create_job
-from gradmesh.runtime.kit import read_manifest
-from gradmesh.testing.process_disks import copy_log, erase_directory
+from gradmesh.launcher.process_disks import copy_log, erase_directory
+from gradmesh.provisioning.kit import read_manifest
 
 ROUNDS = 200
 NETWORK_KEYS = "reroute_rounds = 8"

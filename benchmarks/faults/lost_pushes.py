@@ -18,10 +18,10 @@ from msgspec.structs import replace
 from gradmesh.kernels.shares import BLOCK_SIZE, FIXED_POINT_SCALE, decode_share
 from gradmesh.optimizers import create_root_optimizer
 from gradmesh.protocol import NetworkConfig, ProtocolSettings, Send, TrackingConfig, TreeCore
+from gradmesh.simulation.faults import FaultPlan, MessageFaults
 from gradmesh.simulation.scenario import Timing, TreeScenario
 from gradmesh.simulation.tree_cluster import TreeSimulator
 from gradmesh.simulation.weight_test import QuadraticSource, create_topology
-from gradmesh.testing.faults import FaultPlan, MessageFaults
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 

@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from safetensors.numpy import load_file
 
 import gradmesh
-from gradmesh.runtime.kit import read_manifest
+from gradmesh.provisioning.kit import read_manifest
 
 ROW_COUNT = 256
 SHARED_FEATURE_COUNT = 40

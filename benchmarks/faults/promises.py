@@ -12,8 +12,8 @@ from safetensors import safe_open
 import gradmesh
 from benchmarks.faults.private_features import compute_model_weights
 from gradmesh.audit.replay import audit_durable_states
-from gradmesh.runtime.kit import read_manifest
-from gradmesh.runtime.states import read_durable_state
+from gradmesh.client.states import read_durable_state
+from gradmesh.provisioning.kit import read_manifest
 from gradmesh.verification.history import check_history
 
 WEIGHT_TOLERANCE = 0.02

@@ -20,13 +20,13 @@ from pathlib import Path
 
 import numpy as np
 
+from gradmesh.client.process_table import map_array
+from gradmesh.client.run_directory import RunDirectory
 from gradmesh.data.synthetic import generate_dataset
+from gradmesh.launcher.launcher import RunStoppedError
+from gradmesh.launcher.train import train_job
 from gradmesh.protocol import NetworkConfig, decode_message
-from gradmesh.runtime.launcher import RunStoppedError
-from gradmesh.runtime.observer import Observer
-from gradmesh.runtime.process_table import map_array
-from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.runtime.train import train_job
+from gradmesh.worker.observer import Observer
 
 SITE_SIZE = 4
 MAX_VERSION_COUNT = 200_000

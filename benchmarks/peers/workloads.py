@@ -16,9 +16,9 @@ from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.synthetic import generate_dataset
+from gradmesh.provisioning.preflight import check_job
+from gradmesh.provisioning.statistics_file import write_statistics
 from gradmesh.pytorch import TorchTrainer, create_job_optimizer
-from gradmesh.runtime.preflight import check_job
-from gradmesh.runtime.statistics_file import write_statistics
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.mlp import MlpTrainer

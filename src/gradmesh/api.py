@@ -9,26 +9,16 @@ from typing import Any, TypeVar
 
 from numpy.typing import NDArray
 
-from gradmesh.audit.schedule_report import ScheduleReport
 from gradmesh.audit.tree_layout import TreeLayout
+from gradmesh.client import audit, export, kit_check, members, speedup, status, stop
 from gradmesh.data import reader, synthetic
+from gradmesh.gossip.audit.schedule_report import ScheduleReport
+from gradmesh.launcher import train
 from gradmesh.monitoring import page
-from gradmesh.runtime import (
-    audit,
-    export,
-    kit_check,
-    kit_worker,
-    members,
-    preflight,
-    provision,
-    simulation,
-    speedup,
-    statistics_file,
-    status,
-    stop,
-    train,
-)
+from gradmesh.provisioning import preflight, provision, statistics_file
+from gradmesh.simulation import job_simulation as simulation
 from gradmesh.training import evaluation, model_file, onnx_file, scoring
+from gradmesh.worker import kit_worker
 
 Result = TypeVar("Result")
 

@@ -28,11 +28,11 @@ _GOSSIP_KEYS = {
     "tracking": (
         "push_fraction",
         "mixing_weight",
-        "smoothing",
         "large_model_parameters",
         "consensus_tolerance",
     ),
     "generations": GenerationConfig.__struct_fields__,
+    "influence": ("quarantine_rounds",),
 }
 _TREE_KEYS = {"training": ("early_stopping", "validation_fraction", "width_scaling")}
 
@@ -129,12 +129,6 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
         for key in ignored_keys:
             message = f'{table}.{key} has no effect with tracking.engine = "{engine}"; remove it'
             rules[message] = key in document.get(table, {})
-    for key in document.get("influence", {}):
-        message = (
-            f'influence.{key} has no effect, because tracking.engine = "trees" does not limit a '
-            'worker\'s influence; remove it if all workers are trusted, or use "gossip"'
-        )
-        rules[message] = engine == "trees"
     is_logistic = job.model.kind == "logistic" and job.model.factory is None
     for key in ("hidden_sizes", "embedding_size"):
         message = f'model.{key} has no effect; remove it, or set model.kind = "mlp"'

@@ -5,23 +5,23 @@ import dataclasses
 import numpy as np
 import pytest
 
-from gradmesh.audit.applied_weights import measure_applied_weights
-from gradmesh.audit.planned_weights import (
+from gradmesh.errors import InputError
+from gradmesh.gossip.audit.applied_weights import measure_applied_weights
+from gradmesh.gossip.audit.planned_weights import (
     MAX_ROUND_COUNT,
     PlannedRound,
     compute_effective_node_count,
     compute_mixing_rounds,
     scale_directions,
 )
-from gradmesh.audit.schedule_report import analyze_schedule, check_mixing
-from gradmesh.errors import InputError
+from gradmesh.gossip.audit.schedule_report import analyze_schedule, check_mixing
 from gradmesh.gossip.steps import StepResult
+from gradmesh.gossip.testing.quadratic import create_topology, create_weight_test
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.gossip.trace import EVENT_FORMAT, TRACE_CAPACITY, Operation, Trace
 from gradmesh.protocol import Membership, ProtocolSettings, TrackingConfig
+from gradmesh.simulation.faults import FaultPlan, Kill, MessageFaults, Slow
 from gradmesh.simulation.scenario import decode_amendment
-from gradmesh.testing.faults import FaultPlan, Kill, MessageFaults, Slow
-from gradmesh.testing.quadratic import create_topology, create_weight_test
-from gradmesh.testing.simulator import Simulator
 
 SETTINGS = ProtocolSettings(rounds=300)
 

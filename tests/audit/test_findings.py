@@ -3,9 +3,9 @@
 import pytest
 
 from gradmesh.cli.output import print_audit
+from gradmesh.client.audit import convert_verdict
 from gradmesh.protocol import AuditVerdict, Finding
-from gradmesh.runtime.audit import convert_verdict
-from gradmesh.testing.faults import DiskCorruption, DiskLoss, DiskRollback, PowerLoss
+from gradmesh.simulation.faults import DiskCorruption, DiskLoss, DiskRollback, PowerLoss
 from tests.gossip.cluster import Cluster, create_scenario, run_cluster
 
 

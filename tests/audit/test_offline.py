@@ -5,7 +5,7 @@ import pytest
 
 from gradmesh.audit.offline import Remainder, audit_states
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
-from gradmesh.testing.faults import DiskLoss, MessageFaults, Partition
+from gradmesh.simulation.faults import DiskLoss, MessageFaults, Partition
 from tests.gossip.cluster import Cluster, create_scenario
 
 MEMBERS = range(5)

@@ -1,8 +1,8 @@
 """The audit that workers run by gossip while they train."""
 
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
-from gradmesh.testing.faults import DiskLoss, Kill, MessageFaults
-from gradmesh.testing.quadratic import create_topology
+from gradmesh.simulation.faults import DiskLoss, Kill, MessageFaults
 from tests.gossip.cluster import (
     WEIGHT_TOLERANCE,
     Cluster,

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 from sklearn.metrics import log_loss
 
-from tests.runtime.workspace import TRAIN
+from tests.workspace import TRAIN
 
 
 def test_generate_train_and_use_the_model(workspace):

@@ -5,10 +5,10 @@ import re
 import pytest
 
 from gradmesh.errors import InputError
-from gradmesh.runtime.preflight import check_job
-from gradmesh.runtime.provision import provision_job
-from gradmesh.runtime.train import train_job
-from tests.runtime.workspace import TRAIN
+from gradmesh.launcher.train import train_job
+from gradmesh.provisioning.preflight import check_job
+from gradmesh.provisioning.provision import provision_job
+from tests.workspace import TRAIN
 
 CHAIN = "".join(
     f'[[sites]]\nname = "{site}"\nworkers = 1\ndials = ["{site}", "{max(site - 1, 0)}"]\n'

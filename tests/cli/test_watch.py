@@ -2,9 +2,9 @@ import json
 import signal
 
 from gradmesh.cli import watch
+from gradmesh.client.status import JobStatus, WorkerSummary
 from gradmesh.errors import GradmeshError
-from gradmesh.runtime.status import JobStatus, WorkerSummary
-from tests.runtime.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN
+from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN
 
 
 def create_status(*states):

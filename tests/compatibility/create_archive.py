@@ -16,13 +16,13 @@ from pathlib import Path
 
 import pyarrow.parquet
 
-from gradmesh.runtime.provision import provision_job
-from gradmesh.runtime.run_directory import RunDirectory
-from gradmesh.runtime.run_setup import open_run
-from gradmesh.runtime.states import read_progress
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import read_progress
+from gradmesh.launcher.run_setup import open_run
+from gradmesh.provisioning.provision import provision_job
 from gradmesh.transport import certificates
 from tests.compatibility.snapshots import describe_state
-from tests.runtime.workspace import HOLD_SECONDS, TRAIN, Workspace, wait_until
+from tests.workspace import HOLD_SECONDS, TRAIN, Workspace, wait_until
 
 CERTIFICATE_LIFETIME = timedelta(days=365 * 500)
 

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from gradmesh.runtime.states import read_state
+from gradmesh.client.states import read_state
 
 
 def describe_state(directory):

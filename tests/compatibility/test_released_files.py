@@ -9,10 +9,10 @@ import pyarrow.parquet
 import pytest
 
 from gradmesh.monitoring.history import read_history
-from gradmesh.runtime.kit import load_kit
-from gradmesh.runtime.provision import provision_job
+from gradmesh.provisioning.kit import load_kit
+from gradmesh.provisioning.provision import provision_job
 from tests.compatibility.snapshots import describe_state, find_differences
-from tests.runtime.workspace import TRAIN
+from tests.workspace import TRAIN
 
 ARCHIVES = sorted(Path(__file__).with_name("releases").glob("*.tar.xz"))
 

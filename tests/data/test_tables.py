@@ -26,7 +26,7 @@ from tests.data import table_writers as writers
 from tests.data.rows import iterate_rows, read_column
 from tests.data.table_writers import create_rows
 from tests.data.test_growing_shard import ENCODING
-from tests.runtime.workspace import TRAIN
+from tests.workspace import TRAIN
 
 BATCH_SIZE = 10
 DELETION_VECTORS = {"delta.enableDeletionVectors": "true"}

@@ -15,7 +15,7 @@ import pytest
 import typer
 
 from gradmesh.cli.main import app
-from tests.runtime.workspace import TIMEOUT_SECONDS
+from tests.workspace import TIMEOUT_SECONDS
 
 REPOSITORY = Path(__file__).parents[2]
 PAGES = [REPOSITORY / "README.md", *sorted(REPOSITORY.glob("docs/*.md"))]

@@ -6,11 +6,11 @@ from collections import Counter
 import numpy as np
 
 from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.testing.quadratic import create_topology, create_weight_test
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import GenerationConfig, NetworkConfig, ProtocolSettings
-from gradmesh.testing.faults import DiskFault, FaultPlan, MessageFaults
-from gradmesh.testing.history import History, check_history
-from gradmesh.testing.quadratic import create_topology, create_weight_test
-from gradmesh.testing.simulator import Simulator
+from gradmesh.simulation.faults import DiskFault, FaultPlan, MessageFaults
+from gradmesh.verification.gossip_history import History, check_history
 
 WEIGHT_TOLERANCE = 0.02
 # Short timeouts, so that a run of a few hundred rounds can contain an absence and its reset.

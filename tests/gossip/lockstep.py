@@ -7,7 +7,7 @@ from gradmesh.gossip.core import WorkerCore
 from gradmesh.gossip.heartbeats import Phase
 from gradmesh.gossip.messages import decode_message, encode_message
 from gradmesh.gossip.state import create_state
-from gradmesh.testing.signer import KeyedHashSigner
+from gradmesh.simulation.signer import KeyedHashSigner
 
 ROUND_SECONDS = 0.01
 # The consensus phase pulls again after every reply, so without a limit time would stand still.

@@ -7,10 +7,10 @@ import pytest
 
 from gradmesh.gossip.messages import Reply, Request
 from gradmesh.gossip.route_plan import RoutePlan
+from gradmesh.gossip.testing.quadratic import QuadraticSolver, create_topology
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import NetworkConfig, ProtocolSettings, TrackingConfig
-from gradmesh.testing.faults import MessageFaults
-from gradmesh.testing.quadratic import QuadraticSolver, create_topology
-from gradmesh.testing.simulator import Simulator
+from gradmesh.simulation.faults import MessageFaults
 from tests.gossip.cluster import create_scenario
 from tests.gossip.lockstep import LockstepCluster
 

@@ -7,10 +7,10 @@ from gradmesh.gossip.accounts import find_responsible_workers
 from gradmesh.gossip.heartbeats import Phase
 from gradmesh.gossip.messages import ProtocolViolationError
 from gradmesh.gossip.tags import is_first_incarnation
+from gradmesh.gossip.testing.quadratic import create_topology
+from gradmesh.simulation.faults import DiskCorruption, DiskLoss, DiskRollback, Kill, Partition, Slow
 from gradmesh.simulation.scenario import Timing
-from gradmesh.testing.faults import DiskCorruption, DiskLoss, DiskRollback, Kill, Partition, Slow
-from gradmesh.testing.history import check_history
-from gradmesh.testing.quadratic import create_topology
+from gradmesh.verification.gossip_history import check_history
 from tests.gossip.cluster import (
     SHORT_NETWORK,
     WEIGHT_TOLERANCE,

@@ -6,11 +6,11 @@ import pytest
 
 from gradmesh.gossip.messages import Request, decode_message
 from gradmesh.gossip.slot_cycle import SlotCycle
+from gradmesh.gossip.testing.quadratic import create_topology, create_weight_test
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import ProtocolSettings
-from gradmesh.runtime.observer import Observer
 from gradmesh.simulation.scenario import Timing
-from gradmesh.testing.quadratic import create_topology, create_weight_test
-from gradmesh.testing.simulator import Simulator
+from gradmesh.worker.observer import Observer
 
 NEIGHBORS = [10, 11, 12, 13]
 TICK_SECONDS = 0.25

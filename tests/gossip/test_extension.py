@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from gradmesh.gossip.actions import Send
 from gradmesh.gossip.core import WorkerCore
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.protocol import GenerationConfig, InfluenceConfig, NetworkConfig
+from gradmesh.simulation.faults import DiskCorruption, DiskLoss, Kill, Partition
 from gradmesh.simulation.scenario import Timing
-from gradmesh.testing.faults import DiskCorruption, DiskLoss, Kill, Partition
-from gradmesh.testing.quadratic import create_topology
 from tests.gossip.cluster import (
     SHORT_GENERATIONS,
     WEIGHT_TOLERANCE,

@@ -7,9 +7,9 @@ import pytest
 
 from gradmesh.gossip.heartbeats import Phase
 from gradmesh.gossip.mixing import PulledModel
-from gradmesh.testing import faults
-from gradmesh.testing.quadratic import QuadraticSolver, create_topology
-from gradmesh.testing.simulator import Simulator
+from gradmesh.gossip.testing.quadratic import QuadraticSolver, create_topology
+from gradmesh.gossip.testing.simulator import Simulator
+from gradmesh.simulation import faults
 from tests.gossip.test_influence import (
     ATTACK,
     ATTACKER,

@@ -5,17 +5,17 @@ import pytest
 
 from gradmesh.gossip.influence import hidden_outflow
 from gradmesh.gossip.influence.balance_sampler import BalanceSampler
+from gradmesh.gossip.testing.attacks.core import AttackerCore
+from gradmesh.gossip.testing.quadratic import QuadraticSolver, create_topology
+from gradmesh.gossip.testing.scenario import Scenario
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import (
     GenerationConfig,
     InfluenceConfig,
     NetworkConfig,
     ProtocolSettings,
 )
-from gradmesh.testing import faults
-from gradmesh.testing.attacks.core import AttackerCore
-from gradmesh.testing.quadratic import QuadraticSolver, create_topology
-from gradmesh.testing.scenario import Scenario
-from gradmesh.testing.simulator import Simulator
+from gradmesh.simulation import faults
 
 WORKER_COUNT = 20
 PARAMETER_COUNT = 512

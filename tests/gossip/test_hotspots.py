@@ -7,13 +7,13 @@ from gradmesh.data.batch import Batch
 from gradmesh.gossip.clock import compute_limits, compute_snapshot_index
 from gradmesh.gossip.influence.declarations import DeclarationMonitor
 from gradmesh.gossip.influence.throttle import OutflowThrottle
+from gradmesh.gossip.testing.quadratic import create_topology
+from gradmesh.gossip.testing.scenario import Scenario
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.kernels.vectors import summarize_vector
 from gradmesh.protocol import ProtocolSettings
-from gradmesh.runtime.allowances import compute_allowances
-from gradmesh.testing import faults
-from gradmesh.testing.quadratic import create_topology
-from gradmesh.testing.scenario import Scenario
-from gradmesh.testing.simulator import Simulator
+from gradmesh.provisioning.allowances import compute_allowances
+from gradmesh.simulation import faults
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.label_shift import LabelShifter
 from gradmesh.training.layout import ParameterLayout, TensorSpec

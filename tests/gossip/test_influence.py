@@ -7,10 +7,10 @@ import pytest
 
 from gradmesh.gossip.influence import guard, headroom, quarantine
 from gradmesh.gossip.influence.scale import InfluenceScale
+from gradmesh.gossip.testing.quadratic import QuadraticSolver, create_topology, create_weight_test
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import Amendment, InfluenceConfig, Log, NetworkConfig, ProtocolSettings
-from gradmesh.testing import faults
-from gradmesh.testing.quadratic import QuadraticSolver, create_topology, create_weight_test
-from gradmesh.testing.simulator import Simulator
+from gradmesh.simulation import faults
 
 WORKER_COUNT = 20
 ATTACKER = 7

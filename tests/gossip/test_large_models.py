@@ -12,10 +12,10 @@ from gradmesh.gossip.commits import CommitWriter
 from gradmesh.gossip.heartbeats import Phase
 from gradmesh.gossip.messages import Generation, Push, Request, decode_message
 from gradmesh.gossip.state import create_state, recover_state
+from gradmesh.gossip.testing.quadratic import QuadraticSolver, create_topology
 from gradmesh.kernels.shares import decode_share, encode_share
 from gradmesh.protocol import TrackingConfig
-from gradmesh.testing.faults import DiskLoss, Kill, MessageFaults, Partition
-from gradmesh.testing.quadratic import QuadraticSolver, create_topology
+from gradmesh.simulation.faults import DiskLoss, Kill, MessageFaults, Partition
 from tests.gossip.cluster import (
     SHORT_NETWORK,
     WEIGHT_TOLERANCE,

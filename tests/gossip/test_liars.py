@@ -4,13 +4,13 @@ import pytest
 
 from gradmesh.gossip.clock import compute_limits
 from gradmesh.gossip.reset_budget import ResetBudget
+from gradmesh.gossip.testing import liars
+from gradmesh.gossip.testing.liar_trials import TIMEOUT_SECONDS, run_trial
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.protocol import ProtocolSettings
+from gradmesh.simulation.faults import DiskLoss, Kill
 from gradmesh.simulation.scenario import Timing
-from gradmesh.testing import liars
-from gradmesh.testing.faults import DiskLoss, Kill
-from gradmesh.testing.liar_trials import TIMEOUT_SECONDS, run_trial
-from gradmesh.testing.quadratic import create_topology
-from gradmesh.testing.signer import KeyedHashSigner
+from gradmesh.simulation.signer import KeyedHashSigner
 from tests.gossip.cluster import (
     SHORT_GENERATIONS,
     WEIGHT_TOLERANCE,

@@ -16,8 +16,8 @@ from gradmesh.gossip.messages import (
     encode_message,
 )
 from gradmesh.gossip.state import recover_state
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.protocol import GenerationConfig, Log
-from gradmesh.testing.quadratic import create_topology
 from tests.gossip.cluster import create_scenario, create_settings
 from tests.gossip.lockstep import LockstepCluster
 

@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.protocol import Amendment, Member, Membership
+from gradmesh.simulation.faults import DiskLoss, Kill
 from gradmesh.simulation.scenario import decode_amendment
-from gradmesh.testing.faults import DiskLoss, Kill
-from gradmesh.testing.quadratic import create_topology
 from tests.gossip.cluster import (
     SHORT_NETWORK,
     WEIGHT_TOLERANCE,

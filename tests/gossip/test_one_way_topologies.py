@@ -4,11 +4,11 @@ import dataclasses
 
 import numpy as np
 
-from gradmesh.audit.applied_weights import measure_applied_weights
+from gradmesh.gossip.audit.applied_weights import measure_applied_weights
 from gradmesh.gossip.heartbeats import Phase
+from gradmesh.gossip.testing.quadratic import QuadraticSolver, create_topology, create_weight_test
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import ProtocolSettings
-from gradmesh.testing.quadratic import QuadraticSolver, create_topology, create_weight_test
-from gradmesh.testing.simulator import Simulator
 from tests.gossip.cluster import measure_weight_error
 
 SITE_COUNT = 6

@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gradmesh.gossip.testing.quadratic import create_topology
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import NetworkConfig
-from gradmesh.testing.faults import Kill, NonFinite, Slow
-from gradmesh.testing.quadratic import create_topology
-from gradmesh.testing.simulator import Simulator
+from gradmesh.simulation.faults import Kill, NonFinite, Slow
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.solver import create_solver
 from tests.gossip.cluster import (

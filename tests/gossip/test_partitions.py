@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from gradmesh.gossip.heartbeats import Phase
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.protocol import ProtocolSettings
-from gradmesh.testing.faults import Kill, Partition, Pause, Slow
-from gradmesh.testing.quadratic import create_topology
+from gradmesh.simulation.faults import Kill, Partition, Pause, Slow
 from tests.gossip.cluster import (
     WEIGHT_TOLERANCE,
     Cluster,

@@ -4,10 +4,9 @@ import itertools
 
 import pytest
 
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.protocol import ProtocolSettings, TrackingConfig
-from gradmesh.simulation.scenario import Timing
-from gradmesh.storage.segments import FILE_NAMES
-from gradmesh.testing.faults import (
+from gradmesh.simulation.faults import (
     DiskCorruption,
     DiskFull,
     DiskLoss,
@@ -15,7 +14,8 @@ from gradmesh.testing.faults import (
     Kill,
     PowerLoss,
 )
-from gradmesh.testing.quadratic import create_topology
+from gradmesh.simulation.scenario import Timing
+from gradmesh.storage.segments import FILE_NAMES
 from tests.gossip.cluster import (
     WEIGHT_TOLERANCE,
     Cluster,

@@ -10,11 +10,11 @@ import pytest
 from gradmesh.gossip.refinement import count_refinement_rounds
 from gradmesh.gossip.state import create_state
 from gradmesh.gossip.steps import StepResult
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.gossip.tracking import update_gradient
 from gradmesh.protocol import ProtocolSettings, TrackingConfig
+from gradmesh.simulation.faults import Kill, MessageFaults, Pause, PowerLoss, Slow
 from gradmesh.simulation.scenario import Timing
-from gradmesh.testing.faults import Kill, MessageFaults, Pause, PowerLoss, Slow
-from gradmesh.testing.quadratic import create_topology
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.solver import create_solver
 from tests.gossip.cluster import WEIGHT_TOLERANCE, Cluster, create_scenario, measure_weight_error

@@ -7,9 +7,9 @@ import pytest
 
 from gradmesh.gossip.route_plan import NO_TARGET, RoutePlan
 from gradmesh.gossip.routing import Router
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.protocol import Membership, ProtocolSettings
 from gradmesh.simulation.scenario import decode_amendment
-from gradmesh.testing.quadratic import create_topology
 
 SETTINGS = ProtocolSettings(rounds=1000)
 POSITIONS = range(0, 600, 15)

@@ -7,12 +7,12 @@ from msgspec import Struct
 
 from gradmesh.gossip.influence import statement_checker
 from gradmesh.gossip.messages import BulletinKind
+from gradmesh.gossip.testing.quadratic import create_topology, create_weight_test
+from gradmesh.gossip.testing.simulated_worker import find_named_workers
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.kernels.sketches import Sketch
 from gradmesh.protocol import NetworkConfig, ProtocolSettings
-from gradmesh.testing import faults
-from gradmesh.testing.quadratic import create_topology, create_weight_test
-from gradmesh.testing.simulated_worker import find_named_workers
-from gradmesh.testing.simulator import Simulator
+from gradmesh.simulation import faults
 
 
 class ReleasedStatement(Struct, array_like=True):

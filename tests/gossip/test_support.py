@@ -10,7 +10,7 @@ from gradmesh.gossip.state import WorkerState
 from gradmesh.gossip.steps import StepResult
 from gradmesh.kernels.support import Support
 from gradmesh.protocol import TrackingConfig
-from gradmesh.testing.faults import DiskLoss, DiskRollback, Kill, MessageFaults, Partition
+from gradmesh.simulation.faults import DiskLoss, DiskRollback, Kill, MessageFaults, Partition
 from tests.gossip.cluster import Cluster, create_scenario, create_settings
 
 SIZE = 60_001

@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 
 from gradmesh.gossip.joining import JoinGate
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.gossip.warmup import LedgerWarmup
 from gradmesh.protocol import ProtocolSettings, TrackingConfig
+from gradmesh.simulation.faults import DiskLoss, DiskRollback, Pause
 from gradmesh.simulation.scenario import Timing
-from gradmesh.testing.faults import DiskLoss, DiskRollback, Pause
-from gradmesh.testing.quadratic import create_topology
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.training.solver import create_solver

@@ -6,12 +6,12 @@ import pytest
 from gradmesh.gossip.actions import Send
 from gradmesh.gossip.core import WorkerCore
 from gradmesh.gossip.messages import Reply, Request
+from gradmesh.gossip.testing.quadratic import create_topology, create_weight_test
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import ProtocolSettings
 from gradmesh.simulation.cluster import SimulationError
+from gradmesh.simulation.faults import FaultPlan, Kill, MessageFaults, Partition, Pause, Slow
 from gradmesh.simulation.scenario import Timing
-from gradmesh.testing.faults import FaultPlan, Kill, MessageFaults, Partition, Pause, Slow
-from gradmesh.testing.quadratic import create_topology, create_weight_test
-from gradmesh.testing.simulator import Simulator
 from tests.gossip.cluster import (
     WEIGHT_TOLERANCE,
     create_scenario,

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from gradmesh.gossip.heartbeats import HeartbeatTable, Phase
 from gradmesh.gossip.verification import RowVerifier
 from gradmesh.kernels.rows import find_missing_rows, summarize_live_rows
-from gradmesh.testing.signer import KeyedHashSigner
+from gradmesh.simulation.signer import KeyedHashSigner
 
 ROW_COUNT = 6
 

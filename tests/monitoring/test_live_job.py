@@ -7,10 +7,10 @@ from http.client import HTTPConnection
 from prometheus_client.parser import text_string_to_metric_families
 
 from gradmesh.monitoring.history import read_history
-from gradmesh.runtime.provision import provision_job
+from gradmesh.provisioning.provision import provision_job
 from tests.monitoring.pages import Page
-from tests.runtime.test_deployment import create_site
-from tests.runtime.workspace import ENDLESS_ROUNDS, TRAIN, wait_until
+from tests.provisioning.test_deployment import create_site
+from tests.workspace import ENDLESS_ROUNDS, TRAIN, wait_until
 
 
 def scrape_metrics(port):

@@ -10,9 +10,9 @@ import pytest
 
 from gradmesh.errors import InputError
 from gradmesh.monitoring.prometheus import MetricSource, create_metrics, serve_metrics
-from gradmesh.runtime.topology import parse_metrics_address
+from gradmesh.provisioning.topology import parse_metrics_address
 from tests.monitoring.fixtures import create_manifest, create_member, create_status
-from tests.runtime.workspace import TIMEOUT_SECONDS
+from tests.workspace import TIMEOUT_SECONDS
 
 ROOT = Path(__file__).parents[2]
 

@@ -3,11 +3,11 @@
 import msgspec
 import numpy as np
 
+from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.protocol import NetworkConfig, ProtocolSettings, TrackingConfig
+from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.tree_cluster import TreeSimulator
 from gradmesh.simulation.weight_test import create_tree_weight_test
-from gradmesh.testing.faults import FaultPlan
-from gradmesh.testing.quadratic import create_topology
 
 TOPOLOGIES = {
     "single": create_topology([1]),

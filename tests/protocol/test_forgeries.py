@@ -8,7 +8,7 @@ from gradmesh.protocol.exchange.versions import Delta, EncodedVersion
 from gradmesh.protocol.membership.certificates import Complaint, FinalCertificate, TermCertificate
 from gradmesh.protocol.messages import LinkState, Message
 from gradmesh.protocol.signatures import sign_struct
-from gradmesh.testing.signer import KeyedHashSigner
+from gradmesh.simulation.signer import KeyedHashSigner
 from tests.protocol.cluster import (
     assert_equal_weights,
     create_simulator,

@@ -2,7 +2,7 @@ import importlib.util
 
 import pytest
 
-from gradmesh.runtime.provision import provision_job
+from gradmesh.provisioning.provision import provision_job
 
 if importlib.util.find_spec("torch") is None:
     collect_ignore_glob = ["test_*.py"]

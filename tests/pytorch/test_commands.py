@@ -11,11 +11,11 @@ import torch
 
 from examples.fraud_model import FraudModel
 from gradmesh import encode_file
+from gradmesh.client.export import export_model
 from gradmesh.data.reader import read_all
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.pytorch import TorchTrainer, load_module
-from gradmesh.runtime.export import export_model
-from gradmesh.runtime.simulation import simulate_job
+from gradmesh.simulation.job_simulation import simulate_job
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.evaluation import evaluate_files
 from gradmesh.training.model_file import load_model
@@ -162,5 +162,5 @@ def test_fraud_example_has_40_million_parameters(directory):
 
 
 def test_other_packages_do_not_import_torch():
-    modules = "gradmesh.cli.main, gradmesh.runtime.train, gradmesh.training.scoring"
+    modules = "gradmesh.cli.main, gradmesh.launcher.train, gradmesh.training.scoring"
     assert run_python("-c", f"import sys, {modules}; print('torch' in sys.modules)") == "False\n"

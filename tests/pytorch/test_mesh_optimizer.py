@@ -11,10 +11,10 @@ import torch
 from torch import nn
 from torch.utils.data import DataLoader
 
+from gradmesh.client.status import get_job_status
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.pytorch import MeshOptimizer
-from gradmesh.runtime.simulation import simulate_job
-from gradmesh.runtime.status import get_job_status
+from gradmesh.simulation.job_simulation import simulate_job
 from tests.pytorch.models import MixedModule, create_sparse_optimizers
 from tests.training.problems import create_batch, create_encoding
 

@@ -6,8 +6,8 @@ from torch import nn
 
 from gradmesh.data.batch import Batch
 from gradmesh.errors import InputError
+from gradmesh.provisioning.preflight import check_job
 from gradmesh.pytorch import TorchTrainer
-from gradmesh.runtime.preflight import check_job
 from gradmesh.training.config import ModelConfig
 from tests.training.problems import create_encoding
 

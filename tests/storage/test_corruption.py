@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from gradmesh.simulation.simulated_disk import SimulatedDisk
 from gradmesh.storage import segments
 from gradmesh.storage.log import CommitLog, read_records
 from gradmesh.storage.segments import (
@@ -16,7 +17,6 @@ from gradmesh.storage.segments import (
     CorruptLogError,
     UnsupportedLogVersionError,
 )
-from gradmesh.testing.simulated_disk import SimulatedDisk
 from tests.hypothesis_settings import seeded
 from tests.storage.memory_cap import MEMORY_CAP_BYTES, run_under_memory_cap
 

@@ -6,9 +6,9 @@ import random
 
 import pytest
 
+from gradmesh.simulation.simulated_disk import SimulatedCrash, SimulatedDisk
 from gradmesh.storage.log import CommitLog, PoisonedLogError
 from gradmesh.storage.segments import HEADER_BYTES, CorruptLogError
-from gradmesh.testing.simulated_disk import SimulatedCrash, SimulatedDisk
 
 SEED_COUNT = 400
 

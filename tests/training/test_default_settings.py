@@ -1,12 +1,12 @@
 import numpy as np
 import pytest
 
-from gradmesh.audit.schedule_report import analyze_schedule
+from gradmesh.gossip.audit.schedule_report import analyze_schedule
+from gradmesh.gossip.testing.quadratic import create_topology
+from gradmesh.gossip.testing.scenario import Scenario
+from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import Membership, ProtocolSettings
 from gradmesh.simulation.scenario import Timing, decode_amendment
-from gradmesh.testing.quadratic import create_topology
-from gradmesh.testing.scenario import Scenario
-from gradmesh.testing.simulator import Simulator
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.model_defaults import apply_model_defaults

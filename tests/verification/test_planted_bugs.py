@@ -10,9 +10,9 @@ from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership import roster
 from gradmesh.protocol.membership.terms import Election
 from gradmesh.protocol.records import Committer
+from gradmesh.simulation.faults import DiskLoss, Kill, Partition, PowerLoss
+from gradmesh.simulation.simulated_disk import SimulatedDisk
 from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
-from gradmesh.testing.faults import DiskLoss, Kill, Partition, PowerLoss
-from gradmesh.testing.simulated_disk import SimulatedDisk
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.checks import check_trial
 from gradmesh.verification.fuzz.injection import TriggeredFault

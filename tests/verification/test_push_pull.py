@@ -14,14 +14,14 @@ import pytest
 
 from gradmesh.protocol import TreeCore
 from gradmesh.protocol.exchange import summing
-from gradmesh.runtime.observer import Observer
+from gradmesh.simulation.faults import FaultPlan, Kill, MessageFaults, Slow
 from gradmesh.simulation.tree_cluster import TreeSimulator
 from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
-from gradmesh.testing.faults import FaultPlan, Kill, MessageFaults, Slow
 from gradmesh.training.config import TrainingConfig
 from gradmesh.verification.history.conservation import split_entries
 from gradmesh.verification.history.fingerprints import split_share
 from gradmesh.verification.history.formats import decode_message, decode_record
+from gradmesh.worker.observer import Observer
 from tests.protocol.cluster import create_settings, get_final_header
 
 WORKER_COUNT = 15

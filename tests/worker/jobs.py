@@ -3,10 +3,10 @@
 import json
 from contextlib import suppress
 
+from gradmesh.client.status import get_job_status
 from gradmesh.errors import GradmeshError
-from gradmesh.runtime.provision import provision_job
-from gradmesh.runtime.status import get_job_status
-from tests.runtime.workspace import HOLD_SECONDS, wait_until
+from gradmesh.provisioning.provision import provision_job
+from tests.workspace import HOLD_SECONDS, wait_until
 
 TREES = '[tracking]\nengine = "trees"\n'
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 import gradmesh
 from gradmesh.audit.tree_layout import analyze_layout
 from gradmesh.protocol import Member, Site, TrackingConfig
-from gradmesh.runtime.kit import read_manifest
-from gradmesh.runtime.topology import create_fixed_membership
+from gradmesh.provisioning.kit import read_manifest
+from gradmesh.provisioning.topology import create_fixed_membership
 from gradmesh.transport.errors import RefusedError
 from gradmesh.transport.handshake import check_hello
 from tests.worker.jobs import TREES, provision_tree_job
@@ -69,8 +69,8 @@ def test_attacks_and_influence_keys_are_refused(workspace):
         gradmesh.train_job("job.toml", "run", "faults.toml")
     with pytest.raises(gradmesh.InputError, match="label_flip is an attack"):
         gradmesh.simulate_job("job.toml", "faults.toml")
-    workspace.create_weight_job([2] * 3, tables=f"{TREES}[influence]\nlimit = 2\n")
-    with pytest.raises(gradmesh.InputError, match=r"influence\.limit has no effect"):
+    workspace.create_weight_job([2] * 3, tables=f"{TREES}[influence]\nquarantine_rounds = 2\n")
+    with pytest.raises(gradmesh.InputError, match=r"influence\.quarantine_rounds has no effect"):
         gradmesh.check_job("job.toml")
 
 

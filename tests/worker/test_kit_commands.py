@@ -5,9 +5,9 @@ import signal
 import numpy as np
 
 from tests.monitoring.test_live_job import create_page, scrape_metrics
-from tests.runtime.test_deployment import start_worker, wait_for_members
-from tests.runtime.workspace import wait_until
+from tests.provisioning.test_deployment import start_worker, wait_for_members
 from tests.worker.jobs import provision_tree_job, wait_for_status
+from tests.workspace import wait_until
 
 
 def read_final_weights(workspace, workers):
@@ -58,7 +58,6 @@ def test_members_change_across_a_stop_of_the_job(workspace):
     wait_for_members(workspace, [0, 1, 2, 3])
     workspace.run("members", "remove", "kits", 0)
     assert "model" not in workspace.finish(workers.pop(0))
-    assert "limits no worker" in workspace.run("members", "allow", "kits", 1, 2, exit_code=2)
     assert "state directory" in workspace.run("speedup", "kits", exit_code=2)
     assert "3 of the 3 workers" in workspace.run("check", "kits")
 

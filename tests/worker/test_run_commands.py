@@ -8,10 +8,10 @@ import onnx
 import pytest
 
 import gradmesh
-from gradmesh.testing.process_disks import erase_directory
+from gradmesh.launcher.process_disks import erase_directory
 from tests.monitoring.test_live_job import create_page
-from tests.runtime.workspace import HOLD_SECONDS, TRAIN
 from tests.worker.jobs import TREES
+from tests.workspace import HOLD_SECONDS, TRAIN
 
 GOSSIP_TERMS = re.compile("reset|generation|consensus|quarantin|mixing|disagreement", re.IGNORECASE)
 

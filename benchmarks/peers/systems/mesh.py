@@ -11,18 +11,18 @@ import torch
 from benchmarks.peers.trial import Trial, Worker
 from benchmarks.peers.workloads import SITE_COUNT, TABLE_RATE_VARIABLE
 from gradmesh.audit.offline import audit_states
+from gradmesh.client.states import read_state
 from gradmesh.gossip.commits import Publication
+from gradmesh.gossip.runtime.components import WorkerComponents
+from gradmesh.gossip.runtime.driver import WorkerDriver
 from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
-from gradmesh.runtime import worker as runtime
-from gradmesh.runtime.components import WorkerComponents
-from gradmesh.runtime.driver import WorkerDriver
-from gradmesh.runtime.host import WorkerHost
-from gradmesh.runtime.kit import get_worker_kit_directory, load_kit
-from gradmesh.runtime.provision import provision_job
-from gradmesh.runtime.states import read_state
-from gradmesh.testing.fault_schedule import FaultSchedule
-from gradmesh.testing.faults import FaultPlan, MessageFaults
-from gradmesh.testing.process_worker import FaultyDriver, FollowedSchedule, SharedClock
+from gradmesh.launcher.process_worker import FaultyDriver, FollowedSchedule, SharedClock
+from gradmesh.provisioning.kit import get_worker_kit_directory, load_kit
+from gradmesh.provisioning.provision import provision_job
+from gradmesh.simulation.fault_schedule import FaultSchedule
+from gradmesh.simulation.faults import FaultPlan, MessageFaults
+from gradmesh.worker import job_worker as runtime
+from gradmesh.worker.host import WorkerHost
 
 RESTARTS_ALL_WORKERS = False
 _MESSAGE_FAULTS = FaultPlan(messages=MessageFaults(loss_rate=0.02, duplicate_rate=0.01))

@@ -15,8 +15,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradmesh.arrays import FixedVector
-from gradmesh.audit.links import audit_links, is_balance_explained, knows_incarnation
 from gradmesh.gossip.accounts import Incident, find_responsible_workers, find_unexplained_alarms
+from gradmesh.gossip.audit.links import audit_links, is_balance_explained, knows_incarnation
 from gradmesh.gossip.state import WorkerState
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.kernels.sketches import Sketch, compute_sketch

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from gradmesh.protocol import Member, Membership, Roster, Site, TreePlan, create_mask
-from gradmesh.runtime.topology import create_fixed_membership
+from gradmesh.provisioning.topology import create_fixed_membership
 
 
 class TreeLayout(Struct, frozen=True, kw_only=True):

@@ -23,8 +23,8 @@ def run_check_command(
         _check_kit(job_path)
         return
     from gradmesh.audit.tree_layout import TreeLayout
-    from gradmesh.runtime.preflight import analyze_provisioned_schedule, check_job_as_written
-    from gradmesh.runtime.shard_identity import describe_duplicate_shards
+    from gradmesh.provisioning.preflight import analyze_provisioned_schedule, check_job_as_written
+    from gradmesh.provisioning.shard_identity import describe_duplicate_shards
 
     plan = check_job_as_written(job_path, statistics_directory, allows_duplicates=True)
     output.print_plan(plan)
@@ -39,7 +39,7 @@ def run_check_command(
 
 
 def _check_kit(path: Path) -> None:
-    from gradmesh.runtime.kit_check import check_kit
+    from gradmesh.client.kit_check import check_kit
 
     report = check_kit(path)
     print(f"the certificate of {report.identity} is valid until {report.expiry_time:%Y-%m-%d}")
@@ -62,7 +62,7 @@ def run_statistics_command(
     output_path: Annotated[Path, Option("--output", help="The .json file to write.")],
 ) -> None:
     """Summarize a shard, so that `provision` needs none of its rows."""
-    from gradmesh.runtime.statistics_file import write_statistics
+    from gradmesh.provisioning.statistics_file import write_statistics
 
     statistics = write_statistics(job_path, shard_path, output_path)
     print(f"wrote the statistics of {statistics.row_count} rows to {output_path}")
@@ -75,7 +75,7 @@ def run_provision_command(
     statistics_directory: StatisticsDirectory = None,
 ) -> None:
     """Create the certificate authority, the manifest and one kit for each worker."""
-    from gradmesh.runtime.provision import provision_job
+    from gradmesh.provisioning.provision import provision_job
 
     output.print_plan(provision_job(job_path, output_directory, statistics_directory))
     print(
@@ -102,7 +102,7 @@ def run_worker_command(
     """Run one worker of a provisioned job."""
     import logging
 
-    from gradmesh.runtime.kit_worker import run_kit_worker
+    from gradmesh.worker.kit_worker import run_kit_worker
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     paths = (kit_directory, data_path, state_directory)

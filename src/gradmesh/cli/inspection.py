@@ -26,7 +26,7 @@ def run_status_command(
 ) -> None:
     """Show each worker's round and state, and why a job waits."""
     from gradmesh.cli.watch import watch_status
-    from gradmesh.runtime.status import get_job_status
+    from gradmesh.client.status import get_job_status
 
     if is_watch:
         watch_status(path, interval_seconds, is_json=is_json)
@@ -56,7 +56,7 @@ def run_speedup_command(
     is_json: IsJson = False,
 ) -> None:
     """Measure the effective node count from the pulls and pushes that the workers applied."""
-    from gradmesh.runtime.speedup import measure_run_weights
+    from gradmesh.client.speedup import measure_run_weights
 
     weights = measure_run_weights(path)
     if is_json:
@@ -74,7 +74,7 @@ def run_audit_command(
     ] = 10.0,
 ) -> None:
     """Check that the trackers and the gradients have equal sums, and each worker's weight."""
-    from gradmesh.runtime.audit import audit_job
+    from gradmesh.client.audit import audit_job
 
     report = audit_job(path, wait_seconds)
     if is_json:

@@ -28,7 +28,7 @@ def run_add_command(
     ] = None,
 ) -> None:
     """Add a worker and write its kit."""
-    from gradmesh.runtime.members import add_member
+    from gradmesh.client.members import add_member
 
     index, kit_directory = add_member(
         path, site=site, address=address, data_path=data_path, statistics_path=statistics_path
@@ -40,7 +40,7 @@ def run_add_command(
 @app.command("remove")
 def run_remove_command(path: _KitsPath, index: _Index) -> None:
     """Remove a worker from the objective. It exits when it hears of this."""
-    from gradmesh.runtime.members import remove_member
+    from gradmesh.client.members import remove_member
 
     remove_member(path, index, "remove")
     run_deliver_command(path)
@@ -49,7 +49,7 @@ def run_remove_command(path: _KitsPath, index: _Index) -> None:
 @app.command("revoke")
 def run_revoke_command(path: _KitsPath, index: _Index) -> None:
     """Remove a worker and refuse its certificate."""
-    from gradmesh.runtime.members import remove_member
+    from gradmesh.client.members import remove_member
 
     remove_member(path, index, "revoke")
     run_deliver_command(path)
@@ -62,7 +62,7 @@ def run_allow_command(
     factor: Annotated[float, Argument(help="Multiplies the worker's influence limits.")],
 ) -> None:
     """Raise the influence limit of an honest worker whose data is unusual."""
-    from gradmesh.runtime.members import allow_member
+    from gradmesh.client.members import allow_member
 
     allow_member(path, index, factor)
     run_deliver_command(path)
@@ -74,7 +74,7 @@ def run_renew_command(
     day_count: Annotated[int, Option("--days", min=1, max=3650, help="The lifetime.")] = 730,
 ) -> None:
     """Issue a new certificate for each member's key. Running workers load it by themselves."""
-    from gradmesh.runtime.members import renew_certificates
+    from gradmesh.client.members import renew_certificates
 
     paths = renew_certificates(path, timedelta(days=day_count))
     print(*paths, sep="\n")
@@ -84,7 +84,7 @@ def run_renew_command(
 @app.command("deliver")
 def run_deliver_command(path: _KitsPath) -> None:
     """Send the signed changes again, if no worker confirmed them."""
-    from gradmesh.runtime.members import deliver_amendments
+    from gradmesh.client.members import deliver_amendments
 
     if indexes := deliver_amendments(path):
         print(f"workers {indexes} have logged the membership, and pass it on to the others")

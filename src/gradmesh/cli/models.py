@@ -32,8 +32,8 @@ def run_export_command(
     factory: _Factory = None,
 ) -> None:
     """Write a worker's current model, also while it trains."""
-    from gradmesh.runtime.export import export_model
-    from gradmesh.runtime.factory_path import allow_factory_import
+    from gradmesh.client.export import export_model
+    from gradmesh.provisioning.factory_path import allow_factory_import
     from gradmesh.training.onnx_file import convert_model
 
     if path.is_file() and worker_index is None:
@@ -67,7 +67,7 @@ def run_predict_command(
 
     A directory's files are sorted by path, as in PyArrow and pandas: day=10 precedes day=2.
     """
-    from gradmesh.runtime.factory_path import allow_factory_import
+    from gradmesh.provisioning.factory_path import allow_factory_import
     from gradmesh.training.scoring import predict_file
 
     allow_factory_import(factory, Path.cwd())
@@ -92,7 +92,7 @@ def run_evaluate_command(
     factory: _Factory = None,
 ) -> None:
     """Measure a model on labelled rows, overall and by group."""
-    from gradmesh.runtime.factory_path import allow_factory_import
+    from gradmesh.provisioning.factory_path import allow_factory_import
     from gradmesh.training.evaluation import evaluate_files
 
     allow_factory_import(factory, Path.cwd())

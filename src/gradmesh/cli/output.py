@@ -8,13 +8,13 @@ import typer
 from gradmesh.monitoring.descriptions import describe_wait, format_indexes
 
 if TYPE_CHECKING:
-    from gradmesh.audit.applied_weights import AppliedWeights
     from gradmesh.audit.offline import AuditReport
-    from gradmesh.audit.schedule_report import ScheduleReport
     from gradmesh.audit.tree_layout import TreeLayout
-    from gradmesh.runtime.preflight import JobPlan
-    from gradmesh.runtime.report import JobReport
-    from gradmesh.runtime.status import JobStatus, WorkerSummary
+    from gradmesh.client.report import JobReport
+    from gradmesh.client.status import JobStatus, WorkerSummary
+    from gradmesh.gossip.audit.applied_weights import AppliedWeights
+    from gradmesh.gossip.audit.schedule_report import ScheduleReport
+    from gradmesh.provisioning.preflight import JobPlan
     from gradmesh.training.evaluation import Evaluation
     from gradmesh.training.metrics import Metrics
 

@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
 
-from gradmesh.runtime.launcher import LaunchListener, RunProgress
+from gradmesh.launcher.launcher import LaunchListener, RunProgress
 
 _REFRESH_SECONDS = 0.1
 _LINE_COUNT = 10

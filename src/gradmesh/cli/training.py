@@ -11,10 +11,10 @@ from typer import Argument, Option
 from gradmesh.cli import output
 from gradmesh.cli.parameters import FaultsPath, IsJson, JobPath
 from gradmesh.errors import InputError
-from gradmesh.runtime.heap import use_one_arena
+from gradmesh.worker.heap import use_one_arena
 
 if TYPE_CHECKING:
-    from gradmesh.runtime.report import JobReport
+    from gradmesh.client.report import JobReport
 
 app = typer.Typer()
 
@@ -23,7 +23,7 @@ app = typer.Typer()
 def run_demo_command() -> None:
     """Train on synthetic fraud data, with real processes and a few faults."""
     from gradmesh.cli.progress import open_display
-    from gradmesh.runtime.demo import run_demo
+    from gradmesh.launcher.demo import run_demo
 
     with open_display() as display:
         report, central = run_demo(display)
@@ -82,8 +82,8 @@ def run_train_command(
     # This must precede the first thread, which importing PyArrow starts.
     use_one_arena()
     from gradmesh.cli.progress import open_display
-    from gradmesh.runtime.run_directory import RunDirectory
-    from gradmesh.runtime.train import train_job
+    from gradmesh.client.run_directory import RunDirectory
+    from gradmesh.launcher.train import train_job
 
     with open_display() as display:
         report = train_job(job_path, output_directory, faults_path, listener=display)
@@ -101,7 +101,7 @@ def run_simulate_command(
     is_json: IsJson = False,
 ) -> None:
     """Run a job in one process, with simulated time, network and disks."""
-    from gradmesh.runtime.simulation import simulate_job
+    from gradmesh.simulation.job_simulation import simulate_job
 
     exit_code = 1
     try:
@@ -124,7 +124,7 @@ def run_stop_command(
     path: Annotated[Path, Argument(metavar="RUN", help="A run, a kit, or a state directory.")],
 ) -> None:
     """Stop a run, a job or one worker gracefully. Its first command resumes it."""
-    from gradmesh.runtime.stop import stop_job
+    from gradmesh.client.stop import stop_job
 
     print(f"stopped {stop_job(path)} running workers")
 

@@ -11,10 +11,10 @@ from pathlib import Path
 
 from gradmesh.audit.weights import is_underweighted
 from gradmesh.cli import output
+from gradmesh.client.status import JobStatus, WorkerSummary, get_job_status
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.monitoring.descriptions import describe_wait
 from gradmesh.protocol import LIMITED_WEIGHT
-from gradmesh.runtime.status import JobStatus, WorkerSummary, get_job_status
 
 # The title, two headers, two blank lines, the count of omitted workers, and the cursor.
 _FIXED_LINE_COUNT = 7

@@ -8,19 +8,19 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from gradmesh.client.audit import JobAudit, add_applied_weights, audit_job, convert_verdict
+from gradmesh.client.cluster import Cluster, open_cluster
+from gradmesh.client.queries import Query, query_all_workers
+from gradmesh.client.states import is_state_directory
+from gradmesh.client.status import get_job_status
 from gradmesh.errors import GradmeshError
+from gradmesh.gossip.runtime.traces import TRACE_FILE_NAME
 from gradmesh.gossip.trace import EVENT_FORMAT
 from gradmesh.monitoring.descriptions import describe_wait
 from gradmesh.monitoring.history import HISTORY_FILE_NAME, History, read_history
 from gradmesh.protocol import MemberStatus
-from gradmesh.runtime.audit import JobAudit, add_applied_weights, audit_job, convert_verdict
-from gradmesh.runtime.cluster import Cluster, open_cluster
-from gradmesh.runtime.kit import read_manifest
-from gradmesh.runtime.manifest import Manifest
-from gradmesh.runtime.queries import Query, query_all_workers
-from gradmesh.runtime.states import is_state_directory
-from gradmesh.runtime.status import get_job_status
-from gradmesh.runtime.traces import TRACE_FILE_NAME
+from gradmesh.provisioning.kit import read_manifest
+from gradmesh.provisioning.manifest import Manifest
 
 # Each history covers the whole cluster. Several add both sides of a partition, and outvote a liar.
 _MAX_HISTORY_COUNT = 18

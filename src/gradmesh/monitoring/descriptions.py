@@ -5,7 +5,7 @@ from itertools import groupby
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from gradmesh.runtime.status import JobStatus
+    from gradmesh.client.status import JobStatus
 
 _WAIT_DESCRIPTIONS = {
     "quorum": (

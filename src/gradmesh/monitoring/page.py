@@ -8,15 +8,15 @@ from pathlib import Path
 
 import jinja2
 
-from gradmesh.audit.applied_weights import AppliedWeights, measure_applied_weights
 from gradmesh.errors import InputError
+from gradmesh.gossip.audit.applied_weights import AppliedWeights, measure_applied_weights
 from gradmesh.monitoring import charts
 from gradmesh.monitoring.collection import ReportSource, collect_report_source
 from gradmesh.monitoring.descriptions import format_indexes
 from gradmesh.monitoring.links import measure_link_usage
 from gradmesh.monitoring.recorder import compute_site_losses
 from gradmesh.monitoring.timeline import TimelinePoint, merge_histories, merge_participation
-from gradmesh.runtime.preflight import analyze_provisioned_schedule
+from gradmesh.provisioning.preflight import analyze_provisioned_schedule
 from gradmesh.training.output_file import open_output_file
 
 STRAGGLER_PARTICIPATION = 0.7

@@ -17,7 +17,7 @@ from gradmesh.errors import GradmeshError
 from gradmesh.monitoring.history import VERDICTS
 from gradmesh.monitoring.recorder import compute_site_losses
 from gradmesh.protocol import WaitReason, WorkerStateName, WorkerStatus
-from gradmesh.runtime.manifest import Manifest
+from gradmesh.provisioning.manifest import Manifest
 from gradmesh.transport.handshake import Address
 
 _TIMEOUT_SECONDS = 10.0

@@ -10,7 +10,7 @@ from typing import Generic, TypeVar
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.runtime.kit import Kit
+from gradmesh.provisioning.kit import Kit
 from gradmesh.storage.files import write_atomically
 
 _LAYOUT_FILE_NAME = "model-layout.txt"

@@ -14,11 +14,11 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader
 
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.provisioning.kit import load_kit
 from gradmesh.pytorch.batches import start_epoch
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.gossip.loop import GossipLoop
 from gradmesh.pytorch.tree_loop import TreeLoop
-from gradmesh.runtime.kit import load_kit
 from gradmesh.worker.lifecycle import get_worker_index
 
 _SIGN_SAMPLE_SIZE = 256

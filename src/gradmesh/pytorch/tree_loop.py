@@ -12,12 +12,12 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import BLOCK_SIZE, FloatVector
 from gradmesh.errors import InputError
 from gradmesh.protocol import Gradient, GradientTask
+from gradmesh.provisioning.kit import Kit
 from gradmesh.pytorch.background_worker import BackgroundWorker, record_layout
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.gradients import GradientSum
 from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from gradmesh.pytorch.root_optimizer import BufferAveragingOptimizer
-from gradmesh.runtime.kit import Kit
 from gradmesh.worker.driver import TreeComponents, TreeDriver
 from gradmesh.worker.process import Learner, run_tree_worker
 

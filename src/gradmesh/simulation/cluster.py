@@ -7,10 +7,9 @@ from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
 from gradmesh.errors import GradmeshError
-from gradmesh.simulation.machine import ScenarioType, SimulatedMachine
-from gradmesh.testing.event_queue import EventQueue
-from gradmesh.testing.fault_schedule import FaultSchedule
-from gradmesh.testing.faults import (
+from gradmesh.simulation.event_queue import EventQueue
+from gradmesh.simulation.fault_schedule import FaultSchedule
+from gradmesh.simulation.faults import (
     DiskCorruption,
     DiskFault,
     DiskRollback,
@@ -18,7 +17,8 @@ from gradmesh.testing.faults import (
     PowerLoss,
     WorkerFault,
 )
-from gradmesh.testing.simulated_disk import SimulatedDisk
+from gradmesh.simulation.machine import ScenarioType, SimulatedMachine
+from gradmesh.simulation.simulated_disk import SimulatedDisk
 
 # If faults hold the clock still for this many liveness timeouts, the next fault boundary is due.
 _STALL_TIMEOUTS = 4

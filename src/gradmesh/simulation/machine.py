@@ -9,14 +9,14 @@ from typing import Generic, Protocol, TypeVar
 
 from gradmesh.arrays import Buffer
 from gradmesh.protocol import Log, WorkerStatus
+from gradmesh.simulation.event_queue import EventQueue
+from gradmesh.simulation.fault_schedule import FaultSchedule
+from gradmesh.simulation.faults import ClockSkew, CrashPoints, DiskFull, Pause
 from gradmesh.simulation.scenario import BaseScenario
+from gradmesh.simulation.signer import KeyedHashSigner
+from gradmesh.simulation.simulated_disk import SimulatedCrash, SimulatedDisk
 from gradmesh.storage.log import CommitLog
 from gradmesh.storage.segments import CorruptLogError, read_live_segment
-from gradmesh.testing.event_queue import EventQueue
-from gradmesh.testing.fault_schedule import FaultSchedule
-from gradmesh.testing.faults import ClockSkew, CrashPoints, DiskFull, Pause
-from gradmesh.testing.signer import KeyedHashSigner
-from gradmesh.testing.simulated_disk import SimulatedCrash, SimulatedDisk
 
 JOB_ID = "simulation"
 

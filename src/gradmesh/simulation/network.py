@@ -8,9 +8,9 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from gradmesh.simulation.cluster import SimulatedCluster
+from gradmesh.simulation.faults import BlockedDial, PowerLoss
 from gradmesh.simulation.scenario import TreeScenario
 from gradmesh.simulation.tree_worker import SimulatedTreeWorker
-from gradmesh.testing.faults import BlockedDial, PowerLoss
 
 
 @dataclass(slots=True, eq=False)

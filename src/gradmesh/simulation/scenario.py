@@ -16,8 +16,8 @@ from gradmesh.protocol import (
     Site,
     TreeCore,
 )
-from gradmesh.runtime.observer import Observer
-from gradmesh.testing.faults import FaultPlan
+from gradmesh.simulation.faults import FaultPlan
+from gradmesh.worker.observer import Observer
 
 # The simulator does not sign amendments.
 decode_amendment = msgspec.msgpack.Decoder(Amendment).decode

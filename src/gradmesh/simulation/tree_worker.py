@@ -17,9 +17,9 @@ from gradmesh.protocol import (
     decode_message,
     encode_message,
 )
-from gradmesh.runtime.persistence import persist_record
 from gradmesh.simulation.machine import JOB_ID, SimulatedMachine
 from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.worker.persistence import persist_record
 from gradmesh.worker.recovery import load_durable_state
 
 

@@ -22,12 +22,12 @@ from gradmesh.protocol import (
     decode_message,
     encode_message,
 )
-from gradmesh.runtime.persistence import persist_record, report_disk_errors
-from gradmesh.runtime.query_handler import answer_query
 from gradmesh.transport.certificates import Identity
 from gradmesh.worker.endpoint_driver import EndpointDriver, ProcessResources
 from gradmesh.worker.events import ChangeDetector, describe_result
+from gradmesh.worker.persistence import persist_record, report_disk_errors
 from gradmesh.worker.publication import TrainedModel, WorkerProgress, describe_version
+from gradmesh.worker.query_handler import answer_query
 
 # journal/worker-process.md has the measurements behind this limit.
 _MAX_INLINE_SECONDS = 0.005

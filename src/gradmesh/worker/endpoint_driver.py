@@ -9,16 +9,16 @@ from typing import Any, Generic, TypeVar
 
 from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import Membership, WorkerStatus
-from gradmesh.runtime.certificate_watcher import CertificateWatcher
-from gradmesh.runtime.event_log import EventLog
-from gradmesh.runtime.executor import AdaptiveExecutor
-from gradmesh.runtime.host import WorkerHost
-from gradmesh.runtime.kit import Kit
-from gradmesh.runtime.load import Clock
-from gradmesh.runtime.observer import Observer
+from gradmesh.provisioning.kit import Kit
 from gradmesh.storage.log import CommitLog
 from gradmesh.transport.endpoint import Endpoint
 from gradmesh.transport.handshake import Address
+from gradmesh.worker.certificate_watcher import CertificateWatcher
+from gradmesh.worker.event_log import EventLog
+from gradmesh.worker.executor import AdaptiveExecutor
+from gradmesh.worker.host import WorkerHost
+from gradmesh.worker.load import Clock
+from gradmesh.worker.observer import Observer
 
 # uvloop rounds a delay to milliseconds, and a shorter one would spin until the deadline.
 _MIN_TIMER_SECONDS = 0.001

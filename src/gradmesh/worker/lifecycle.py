@@ -10,15 +10,15 @@ from typing import Any, TypeVar
 import uvloop
 
 from gradmesh.errors import InputError
-from gradmesh.runtime.event_log import EventLog
-from gradmesh.runtime.kit import CERTIFICATE_FILE_NAME, MANIFEST_FILE_NAME, Kit, read_manifest
-from gradmesh.runtime.manifest import Manifest
-from gradmesh.runtime.observer import Observer
-from gradmesh.runtime.stop_signals import list_stop_signals
+from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, MANIFEST_FILE_NAME, Kit, read_manifest
+from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.log import CommitLog
 from gradmesh.transport.certificates import check_credentials
 from gradmesh.worker.endpoint_driver import EndpointDriver
+from gradmesh.worker.event_log import EventLog
+from gradmesh.worker.observer import Observer
+from gradmesh.worker.stop_signals import list_stop_signals
 
 ObserverFactory = Callable[[int], Observer]
 Driver = TypeVar("Driver", bound=EndpointDriver[Any])

@@ -16,11 +16,10 @@ from gradmesh.protocol import (
     compute_max_message_bytes,
     create_status,
 )
-from gradmesh.runtime.event_log import EventLog
-from gradmesh.runtime.host import WorkerHost
-from gradmesh.runtime.kit import Kit, write_manifest
-from gradmesh.runtime.signer import CertificateSigner
+from gradmesh.provisioning.kit import Kit, write_manifest
 from gradmesh.worker.driver import TreeComponents, TreeDriver
+from gradmesh.worker.event_log import EventLog
+from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.lifecycle import (
     ObserverFactory,
     create_null_observer,
@@ -30,6 +29,7 @@ from gradmesh.worker.lifecycle import (
 )
 from gradmesh.worker.publication import TrainedModel
 from gradmesh.worker.recovery import load_durable_state
+from gradmesh.worker.signer import CertificateSigner
 
 Learner = tuple[GradientSource, RootOptimizer]
 

@@ -8,9 +8,9 @@ from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.errors import InputError
 from gradmesh.packing import UnpackedRecords
 from gradmesh.protocol import DurableState, create_state, recover_state
-from gradmesh.runtime.observer import Observer
 from gradmesh.storage.log import CommitLog
 from gradmesh.storage.segments import CorruptLogError
+from gradmesh.worker.observer import Observer
 
 _logger = logging.getLogger(__name__)
 

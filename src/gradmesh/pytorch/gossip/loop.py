@@ -9,14 +9,14 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
+from gradmesh.gossip.runtime.components import WorkerComponents
+from gradmesh.gossip.runtime.driver import WorkerDriver
+from gradmesh.gossip.runtime.worker_loop import run_solver
 from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
+from gradmesh.provisioning.kit import Kit
 from gradmesh.pytorch.background_worker import BackgroundWorker, record_layout
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.gossip.local_steps import LocalSteps
-from gradmesh.runtime.components import WorkerComponents
-from gradmesh.runtime.driver import WorkerDriver
-from gradmesh.runtime.kit import Kit
-from gradmesh.runtime.worker_loop import run_solver
 
 
 class _ThreadedDriver(WorkerDriver):

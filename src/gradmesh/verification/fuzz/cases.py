@@ -14,9 +14,9 @@ from gradmesh.protocol import (
     Site,
     TrackingConfig,
 )
+from gradmesh.simulation import faults
 from gradmesh.simulation.scenario import ConnectionModel, Timing, TreeScenario
 from gradmesh.simulation.weight_test import create_tree_weight_test
-from gradmesh.testing import faults
 from gradmesh.verification.fuzz.injection import Role, Trigger, TriggeredFault
 from gradmesh.verification.fuzz.topologies import is_connected, sample_topology
 

@@ -8,7 +8,7 @@ import numpy as np
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol import list_term_members
 from gradmesh.simulation.cluster import SimulationError
-from gradmesh.testing.faults import FaultPlan
+from gradmesh.simulation.faults import FaultPlan
 from gradmesh.verification.fuzz.cases import FuzzCase, create_case
 from gradmesh.verification.fuzz.reachability import is_quorum
 from gradmesh.verification.fuzz.trial import SignedVersion, Trial

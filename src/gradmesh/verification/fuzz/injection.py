@@ -8,8 +8,8 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from gradmesh.simulation.faults import DiskRollback, WorkerFault
 from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.testing.faults import DiskRollback, WorkerFault
 from gradmesh.verification.history.events import Write
 
 Trigger = Literal["start", "round", "handover", "new_term", "last_round", "proposal", "final"]

@@ -2,8 +2,8 @@
 
 from collections.abc import Collection
 
+from gradmesh.simulation.faults import BlockedDial, CrashPoints
 from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.testing.faults import BlockedDial, CrashPoints
 
 _MEMBERS_PER_ATTACKER = 20
 

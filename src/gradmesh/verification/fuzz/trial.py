@@ -5,10 +5,9 @@ import random
 from functools import partial
 from typing import NamedTuple
 
-from gradmesh.runtime.observer import Observer
 from gradmesh.simulation.cluster import SimulationError
+from gradmesh.simulation.faults import DiskFault, Slow, Stall, WorkerFault
 from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.testing.faults import DiskFault, Slow, Stall, WorkerFault
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.injection import FaultInjector
 from gradmesh.verification.fuzz.reachability import find_connected_workers, has_connected_quorum
@@ -16,6 +15,7 @@ from gradmesh.verification.history import Finding, History
 from gradmesh.verification.history.events import CompletionSent, Event, Write
 from gradmesh.verification.history.formats import Header, VersionId
 from gradmesh.verification.history.recorder import Recorder
+from gradmesh.worker.observer import Observer
 
 _AUDIT_PROBABILITY = 0.02
 _BACKUP_PROBABILITY = 0.1

@@ -10,7 +10,6 @@ import msgspec
 
 from gradmesh.arrays import Buffer
 from gradmesh.chunks import Payload
-from gradmesh.runtime.observer import Observer
 from gradmesh.verification.history.events import (
     CompletionSent,
     Event,
@@ -26,6 +25,7 @@ from gradmesh.verification.history.events import (
 from gradmesh.verification.history.files import HistoryFile
 from gradmesh.verification.history.fingerprints import fingerprint_share
 from gradmesh.verification.history.formats import EncodedVersion, decode_message, decode_record
+from gradmesh.worker.observer import Observer
 
 
 class Recorder(Observer):

@@ -1,0 +1,1 @@
+"""The commands that inspect or control a job, through a kit or a run directory."""

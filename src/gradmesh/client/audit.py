@@ -1,0 +1,181 @@
+"""`gradmesh audit`: the workers' online verdict, or the offline audit of a stopped run."""
+
+import time
+from collections import Counter
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
+from typing import Literal
+
+from msgspec.structs import asdict, replace
+
+from gradmesh.audit.offline import AuditReport, audit_states, describe_violations
+from gradmesh.audit.replay import audit_durable_states
+from gradmesh.audit.weights import get_applied_weights, list_underweighted_workers
+from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.client.queries import Answer, Query, query_all_workers
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import read_durable_states, read_findings, read_member_states
+from gradmesh.client.status import select_view
+from gradmesh.gossip.clock import count_tolerated_liars
+from gradmesh.protocol import AuditVerdict, Finding, WorkerStatus
+from gradmesh.provisioning.manifest import Manifest
+from gradmesh.storage.lock import is_directory_locked
+
+DEFAULT_WAIT_SECONDS = 10.0
+_POLL_SECONDS = 0.2
+_ALARM = "the online audit raised an alarm"
+
+
+class JobAudit(AuditReport, frozen=True, kw_only=True):
+    """`snapshot_index` is that of an online verdict, and 0 if there has been none."""
+
+    mode: Literal["online", "offline"]
+    snapshot_index: int = 0
+
+
+def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudit:
+    """Audit a run or the job of a kit. Wait up to `wait_seconds` for a first online verdict."""
+    cluster = open_cluster(path)
+    deadline = time.monotonic() + wait_seconds
+    while True:
+        if cluster.run and (report := _audit_disks(cluster, cluster.run)):
+            return JobAudit(**asdict(report), mode="offline")
+        answers = _collect_answers(cluster)
+        view = _select_audited_view(cluster, answers)
+        no_verdict = AuditVerdict(missing_workers=tuple(cluster.membership.members))
+        verdict = view.audit if view else no_verdict
+        # A verdict is also incomplete for a moment while the terms of live workers are spreading.
+        is_waiting = verdict.verdict == "incomplete" and not (
+            verdict.snapshot_index and all(map(_has_unreachable_member, answers))
+        )
+        if not is_waiting or time.monotonic() >= deadline:
+            findings = tuple(f for answer in answers for f in _list_own_findings(answer))
+            report = convert_verdict(verdict, _find_dead_workers(cluster), findings)
+            return add_applied_weights(report, cluster.kit.manifest, view)
+        time.sleep(_POLL_SECONDS)
+
+
+def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
+    """Return None if a worker ran at any time during the reads, which makes them inconsistent."""
+    indexes = range(cluster.membership.index_count)
+
+    def is_stopped() -> bool:
+        return not any(is_directory_locked(run.get_state_directory(index)) for index in indexes)
+
+    start_counts = run.process_table.rows["start_count"].copy()
+    if not is_stopped() or any(map(run.process_table.find_pid, indexes)):
+        return None
+    if cluster.kit.manifest.job.tracking.engine == "trees":
+        states, membership = read_durable_states(run, cluster.kit)
+        findings = read_findings(run, membership.members)
+        audit = partial(audit_durable_states, states, membership.members, findings)
+    else:
+        audit = partial(audit_states, *read_member_states(run, cluster.kit))
+    if not is_stopped() or (start_counts != run.process_table.rows["start_count"]).any():
+        return None
+    return audit()
+
+
+def _collect_answers(cluster: Cluster) -> list[Answer]:
+    """Ask a few workers, and all of them if liars alone could have reported a failure."""
+    result = cluster.query_members()
+    if not result.answers and cluster.run is None:
+        raise create_unreachable_error(result)
+    answers = _exclude_quarantined_workers(result.answers)
+    failure_count = sum(answer.status.audit.verdict == "failed" for answer in answers)
+    if not 0 < failure_count <= _count_tolerated_liars(cluster):
+        return answers
+    result = query_all_workers(cluster.kit, cluster.get_addresses(), Query())
+    # A worker that has exited since the first query keeps its vote.
+    latest = {answer.status.index: answer for answer in (*answers, *result.answers)}
+    return _exclude_quarantined_workers(list(latest.values()))
+
+
+def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerStatus | None:
+    """Return the status with the highest-ranking verdict that liars alone cannot have set.
+
+    Every honest worker checks the same terms, so many report a true alarm. One finding
+    suffices, because a worker reports it about itself: even a false one is a protocol violation.
+    """
+    for answer in answers:
+        if any(finding.is_violation for finding in _list_own_findings(answer)):
+            return replace(answer.status, audit=replace(answer.status.audit, verdict="failed"))
+    if not answers:
+        return None
+    statuses = sorted((answer.status for answer in answers), key=_rank_verdict, reverse=True)
+    status = statuses[min(_count_tolerated_liars(cluster), (len(statuses) - 1) // 2)]
+    # With trees, a cut-off worker still has the verdict and the weights of an outdated version.
+    return select_view(statuses) if status.term and status.audit.verdict != "failed" else status
+
+
+def _list_own_findings(answer: Answer) -> list[Finding]:
+    return [finding for finding in answer.status.findings if finding.worker == answer.status.index]
+
+
+def _count_tolerated_liars(cluster: Cluster) -> int:
+    return count_tolerated_liars(len(cluster.membership.members))
+
+
+def _exclude_quarantined_workers(answers: Sequence[Answer]) -> list[Answer]:
+    """Drop the answer of each worker that most of `answers` report as quarantined."""
+    votes: Counter[int] = Counter()
+    for answer in answers:
+        votes.update({member.index for member in answer.status.members if member.quarantine_reason})
+    return [answer for answer in answers if 2 * votes[answer.status.index] <= len(answers)]
+
+
+def _has_unreachable_member(answer: Answer) -> bool:
+    return any(member.state == "unreachable" for member in answer.status.members)
+
+
+def _rank_verdict(status: WorkerStatus) -> tuple[bool, bool, int, int]:
+    verdict = status.audit
+    return (
+        verdict.verdict == "failed",
+        verdict.verdict == "passed",
+        verdict.snapshot_index,
+        -len(verdict.missing_workers),
+    )
+
+
+def _find_dead_workers(cluster: Cluster) -> set[int]:
+    """Peers notice a dead worker only after a liveness timeout, but a run's table does at once."""
+    if cluster.run is None:
+        return set()
+    table = cluster.run.process_table
+    return {
+        index
+        for index in cluster.membership.members
+        if not table.find_pid(index) and not table.rows["is_finished"][index]
+    }
+
+
+def convert_verdict(
+    verdict: AuditVerdict, dead_workers: set[int], findings: tuple[Finding, ...] = ()
+) -> JobAudit:
+    missing = dead_workers.union(verdict.missing_workers)
+    name = "incomplete" if missing and verdict.verdict == "passed" else verdict.verdict
+    return JobAudit(
+        passed=name == "passed",
+        verdict=name,
+        relative_error=verdict.relative_error,
+        generation=verdict.generation,
+        missing_workers=tuple(sorted(missing)),
+        violations=tuple(describe_violations(findings) or [_ALARM]) if name == "failed" else (),
+        findings=findings,
+        mode="online",
+        snapshot_index=verdict.snapshot_index,
+    )
+
+
+def add_applied_weights(
+    report: JobAudit, manifest: Manifest, view: WorkerStatus | None
+) -> JobAudit:
+    if manifest.job.tracking.engine == "gossip":
+        return report
+    weights = get_applied_weights(view) if view else {}
+    underweighted = list_underweighted_workers(weights)
+    return replace(
+        report, generation=None, applied_weights=weights, underweighted_workers=underweighted
+    )

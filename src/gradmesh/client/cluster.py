@@ -1,0 +1,50 @@
+"""A job as a command addresses it: through a run directory or through a kit."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from gradmesh.client.process_table import LocalHost
+from gradmesh.client.queries import Query, QueryResult, query_workers
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.protocol import Membership
+from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, Kit, load_kit
+from gradmesh.transport.handshake import Address
+from gradmesh.worker.host import WorkerHost
+
+_MAX_LISTED_FAILURES = 3
+
+
+@dataclass(frozen=True)
+class Cluster:
+    """`run` is None if the workers are on other machines."""
+
+    kit_directory: Path
+    kit: Kit
+    membership: Membership
+    run: RunDirectory | None
+
+    def query_members(self, query: Query | None = None) -> QueryResult:
+        return query_workers(self.kit, self.get_addresses(), query or Query())
+
+    def get_addresses(self) -> dict[int, Address]:
+        """Return the address of each member that accepts connections."""
+        host = WorkerHost() if self.run is None else LocalHost(self.run.process_table, 0)
+        members = self.membership.members
+        return {i: address for i in members if (address := host.get_address(members[i]))}
+
+
+def open_cluster(path: Path) -> Cluster:
+    run = RunDirectory(path)
+    if not run.is_set_up and not (path / CERTIFICATE_FILE_NAME).exists():
+        raise InputError(
+            f"{path} is not a run or a kit; name the --output-directory of `gradmesh train`, once "
+            "its workers have started, or a kit from `gradmesh provision`"
+        )
+    directory = run.kits_directory if run.is_set_up else path
+    kit = load_kit(directory)
+    return Cluster(directory, kit, kit.create_membership(), run if run.is_set_up else None)
+
+
+def create_unreachable_error(result: QueryResult) -> GradmeshError:
+    return GradmeshError("\n".join(["no worker answered", *result.failures[:_MAX_LISTED_FAILURES]]))

@@ -1,0 +1,43 @@
+"""`gradmesh check KIT`: tests a kit's certificate and its connections from this machine."""
+
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+
+from gradmesh.client.cluster import open_cluster
+from gradmesh.client.queries import Answer, Query, query_all_workers
+from gradmesh.transport.certificates import (
+    Identity,
+    check_credentials,
+    get_expiry_time,
+    get_identity,
+)
+
+
+@dataclass(frozen=True)
+class KitReport:
+    """`failures` has the cause and the remedy for each worker that did not answer."""
+
+    identity: Identity
+    expiry_time: datetime
+    answers: list[Answer]
+    failures: list[str]
+
+
+def check_kit(path: Path) -> KitReport:
+    """Contact every worker that the kit's worker may dial. The operator's kit dials all."""
+    cluster = open_cluster(path)
+    kit, membership = cluster.kit, cluster.membership
+    check_credentials(kit.credentials)
+    addresses = {
+        index: address
+        for index, address in cluster.get_addresses().items()
+        if kit.index is None or membership.can_dial(kit.index, index)
+    }
+    result = query_all_workers(kit, addresses, Query())
+    return KitReport(
+        identity=get_identity(kit.credentials.certificate_pem),
+        expiry_time=get_expiry_time(kit.credentials),
+        answers=sorted(result.answers, key=lambda answer: answer.status.index),
+        failures=sorted(result.failures),
+    )

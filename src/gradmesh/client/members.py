@@ -1,0 +1,266 @@
+"""`gradmesh members`: signed changes to the membership of a job.
+
+An amendment is stored in the operator's kit before any worker sees it, so a version number is
+never signed twice. Workers spread it to each other.
+"""
+
+import dataclasses
+import fcntl
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+from pathlib import Path
+from typing import Literal
+
+from msgspec.structs import replace
+
+from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.client.queries import Query
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import read_newest_state
+from gradmesh.config_file import suggest_name
+from gradmesh.data.reader import iterate_batches
+from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fingerprint
+from gradmesh.data.shards import list_data_files
+from gradmesh.errors import GradmeshError, InputError, prefix_errors
+from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, Amendment, AmendmentAction, Member
+from gradmesh.provisioning.kit import (
+    AUTHORITY_KEY_FILE_NAME,
+    CERTIFICATE_FILE_NAME,
+    Kit,
+    get_worker_kit_directory,
+    read_private_key,
+    write_amendments,
+    write_kit,
+)
+from gradmesh.provisioning.manifest import AmendmentRecord, sign_document
+from gradmesh.provisioning.shard_identity import check_new_shard
+from gradmesh.provisioning.statistics_file import read_statistics
+from gradmesh.provisioning.topology import check_connectivity, parse_address
+from gradmesh.storage.files import create_directory, sync_directory, write_atomically
+from gradmesh.transport.certificates import (
+    CERTIFICATE_LIFETIME,
+    Authority,
+    certify_key,
+    get_public_key,
+    issue_certificate,
+)
+
+_CONFIRMATION_TIMEOUT_SECONDS = 30.0
+_POLL_SECONDS = 0.1
+_LOCK_FILE_NAME = "members.lock"
+
+
+def add_member(
+    path: Path,
+    *,
+    site: str | None = None,
+    address: str | None = None,
+    data_path: Path | None = None,
+    statistics_path: Path | None = None,
+) -> tuple[int, Path]:
+    """Add a worker to a run or to provisioned kits, and return its index and its kit directory.
+
+    Args:
+        address: Where the worker accepts connections. In a deployment, None makes it outbound-only.
+        data_path: Its shard. A run needs it, and row weighting needs it or `statistics_path`.
+    """
+    with _open_authority(path) as (cluster, authority):
+        member = _create_member(cluster, site, address)
+        row_count, fingerprint = _describe_shard(cluster, data_path, statistics_path)
+        check_new_shard(fingerprint, cluster.kit.get_shard_fingerprints())
+        credentials = issue_certificate(authority, member.index)
+        member = replace(member, public_key=get_public_key(credentials))
+        kit = _amend_kit(cluster, authority, "add", member, row_count, fingerprint)
+        directory = get_worker_kit_directory(cluster.kit_directory, member.index)
+        write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
+        if cluster.run is not None and data_path is not None:
+            _link_shard(cluster.run.added_shards_directory / str(member.index), data_path)
+        write_amendments(cluster.kit_directory, kit.signed_amendments)
+    return member.index, directory
+
+
+def remove_member(path: Path, index: int, action: Literal["remove", "revoke"] = "remove") -> None:
+    """Remove a worker, or also refuse its certificate. Repeating a call changes nothing."""
+    with _open_authority(path) as (cluster, authority):
+        membership = cluster.membership
+        member = membership.members.get(index) or membership.former_members.get(index)
+        if member is None:
+            raise InputError(
+                f"the job has no worker {index}; use an index below {membership.index_count}"
+            )
+        if set(membership.members) == {index}:
+            raise InputError(f"worker {index} is the last member; stop it instead")
+        amended = membership.revoked_indexes if action == "revoke" else membership.former_members
+        if index not in amended:
+            kit = _amend_kit(cluster, authority, action, member)
+            write_amendments(cluster.kit_directory, kit.signed_amendments)
+
+
+def allow_member(path: Path, index: int, allowance: float) -> None:
+    """Multiply the influence limits of a worker by `allowance`, in place of its previous one."""
+    with _open_authority(path) as (cluster, authority):
+        membership, config = cluster.membership, cluster.kit.manifest.job.influence
+        if index not in membership.members:
+            raise InputError(f"worker {index} is not a member; `gradmesh status` lists the members")
+        if not config.enabled:
+            raise InputError("influence.enabled is false, so no worker is limited")
+        previous = membership.get_allowance(index, config.allowances)
+        # The outflow that the worker already has would exceed a lower limit, and get it accused.
+        if not previous <= allowance <= MAX_ALLOWANCE:
+            raise InputError(
+                f"the allowance of worker {index} is {previous:g} and can only rise; name a factor "
+                f"from {previous:g} to {MAX_ALLOWANCE:g}, or remove the worker"
+            )
+        if allowance != previous:
+            member = membership.members[index]
+            kit = _amend_kit(cluster, authority, "allow", member, allowance=allowance)
+            write_amendments(cluster.kit_directory, kit.signed_amendments)
+
+
+def renew_certificates(path: Path, lifetime: timedelta = CERTIFICATE_LIFETIME) -> list[Path]:
+    """Certify the keys of the members and the operator again, and return the members' files."""
+    with _open_authority(path) as (cluster, authority):
+        directory = cluster.kit_directory
+
+        def write_certificate(index: int | None, public_key: bytes) -> Path:
+            kit_directory = (
+                directory if index is None else get_worker_kit_directory(directory, index)
+            )
+            certificate_path = kit_directory / CERTIFICATE_FILE_NAME
+            write_atomically(certificate_path, certify_key(authority, index, public_key, lifetime))
+            return certificate_path
+
+        write_certificate(None, get_public_key(cluster.kit.credentials))
+        members = cluster.membership.members.values()
+        return [write_certificate(member.index, member.public_key) for member in members]
+
+
+def deliver_amendments(path: Path) -> list[int]:
+    """Return workers that have all amendments in their logs, once there is at least one.
+
+    The result is empty for a run without reachable workers, which read the amendments at start.
+    """
+    cluster = open_cluster(path)
+    query = Query(cluster.kit.signed_amendments)
+    deadline = time.monotonic() + _CONFIRMATION_TIMEOUT_SECONDS
+    while (result := cluster.query_members(query)).answers and time.monotonic() < deadline:
+        version = cluster.membership.version
+        indexes = [
+            a.status.index for a in result.answers if a.durable_membership_version >= version
+        ]
+        if indexes:
+            return sorted(indexes)
+        time.sleep(_POLL_SECONDS)
+    if not result.answers and cluster.run is not None:
+        return []
+    cause = "workers are still recovering" if result.answers else create_unreachable_error(result)
+    raise GradmeshError(
+        f"the change is signed and stored, but no worker has confirmed it; retry with "
+        f"`gradmesh members deliver {path}`. Cause: {cause}"
+    )
+
+
+@contextmanager
+def _open_authority(path: Path) -> Iterator[tuple[Cluster, Authority]]:
+    key_path = open_cluster(path).kit_directory / AUTHORITY_KEY_FILE_NAME
+    if not key_path.exists():
+        raise InputError(
+            f"{key_path} is missing; name the --output-directory of `gradmesh provision` or "
+            "`gradmesh train`, with the authority's key in it"
+        )
+    # NFS locks only files that are open for writing, and SMB forbids reads of a locked file.
+    with key_path.with_name(_LOCK_FILE_NAME).open("ab") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        cluster = open_cluster(path)
+        yield cluster, Authority(cluster.kit.credentials.authority_pem, read_private_key(key_path))
+
+
+def _amend_kit(
+    cluster: Cluster,
+    authority: Authority,
+    action: AmendmentAction,
+    member: Member,
+    row_count: int = 0,
+    fingerprint: ShardFingerprint = (),
+    allowance: float = 1.0,
+) -> Kit:
+    _check_run_is_unfinished(cluster)
+    amendment = Amendment(cluster.membership.version + 1, action, member, allowance)
+    record = AmendmentRecord(
+        amendment=amendment, row_count=row_count, shard_fingerprint=fingerprint
+    )
+    signed = sign_document(authority, record)
+    kit = dataclasses.replace(
+        cluster.kit, signed_amendments=(*cluster.kit.signed_amendments, signed)
+    )
+    # A stolen key must be revocable even if that splits the job.
+    if action in ("add", "remove"):
+        with prefix_errors(f"cannot {action} worker {member.index}"):
+            check_connectivity(kit.create_membership())
+    return kit
+
+
+def _check_run_is_unfinished(cluster: Cluster) -> None:
+    if cluster.run is None or cluster.kit.manifest.job.tracking.engine == "gossip":
+        return
+    if (state := read_newest_state(cluster.run, cluster.membership.members)) and state.final:
+        raise InputError(
+            f"{cluster.run.path} has finished, so its members no longer affect its model; change "
+            "data.shards, and train in a new output directory"
+        )
+
+
+def _create_member(cluster: Cluster, site: str | None, address: str | None) -> Member:
+    membership = cluster.membership
+    names = list(membership.sites)
+    if site is None and len(names) == 1:
+        site = names[0]
+    if site is None or site not in names:
+        raise InputError(f"--site must name a site of the job; {suggest_name(site or '', names)}")
+    if membership.index_count >= MAX_WORKER_COUNT:
+        raise InputError(f"all {MAX_WORKER_COUNT} worker indexes are used; provision a new job")
+    is_site_dialed = any(site in other.dials for other in membership.sites.values())
+    if address is not None:
+        if cluster.run is not None or not is_site_dialed:
+            raise InputError("--address has no effect in a run or an undialed site; omit it")
+        used = {parse_address(m.address) for m in membership.members.values() if m.address}
+        if parse_address(address, "--address") in used:
+            raise InputError(f"--address: a member already has {address}; choose another port")
+    is_dialable = is_site_dialed and (cluster.run is not None or address is not None)
+    return Member(membership.index_count, site, is_dialable, address)
+
+
+def _describe_shard(
+    cluster: Cluster, data_path: Path | None, statistics_path: Path | None
+) -> tuple[int, ShardFingerprint]:
+    """Return the row count and the fingerprint of an added worker's shard."""
+    manifest = cluster.kit.manifest
+    if data_path is not None:
+        if cluster.run is not None:
+            _check_shard_is_new(cluster.run, cluster.membership.index_count, data_path)
+        batches = iterate_batches(data_path, manifest.encoding)
+        row_count = sum(len(batch.labels) for batch in batches)
+        return row_count, compute_shard_fingerprint(list_data_files(data_path) if row_count else [])
+    if cluster.run is not None:
+        raise InputError("--data is missing; a run needs the path of the new worker's shard")
+    if statistics_path is not None:
+        statistics = read_statistics(statistics_path, manifest.job.data)
+        return statistics.row_count, statistics.fingerprint
+    if manifest.job.data.weighting == "rows":
+        raise InputError('data.weighting = "rows" needs a row count; pass --statistics or --data')
+    return 0, ()
+
+
+def _check_shard_is_new(run: RunDirectory, index_count: int, data_path: Path) -> None:
+    for index in range(index_count):
+        if run.find_shard(index).resolve() == data_path.resolve():
+            raise InputError(f"--data: {data_path} is the shard of worker {index}; name a new one")
+
+
+def _link_shard(link: Path, data_path: Path) -> None:
+    create_directory(link.parent)
+    link.unlink(missing_ok=True)
+    link.symlink_to(data_path.resolve())
+    sync_directory(link.parent)

@@ -1,0 +1,183 @@
+"""The processes of a local run: who is alive, on which port, and how far.
+
+Worker `i` holds a POSIX lock on byte `i` of a lock file, so the kernel knows its process ID, and a
+dead worker can never appear alive. Its row in a mapped file has the rest. A row is valid only
+while the lock is held, apart from the fields that describe how the process ended. Workers listen
+on ports that the kernel chooses at each start, so no other program can take their addresses.
+"""
+
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+
+from gradmesh.gossip.commits import Publication
+from gradmesh.gossip.heartbeats import Phase
+from gradmesh.protocol import MAX_WORKER_COUNT, Member
+from gradmesh.storage.lock import find_lock_holder
+from gradmesh.transport.handshake import Address
+from gradmesh.worker.heap import release_free_pages
+from gradmesh.worker.host import WorkerHost
+from gradmesh.worker.load import Clock, DilatedClock
+from gradmesh.worker.publication import WorkerProgress
+
+LOOPBACK_HOST = "127.0.0.1"
+NO_EXIT_CODE = -1
+
+_ROW_TYPE = np.dtype(
+    [
+        ("updated_at", "<f8"),
+        ("step_index", "<i8"),
+        ("loss", "<f4"),
+        ("round", "<i4"),
+        ("position", "<i4"),
+        ("start_count", "<i4"),
+        ("port", "<u2"),
+        ("phase", "<u2"),
+        ("exit_code", "<i2"),
+        ("is_finished", "?"),
+        ("is_fatal", "?"),
+        ("is_loaded", "?"),
+        ("unsettled_worker_bits", "u1", MAX_WORKER_COUNT // 8),
+    ]
+)
+_HEADER_TYPE = np.dtype([("fault_digest", "<u8"), ("is_stop_requested", "<u8")])
+_TABLE_TYPE = np.dtype([("header", _HEADER_TYPE), ("rows", _ROW_TYPE, MAX_WORKER_COUNT)])
+# The number in both names is the format version.
+_TABLE_FILE_NAME = "processes-2.table"
+_LOCK_FILE_NAME = "processes-2.lock"
+# The launcher locks this byte while the workers load. Its death releases them too.
+_START_LOCK_OFFSET = MAX_WORKER_COUNT
+_RELEASE_INTERVAL_SECONDS = 3.0
+
+
+class ProcessTable:
+    """A worker must open this only once: closing a second copy would release its lock."""
+
+    def __init__(self, run_directory: Path) -> None:
+        self._lock_file = (run_directory / _LOCK_FILE_NAME).open("a+b", buffering=0)
+        table = map_array(run_directory / _TABLE_FILE_NAME, _TABLE_TYPE)
+        self.header = table["header"][0]
+        self.rows = table["rows"][0]
+
+    def find_pid(self, index: int) -> int | None:
+        return find_lock_holder(self._lock_file.fileno(), index) or None
+
+    def register_worker(self, index: int) -> bool:
+        """Become the process of worker `index`, or return False if it has one."""
+        try:
+            fcntl.lockf(self._lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, index)
+        except (BlockingIOError, PermissionError):
+            return False
+        self.clear_row(index)
+        self.rows["start_count"][index] += 1
+        return True
+
+    def clear_row(self, index: int) -> None:
+        row = self.rows[index]
+        row["port"], row["phase"], row["updated_at"] = 0, Phase.RECOVERING, 0
+        row["exit_code"], row["is_fatal"], row["is_loaded"] = NO_EXIT_CODE, False, False
+
+    def get_address(self, index: int) -> Address | None:
+        port = int(self.rows["port"][index])
+        return (LOOPBACK_HOST, port) if port and self.find_pid(index) else None
+
+    def find_unsettled_workers(self, indexes: list[int]) -> set[int]:
+        """Return the workers that any of the finished workers `indexes` still needs."""
+        bits = np.bitwise_or.reduce(self.rows["unsettled_worker_bits"][indexes])
+        return set(np.flatnonzero(np.unpackbits(bits)).tolist())
+
+    @contextmanager
+    def hold_start_lock(self, *, is_exclusive: bool) -> Iterator[None]:
+        mode = fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH
+        fcntl.lockf(self._lock_file, mode, 1, _START_LOCK_OFFSET)
+        try:
+            yield
+        finally:
+            fcntl.lockf(self._lock_file, fcntl.LOCK_UN, 1, _START_LOCK_OFFSET)
+
+
+class LocalHost(WorkerHost):
+    """The machine of a local run, as worker `index` sees it."""
+
+    def __init__(self, table: ProcessTable, index: int) -> None:
+        self._table = table
+        self._row = table.rows[index]
+        self._unsettled_indexes: set[int] | None = None
+        self._release_time = 0.0
+
+    def get_address(self, member: Member) -> Address | None:
+        return self._table.get_address(member.index)
+
+    def get_listen_address(self, member: Member) -> Address | None:
+        return LOOPBACK_HOST, 0
+
+    def create_clock(self, tick_seconds: float) -> Clock:
+        return DilatedClock(tick_seconds)
+
+    def wait_for_start(self) -> None:
+        self._row["is_loaded"] = True
+        with self._table.hold_start_lock(is_exclusive=False):
+            pass
+
+    def report_port(self, port: int) -> None:
+        self._row["port"] = port
+
+    def report_unsettled_workers(self, indexes: set[int]) -> None:
+        if indexes != self._unsettled_indexes:
+            self._unsettled_indexes = indexes
+            is_unsettled = np.isin(np.arange(MAX_WORKER_COUNT), list(indexes))
+            self._row["unsettled_worker_bits"] = np.packbits(is_unsettled)
+
+    def report_progress(
+        self, published: Publication | None, round_number: int | None, now: float
+    ) -> None:
+        row = self._row
+        self._note_activity(now)
+        if published is None:
+            row["phase"] = Phase.RECOVERING
+            return
+        progress = published.progress
+        row["is_finished"] = progress.is_finished
+        if round_number is not None:
+            row["position"], row["step_index"] = progress.position, progress.step_index
+            row["round"], row["loss"] = round_number, progress.loss
+        row["phase"] = published.phase
+
+    def report_tree_progress(self, progress: WorkerProgress | None, now: float) -> None:
+        row = self._row
+        self._note_activity(now)
+        if progress:
+            row["position"], row["step_index"] = progress.position, progress.step_index
+            row["round"], row["loss"] = progress.round, progress.loss
+            row["is_finished"] = progress.is_finished
+            row["phase"] = Phase.FINISHED if progress.is_finished else Phase.TRAINING
+
+    def _note_activity(self, now: float) -> None:
+        self._row["updated_at"] = now
+        if now >= self._release_time:
+            self._release_time = now + _RELEASE_INTERVAL_SECONDS
+            release_free_pages()
+
+
+def map_array(path: Path, dtype: np.dtype) -> np.ndarray:
+    """Return one element of `dtype` that processes share through `path`. It starts as zeros."""
+    with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b") as file:
+        # Allocating, unlike truncating, makes a full disk an error here instead of a later SIGBUS.
+        # Where glibc emulates it, it fails with O_APPEND and can overwrite concurrent writes.
+        if os.fstat(file.fileno()).st_size < dtype.itemsize:
+            os.posix_fallocate(file.fileno(), 0, dtype.itemsize)
+        return np.asarray(np.memmap(file, dtype, "r+", shape=(1,)))
+
+
+def is_process_suspended(pid: int) -> bool:
+    """Return whether a signal or a debugger has stopped the process."""
+    try:
+        status = Path(f"/proc/{pid}/stat").read_bytes()
+    except OSError:
+        return False
+    # The state follows the command name, which is in parentheses and may contain any character.
+    return status.rpartition(b")")[2].split()[0] in (b"T", b"t")

@@ -1,0 +1,132 @@
+"""Control queries: what the command line asks running workers."""
+
+import asyncio
+from collections.abc import Coroutine, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, field
+from datetime import datetime
+from importlib.metadata import version
+from itertools import islice
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from gradmesh.decoding import create_checked_decoder
+from gradmesh.monitoring.history import History
+from gradmesh.protocol import WorkerStatus
+from gradmesh.provisioning.kit import Kit
+from gradmesh.transport.control import query_worker
+from gradmesh.transport.errors import LinkError
+from gradmesh.transport.handshake import Address
+
+# Read at import, because an upgrade replaces the files under a running worker.
+RELEASE = version("gradmesh")
+# Each worker knows the whole cluster by gossip, so a few answers are enough.
+_FIRST_BATCH_SIZE = 5
+_LATER_BATCH_SIZE = 64
+# In a larger cluster, more workers are asked than must answer, because some are always slow.
+_MAX_UNHEDGED_WORKER_COUNT = 64
+_HEDGED_BATCH_SIZE = 9
+_TIMEOUT_SECONDS = 5.0
+# After the first answer, a paused or cut-off worker may delay the result by this much.
+_STRAGGLER_SECONDS = 0.5
+
+
+class Query(Struct, frozen=True):
+    """Asks for the status, after applying the amendments that are new to the worker.
+
+    A worker obeys `is_stop_request` only from the operator's kit and from its own. With an
+    `attachment`, the status omits the members, because many workers are asked.
+    """
+
+    signed_amendments: tuple[bytes, ...] = ()
+    is_stop_request: bool = False
+    attachment: Literal["history", "trace"] | None = None
+
+
+class Answer(Struct, frozen=True):
+    """`durable_membership_version` is the number of amendments that are in the worker's log."""
+
+    status: WorkerStatus
+    durable_membership_version: int
+    release: str
+    certificate_expiry_time: datetime
+    history: History | None = None
+    trace: bytes = b""
+
+
+decode_query = create_checked_decoder(msgspec.msgpack.Decoder(Query))
+_decode_answer = create_checked_decoder(msgspec.msgpack.Decoder(Answer))
+
+
+@dataclass
+class QueryResult:
+    """`failures` has a message for each worker that could not be reached."""
+
+    answers: list[Answer] = field(default_factory=list)
+    failures: list[str] = field(default_factory=list)
+
+
+def query_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> QueryResult:
+    """Ask a few workers, spread over all of `addresses`, and more until one answers."""
+    indexes = sorted(addresses)
+    is_hedged = len(indexes) > _MAX_UNHEDGED_WORKER_COUNT
+    batch_size = _HEDGED_BATCH_SIZE if is_hedged else _FIRST_BATCH_SIZE
+    stride = max(1, len(indexes) // batch_size)
+    remaining = (index for offset in range(stride) for index in indexes[offset::stride])
+    result = QueryResult()
+    while not result.answers and (batch := list(islice(remaining, batch_size))):
+        _run_coroutine(
+            _query_batch(kit, {index: addresses[index] for index in batch}, query, result)
+        )
+        batch_size = _LATER_BATCH_SIZE
+    return result
+
+
+def query_all_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> QueryResult:
+    """Ask every worker in `addresses`, and wait for each answer or failure."""
+    result, remaining = QueryResult(), iter(addresses.items())
+    while batch := dict(islice(remaining, _LATER_BATCH_SIZE)):
+        _run_coroutine(_query_batch(kit, batch, query, result, needs_all=True))
+    return result
+
+
+def _run_coroutine(coroutine: Coroutine[None, None, None]) -> None:
+    """The caller's thread may already have a running event loop, as in a notebook."""
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(asyncio.run, coroutine).result()
+
+
+async def _query_batch(
+    kit: Kit,
+    addresses: Mapping[int, Address],
+    query: Query,
+    result: QueryResult,
+    *,
+    needs_all: bool = False,
+) -> None:
+    hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(query)
+
+    async def collect_answer(index: int, address: Address) -> None:
+        try:
+            reply = await query_worker(
+                address, index, kit.credentials, hello, payload, _TIMEOUT_SECONDS
+            )
+            answer = _decode_answer(reply)
+            if answer.status.index != index:
+                raise msgspec.ValidationError(f"it has the index {answer.status.index}")
+            result.answers.append(answer)
+        except LinkError as error:
+            result.failures.append(str(error))
+        except msgspec.DecodeError as error:
+            result.failures.append(f"Worker {index} sent an invalid answer: {error}.")
+
+    pending = {asyncio.create_task(collect_answer(*item)) for item in addresses.items()}
+    while pending and not result.answers:
+        _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(None if needs_all else _STRAGGLER_SECONDS):
+            while pending and (needs_all or len(result.answers) < _FIRST_BATCH_SIZE):
+                _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)

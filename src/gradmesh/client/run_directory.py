@@ -1,0 +1,86 @@
+"""The files of a local run. docs/cli.md lists them."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from gradmesh.client.process_table import ProcessTable
+from gradmesh.errors import InputError
+from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
+
+MODEL_FILE_NAME = "model.safetensors"
+
+
+class FileFingerprint(Struct, frozen=True):
+    size: int
+    modified_ns: int
+    digest: str
+
+
+class RunRecord(Struct, frozen=True, kw_only=True):
+    """What a run knows about its data. Paths are relative to `job_directory` where possible."""
+
+    format_version: Literal[1] = 1
+    job_directory: str
+    shards: list[str]
+    files: dict[str, FileFingerprint]
+
+
+@dataclass(frozen=True)
+class RunDirectory:
+    path: Path
+
+    @property
+    def record_path(self) -> Path:
+        return self.path / "run.json"
+
+    @property
+    def kits_directory(self) -> Path:
+        return self.path / "kits"
+
+    @property
+    def workers_directory(self) -> Path:
+        return self.path / "workers"
+
+    @property
+    def added_shards_directory(self) -> Path:
+        """Has a symbolic link to the shard of each worker that an amendment added."""
+        return self.path / "added-shards"
+
+    @property
+    def model_path(self) -> Path:
+        return self.path / MODEL_FILE_NAME
+
+    @property
+    def is_set_up(self) -> bool:
+        return self.record_path.exists() and (self.kits_directory / MANIFEST_FILE_NAME).exists()
+
+    @cached_property
+    def process_table(self) -> ProcessTable:
+        return ProcessTable(self.path)
+
+    def get_state_directory(self, index: int) -> Path:
+        return self.workers_directory / str(index)
+
+    def get_output_path(self, index: int) -> Path:
+        """Return the file with the standard output and error of a worker's latest process."""
+        return self.path / "output" / f"{index}.txt"
+
+    def read_record(self) -> RunRecord:
+        try:
+            return msgspec.json.decode(self.record_path.read_bytes(), type=RunRecord)
+        except (OSError, ValueError) as error:
+            raise InputError(
+                f"{self.record_path}: {error}; use the gradmesh release that wrote the run or a "
+                "later one, or choose another output directory"
+            ) from None
+
+    def find_shard(self, index: int) -> Path:
+        record = self.read_record()
+        if index < len(record.shards):
+            return Path(record.job_directory, record.shards[index])
+        return (self.added_shards_directory / str(index)).resolve()

@@ -1,0 +1,49 @@
+"""`gradmesh speedup`: the effective node count, from the minibatches that a model has applied."""
+
+import statistics
+from pathlib import Path
+
+from gradmesh.audit.tree_layout import compute_effective_node_count
+from gradmesh.client.cluster import open_cluster
+from gradmesh.client.states import is_state_directory, read_durable_state, read_newest_state
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.gossip.audit.applied_weights import AppliedWeights
+from gradmesh.gossip.runtime.traces import measure_traced_run
+from gradmesh.protocol import DurableState, compute_applied_weights
+from gradmesh.provisioning.kit import read_manifest, read_membership, read_row_counts
+
+
+def measure_run_weights(path: Path) -> AppliedWeights:
+    """Measure a run, live or stopped. With trees, any worker's state directory has the counts."""
+    if is_state_directory(path) and read_manifest(path).job.tracking.engine == "trees":
+        return _measure_tally(path, read_durable_state(path))
+    cluster = open_cluster(path)
+    if cluster.kit.manifest.job.tracking.engine == "gossip":
+        return measure_traced_run(cluster)
+    if cluster.run is None:
+        raise InputError(
+            f"{path} is a kit, which has no minibatch counts; name the state directory of any "
+            "worker, on that worker's machine"
+        )
+    state = read_newest_state(cluster.run, cluster.membership.members)
+    return _measure_tally(cluster.kit_directory, state)
+
+
+def _measure_tally(manifest_directory: Path, state: DurableState | None) -> AppliedWeights:
+    if state is None or not state.version.id.number:
+        raise GradmeshError("no round is durable yet; retry once the job is training")
+    manifest, version = read_manifest(manifest_directory), state.version
+    members = read_membership(manifest_directory, state.amendments).members
+    row_counts = read_row_counts(manifest_directory, state.amendments)
+    applied = compute_applied_weights(version.state.tally, members)
+    weights = {i: w * manifest.compute_objective_weight(row_counts[i]) for i, w in applied.items()}
+    round_count = version.header.number - version.header.is_proposal
+    minibatch_count = round_count * manifest.job.training.min_local_steps
+    speeds = {i: count / minibatch_count for i in weights if (count := version.get_step_index(i))}
+    mean_weight = statistics.fmean(weights.values())
+    return AppliedWeights(
+        compute_effective_node_count([weights[i] for i in speeds], list(speeds.values())),
+        {index: weight / mean_weight for index, weight in weights.items()},
+        first_round=1,
+        last_round=round_count,
+    )

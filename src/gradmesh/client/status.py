@@ -1,0 +1,212 @@
+"""`gradmesh status`: each worker's round and state.
+
+Every source gives rounds that were durable, but a source can lag or be lost. So a worker's round
+is the highest of all sources, one of which is the previous report.
+"""
+
+import fcntl
+import statistics
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from gradmesh.audit.tree_layout import compute_quorum_size
+from gradmesh.audit.weights import get_applied_weights
+from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import read_newest_state, read_progress
+from gradmesh.gossip.clock import compute_limits
+from gradmesh.gossip.heartbeats import Phase
+from gradmesh.protocol import (
+    AccusationReason,
+    MemberStatus,
+    TermStatus,
+    Verdict,
+    WorkerStateName,
+    WorkerStatus,
+    compute_applied_weights,
+    get_quarantine_weight,
+)
+from gradmesh.storage.files import write_atomically
+
+_REPORTED_ROUNDS_FILE_NAME = "reported-rounds.json"
+
+
+class WorkerSummary(Struct, kw_only=True):
+    """One member.
+
+    Attributes:
+        pid: None unless the worker is running as part of a local run.
+        applied_weight: As in `MemberStatus`. None before the first round.
+    """
+
+    index: int
+    round: int
+    state: WorkerStateName
+    pid: int | None = None
+    site: str
+    loss: float | None = None
+    effective_weight: float = 1.0
+    quarantine_reason: AccusationReason | None = None
+    applied_weight: float | None = None
+
+
+class JobStatus(Struct, frozen=True, kw_only=True):
+    """`generation`, `audit`, `correction_factor` and `term` are None if no worker answered.
+
+    Only gossip has `generation`, and only the tree engine has `term` and `quorum_size`.
+    """
+
+    job_id: str
+    total_rounds: int
+    generation: int | None
+    audit: Verdict | None
+    correction_factor: float | None = None
+    term: TermStatus | None = None
+    quorum_size: int | None = None
+    workers: list[WorkerSummary]
+
+
+class _ReportedRounds(Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    job_id: str
+    rounds: dict[int, int]
+
+
+def get_job_status(path: Path) -> JobStatus:
+    """Report on a run, or on the job of a kit, which needs a reachable worker."""
+    cluster = open_cluster(path)
+    result = cluster.query_members()
+    if not result.answers and cluster.run is None:
+        raise create_unreachable_error(result)
+    statuses = [answer.status for answer in result.answers]
+    view = select_view(statuses)
+    workers = _summarize_view(cluster, view)
+    _merge_rounds(workers, statuses)
+    _merge_restrictions(workers, statuses)
+    if cluster.run is not None:
+        _add_local_processes(workers, cluster, cluster.run, has_view=view is not None)
+    manifest = cluster.kit.manifest
+    if has_trees := manifest.job.tracking.engine == "trees":
+        weights = get_applied_weights(view) if view else _read_applied_weights(cluster)
+        for index, worker in workers.items():
+            worker.applied_weight = weights.get(index)
+    # A kit may be read-only.
+    with suppress(OSError):
+        _merge_reported_rounds(workers, cluster.kit_directory, manifest.job_id)
+    factors = [status.correction_factor for status in statuses]
+    return JobStatus(
+        job_id=manifest.job_id,
+        total_rounds=manifest.job.training.rounds,
+        generation=view.generations[-1].number if view and view.generations else None,
+        audit=view.audit.verdict if view else None,
+        correction_factor=statistics.median(factors) if factors else None,
+        term=view.term if view else None,
+        quorum_size=compute_quorum_size(len(workers)) if has_trees else None,
+        workers=list(workers.values()),
+    )
+
+
+def select_view(statuses: Sequence[WorkerStatus]) -> WorkerStatus | None:
+    """Return a status from the side of a partition that advances, or else from the larger side."""
+    return max(statuses, key=_rank_view, default=None)
+
+
+def _rank_view(status: WorkerStatus) -> tuple[int, int, int]:
+    live_count = sum(member.state != "unreachable" for member in status.members)
+    # A worker that has just started has not noticed yet that it lacks a quorum.
+    has_quorum = status.term and status.term.wait_reason != "quorum" and status.round is not None
+    return status.membership_version, status.audit.snapshot_index if has_quorum else 0, live_count
+
+
+def _read_applied_weights(cluster: Cluster) -> dict[int, float]:
+    assert cluster.run is not None
+    state = read_newest_state(cluster.run, cluster.membership.members)
+    if state is None or not state.version.id.number:
+        return {}
+    return compute_applied_weights(state.version.state.tally, cluster.membership.members)
+
+
+def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, WorkerSummary]:
+    workers = {
+        index: WorkerSummary(index=index, round=0, state="unreachable", site=member.site)
+        for index, member in sorted(cluster.membership.members.items())
+    }
+    if view is None:
+        return workers
+    gossiped = {
+        m.index: WorkerSummary(
+            index=m.index, round=0, state=m.state, site=m.site, loss=m.loss or None
+        )
+        for m in view.members
+    }
+    if view.membership_version > cluster.membership.version:
+        return gossiped
+    return {index: gossiped.get(index, worker) for index, worker in workers.items()}
+
+
+def _merge_rounds(workers: dict[int, WorkerSummary], statuses: Sequence[WorkerStatus]) -> None:
+    for member in (member for status in statuses for member in status.members):
+        if worker := workers.get(member.index):
+            worker.round = max(worker.round, member.round)
+
+
+def _merge_restrictions(
+    workers: dict[int, WorkerSummary], statuses: Sequence[WorkerStatus]
+) -> None:
+    """Take the typical answer, because the worker that gave the view may be the liar."""
+    answers: dict[int, list[MemberStatus]] = defaultdict(list)
+    for member in (member for status in statuses for member in status.members):
+        answers[member.index].append(member)
+    for index in workers.keys() & answers.keys():
+        worker, members = workers[index], answers[index]
+        worker.quarantine_reason = statistics.mode(m.quarantine_reason for m in members)
+        worker.effective_weight = statistics.median(m.effective_weight for m in members)
+        if worker.quarantine_reason:
+            worker.state = "quarantined"
+            worker.effective_weight = get_quarantine_weight(worker.quarantine_reason)
+
+
+def _add_local_processes(
+    workers: dict[int, WorkerSummary], cluster: Cluster, run: RunDirectory, *, has_view: bool
+) -> None:
+    settings = cluster.kit.manifest.create_protocol_settings()
+    liveness_seconds = compute_limits(settings, len(workers)).liveness_seconds
+    for index, worker in workers.items():
+        worker.pid = run.process_table.find_pid(index)
+        row = run.process_table.rows[index].copy()
+        worker.round = max(worker.round, int(row["round"]))
+        if worker.pid is None or row["phase"] < Phase.TRAINING:
+            progress = read_progress(run.get_state_directory(index), cluster.kit.manifest.job)
+            worker.round, worker.loss = max(worker.round, progress.round), progress.loss or None
+            idle_state: WorkerStateName = "stopped" if worker.pid is None else "recovering"
+            worker.state = "finished" if progress.is_finished else idle_state
+        elif row["is_finished"]:
+            worker.state = "finished"
+        elif time.monotonic() - row["updated_at"] > liveness_seconds:
+            worker.state = "unreachable"
+        elif not has_view or worker.state == "recovering":
+            worker.state = "training"
+
+
+def _merge_reported_rounds(workers: dict[int, WorkerSummary], directory: Path, job_id: str) -> None:
+    path = directory / _REPORTED_ROUNDS_FILE_NAME
+    with path.with_suffix(".lock").open("ab") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        previous: dict[int, int] = {}
+        with suppress(FileNotFoundError, ValueError):
+            reported = msgspec.json.decode(path.read_bytes(), type=_ReportedRounds)
+            previous = reported.rounds if reported.job_id == job_id else {}
+        for index, worker in workers.items():
+            worker.round = max(worker.round, previous.get(index, 0))
+        rounds = previous | {index: worker.round for index, worker in workers.items()}
+        if rounds != previous:
+            write_atomically(
+                path, msgspec.json.encode(_ReportedRounds(job_id=job_id, rounds=rounds))
+            )

@@ -1,0 +1,108 @@
+"""Graceful stops: each worker finishes its round and commits it."""
+
+import os
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from gradmesh.client.cluster import Cluster, open_cluster
+from gradmesh.client.queries import Query, query_all_workers
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import is_state_directory
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, load_kit
+from gradmesh.storage.lock import UNKNOWN_PID, find_directory_holder, is_directory_locked
+
+# SIGKILL follows after this time. It loses nothing that was published.
+_STOP_TIMEOUT_SECONDS = 60.0
+_POLL_SECONDS = 0.02
+
+
+def stop_job(path: Path) -> int:
+    """Stop the launcher and workers of a run, the worker of a state directory or of a kit, or with
+    the operator's kit every worker.
+
+    Returns:
+        The number of workers that were running.
+    """
+    run = RunDirectory(path)
+    if run.record_path.exists():
+        return _stop_run(run)
+    if (path / CERTIFICATE_FILE_NAME).exists():
+        return _stop_remote_workers(open_cluster(path))
+    if not is_state_directory(path):
+        raise InputError(
+            f"{path} is not a run, a kit or a state directory; name the --output-directory of "
+            "`gradmesh train`, or the kit or --state-directory of `gradmesh worker`"
+        )
+    if find_directory_holder(path) == UNKNOWN_PID:
+        raise GradmeshError(
+            f"{path}: its worker runs on another machine, in another container or in this process; "
+            "stop it there, or name its kit"
+        )
+    return stop_processes(lambda: list(filter(None, [find_directory_holder(path)])))
+
+
+def stop_processes(find_pids: Callable[[], list[int]]) -> int:
+    """Stop processes until `find_pids` returns none, and return their number."""
+    deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+    signaled_pids: set[int] = set()
+    while pids := find_pids():
+        for pid in pids:
+            if pid not in signaled_pids:
+                send_signal(pid, signal.SIGTERM)
+            send_signal(pid, signal.SIGKILL if time.monotonic() > deadline else signal.SIGCONT)
+        signaled_pids.update(pids)
+        time.sleep(_POLL_SECONDS)
+    return len(signaled_pids)
+
+
+def send_signal(pid: int, signal_number: int) -> bool:
+    """Return whether the process exists."""
+    try:
+        os.kill(pid, signal_number)
+    except ProcessLookupError:
+        return False
+    return True
+
+
+def _stop_remote_workers(cluster: Cluster) -> int:
+    """Raise GradmeshError unless every addressed worker has confirmed and closed its port."""
+    kit, addresses = cluster.kit, cluster.get_addresses()
+    indexes = set(cluster.membership.members) if kit.index is None else {kit.index}
+    addresses = {index: addresses[index] for index in indexes & addresses.keys()}
+    result = query_all_workers(kit, addresses, Query(is_stop_request=True))
+    answers, deadline = result.answers, time.monotonic() + _STOP_TIMEOUT_SECONDS
+    while answers and time.monotonic() < deadline:
+        time.sleep(_POLL_SECONDS)
+        stopping = {answer.status.index: addresses[answer.status.index] for answer in answers}
+        answers = query_all_workers(kit, stopping, Query()).answers
+    problems = [f"Worker {answer.status.index} is still in its round." for answer in answers]
+    stopped_count = len(result.answers) - len(problems)
+    if outbound_only := sorted(indexes - addresses.keys()):
+        problems.append(f"Workers {outbound_only} accept no connection.")
+    if problems := problems + result.failures:
+        summary = (
+            f"stopped {stopped_count} of {len(indexes)} workers; if another still runs, use "
+            "`gradmesh stop STATE_DIRECTORY` on its machine"
+        )
+        raise GradmeshError("\n".join([summary, *problems]))
+    return stopped_count
+
+
+def _stop_run(run: RunDirectory) -> int:
+    table = run.process_table
+
+    def find_pids() -> list[int]:
+        index_count = run.is_set_up and load_kit(run.kits_directory).create_membership().index_count
+        return [pid for pid in map(table.find_pid, range(index_count)) if pid]
+
+    worker_count = len(find_pids())
+    # The launcher must end first, or it would restart the workers.
+    deadline = time.monotonic() + 2 * _STOP_TIMEOUT_SECONDS
+    while is_directory_locked(run.path) and time.monotonic() < deadline:
+        table.header["is_stop_requested"] = True
+        time.sleep(_POLL_SECONDS)
+    stop_processes(find_pids)
+    return worker_count

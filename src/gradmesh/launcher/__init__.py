@@ -1,0 +1,1 @@
+"""Runs all workers of a job on one machine, optionally under faults."""

@@ -1,0 +1,179 @@
+"""The faults that act inside a real worker process: on its messages and on its speed."""
+
+import asyncio
+import random
+import ssl
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from gradmesh.chunks import Chunks
+from gradmesh.client.process_table import map_array
+from gradmesh.gossip.runtime.components import WorkerComponents
+from gradmesh.gossip.runtime.driver import WorkerDriver
+from gradmesh.gossip.steps import StepResult
+from gradmesh.protocol import Compute
+from gradmesh.simulation.fault_schedule import FaultSchedule
+from gradmesh.transport.connection import Connection
+from gradmesh.transport.endpoint import Endpoint
+from gradmesh.worker.driver import TreeComponents, TreeDriver
+
+_CLOCK_TYPE = np.dtype([("boundary_count", "<i8"), ("round_seconds", "<f8")])
+_MIN_TIMER_SECONDS = 0.001
+_MAX_TIMER_SECONDS = 0.05
+
+
+class SharedClock:
+    """The launcher's view of the run, in a mapped file, which outlives the launcher."""
+
+    def __init__(self, path: Path) -> None:
+        self._fields = map_array(path, _CLOCK_TYPE)[0]
+
+    @property
+    def boundary_count(self) -> int:
+        """The number of fault boundaries that have passed."""
+        return int(self._fields["boundary_count"])
+
+    @boundary_count.setter
+    def boundary_count(self, count: int) -> None:
+        self._fields["boundary_count"] = count
+
+    @property
+    def round_seconds(self) -> float:
+        """The recent round period of a worker at full speed, or 0 if it is unknown."""
+        return float(self._fields["round_seconds"])
+
+    @round_seconds.setter
+    def round_seconds(self, seconds: float) -> None:
+        self._fields["round_seconds"] = seconds
+
+
+class FollowedSchedule:
+    """A process's copy of the fault schedule, which follows the shared clock."""
+
+    def __init__(self, schedule: FaultSchedule, clock: SharedClock) -> None:
+        self.clock = clock
+        self._schedule = schedule
+        self._boundary_count = 0
+
+    def get_current(self) -> FaultSchedule:
+        while self._boundary_count < self.clock.boundary_count:
+            self.pass_boundary()
+        return self._schedule
+
+    def pass_boundary(self) -> None:
+        """Advance this copy only."""
+        list(self._schedule.advance(self._schedule.next_boundary or 0.0))
+        self._boundary_count += 1
+
+
+class CuttingConnection(Connection):
+    """Breaks in the middle of a frame whenever `sample_cut` returns True."""
+
+    def __init__(
+        self, context: ssl.SSLContext, max_frame_bytes: int, sample_cut: Callable[[], bool]
+    ) -> None:
+        super().__init__(context, max_frame_bytes)
+        self._sample_cut = sample_cut
+
+    def write_frame_slice(self, data: bytes | memoryview) -> None:
+        if self._sample_cut():
+            super().write_frame_slice(data[: random.randrange(len(data))])
+            self.close()
+        else:
+            super().write_frame_slice(data)
+
+
+class FaultyEndpoint(Endpoint):
+    """Loses, duplicates, delays and cuts what its worker sends. Partitions are total loss."""
+
+    def __init__(self, schedule: FollowedSchedule, index: int, *arguments: Any) -> None:
+        super().__init__(index, *arguments)
+        self._schedule = schedule
+        self._sender = index
+        self._rng = random.Random()
+
+    def send_request(self, peer: int, payload: bytes | Chunks) -> None:
+        self._send_copies(super().send_request, peer, payload)
+
+    def send_reply(self, peer: int, payload: bytes | Chunks) -> None:
+        self._send_copies(super().send_reply, peer, payload)
+
+    def create_connection(self, context: ssl.SSLContext, max_frame_bytes: int) -> Connection:
+        return CuttingConnection(
+            context, max_frame_bytes, lambda: self._schedule.get_current().sample_cut(self._rng)
+        )
+
+    def _send_copies(
+        self, send: Callable[[int, bytes | Chunks], None], peer: int, payload: bytes | Chunks
+    ) -> None:
+        for delay in self._schedule.get_current().sample_delays(self._sender, peer, self._rng):
+            if delay:
+                asyncio.get_running_loop().call_later(delay, send, peer, payload)
+            else:
+                send(peer, payload)
+
+
+class FaultyDriver(WorkerDriver):
+    """A slow worker holds each result back until its round has lasted `1 / speed` periods."""
+
+    def __init__(self, components: WorkerComponents, schedule: FollowedSchedule) -> None:
+        self._schedule = schedule
+        self._released_at = time.monotonic()
+        self._excess_seconds = 0.0
+        super().__init__(components)
+
+    def create_endpoint(self, create: Callable[..., Endpoint] = Endpoint) -> Endpoint:
+        return super().create_endpoint(partial(FaultyEndpoint, self._schedule))
+
+    def finish_round(self, result: StepResult) -> None:
+        # Without workers at full speed, the reference is this round. It may include a wait.
+        timeout = self.components.kit.manifest.job.network.liveness_timeout_seconds
+        self._hold_result(result, min(time.monotonic() - self._released_at, timeout))
+
+    def _hold_result(self, result: StepResult, own_period: float) -> None:
+        speed = self._schedule.get_current().get_speed(self.components.index)
+        now, period = time.monotonic(), self._schedule.clock.round_seconds or own_period
+        delay = self._released_at + period / speed - now - self._excess_seconds
+        if speed < 1 and delay > _MAX_TIMER_SECONDS:
+            # The period may include a wait of the other workers, and falls once they train.
+            loop = asyncio.get_running_loop()
+            loop.call_later(_MAX_TIMER_SECONDS, self._hold_result, result, own_period)
+        elif speed < 1 and delay >= _MIN_TIMER_SECONDS:
+            asyncio.get_running_loop().call_later(delay, self._release_result, result, now + delay)
+        else:
+            self._release_result(result, now + max(delay, 0) if speed < 1 else now)
+
+    def _release_result(self, result: StepResult, due_time: float) -> None:
+        self._released_at = time.monotonic()
+        # Timers have a resolution of about one round, so the next round makes up the difference.
+        self._excess_seconds = self._released_at - due_time
+        super().finish_round(result)
+
+
+class FaultyTreeDriver(TreeDriver):
+    """Each gradient of a slow worker takes `1 / speed` times as long."""
+
+    def __init__(self, components: TreeComponents, schedule: FollowedSchedule) -> None:
+        self._schedule = schedule
+        self._speed = 1.0
+        super().__init__(components)
+
+    def create_endpoint(self, create: Callable[..., Endpoint] = Endpoint) -> Endpoint:
+        return super().create_endpoint(partial(FaultyEndpoint, self._schedule))
+
+    def run_computation(self, action: Compute[Any]) -> Any:
+        started_at = time.monotonic()
+        result = super().run_computation(action)
+        if action.queue == "gradients" and (speed := self._speed) < 1:
+            time.sleep((time.monotonic() - started_at) * (1 / speed - 1))
+        return result
+
+    def _start_computation(self, action: Compute[Any]) -> None:
+        # Only the loop's thread may advance the schedule.
+        self._speed = self._schedule.get_current().get_speed(self.components.index)
+        super()._start_computation(action)

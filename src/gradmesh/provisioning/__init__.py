@@ -1,0 +1,1 @@
+"""From a job file and its shards to a signed manifest and kits."""

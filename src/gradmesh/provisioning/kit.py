@@ -1,0 +1,185 @@
+"""Kits: the files with which a worker, or the operator, takes part in a job.
+
+The output directory of `provision` is the operator's kit. It has the workers' kits as
+subdirectories, and the authority's private key, which is in none of them.
+"""
+
+import hashlib
+import logging
+import stat
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from gradmesh.data.shard_fingerprint import ShardFingerprint
+from gradmesh.errors import InputError
+from gradmesh.protocol import Amendment, Membership
+from gradmesh.provisioning.manifest import AmendmentRecord, Manifest, verify_document
+from gradmesh.storage.files import write_atomically
+from gradmesh.transport.certificates import Credentials, get_identity, load_private_key
+
+MANIFEST_FILE_NAME = "manifest.json"
+AUTHORITY_FILE_NAME = "authority.pem"
+AUTHORITY_KEY_FILE_NAME = "authority-key.pem"
+AMENDMENTS_FILE_NAME = "amendments.jsonl"
+CERTIFICATE_FILE_NAME = "certificate.pem"
+PRIVATE_KEY_FILE_NAME = "private-key.pem"
+PRIVATE_MODE = 0o600
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Kit:
+    """A kit's verified content. `index` is None for the operator. `directory` is its source."""
+
+    index: int | None
+    credentials: Credentials
+    manifest: Manifest
+    signed_manifest: bytes
+    signed_amendments: tuple[bytes, ...] = ()
+    directory: Path | None = None
+
+    def create_membership(self) -> Membership:
+        authority_pem = self.credentials.authority_pem
+        return _create_membership(self.manifest, authority_pem, self.signed_amendments)
+
+    def get_row_count(self, index: int) -> int:
+        """Return the signed row count of a worker."""
+        authority_pem = self.credentials.authority_pem
+        return _collect_row_counts(self.manifest, authority_pem, self.signed_amendments)[index]
+
+    def get_shard_fingerprints(self) -> dict[int, ShardFingerprint]:
+        """Return the signed fingerprints of the current members' shards, by worker index."""
+        fingerprints = dict(enumerate(self.manifest.shard_fingerprints))
+        for signed in self.signed_amendments:
+            record = verify_document(self.credentials.authority_pem, signed, AmendmentRecord)
+            fingerprints.setdefault(record.amendment.member.index, record.shard_fingerprint)
+        return {index: fingerprints.get(index, ()) for index in self.create_membership().members}
+
+    def compute_secret_seed(self) -> int:
+        """Return a reproducible seed that the holder of another kit cannot predict."""
+        return int.from_bytes(hashlib.sha256(self.credentials.private_key_pem).digest()[:8])
+
+
+def get_worker_kit_directory(kits_directory: Path, index: int) -> Path:
+    return kits_directory / f"worker-{index}"
+
+
+def write_kit(directory: Path, kit: Kit) -> None:
+    """Write the manifest last, so that a kit that has one is complete."""
+    credentials = kit.credentials
+    write_atomically(directory / PRIVATE_KEY_FILE_NAME, credentials.private_key_pem, PRIVATE_MODE)
+    write_atomically(directory / CERTIFICATE_FILE_NAME, credentials.certificate_pem)
+    if kit.signed_amendments:
+        write_amendments(directory, kit.signed_amendments)
+    write_manifest(directory, kit)
+
+
+def write_manifest(directory: Path, kit: Kit) -> None:
+    write_atomically(directory / AUTHORITY_FILE_NAME, kit.credentials.authority_pem)
+    write_atomically(directory / MANIFEST_FILE_NAME, kit.signed_manifest)
+
+
+def write_amendments(directory: Path, signed_amendments: tuple[bytes, ...]) -> None:
+    write_atomically(directory / AMENDMENTS_FILE_NAME, b"\n".join(signed_amendments) + b"\n")
+
+
+def read_amendments(directory: Path) -> tuple[bytes, ...]:
+    path = directory / AMENDMENTS_FILE_NAME
+    return tuple(read_kit_file(path).splitlines()) if path.exists() else ()
+
+
+def read_manifest(directory: Path) -> Manifest:
+    """Return the manifest of a kit or a state directory."""
+    path = directory / MANIFEST_FILE_NAME
+    signed_manifest = read_kit_file(path)
+    try:
+        authority_pem = read_kit_file(directory / AUTHORITY_FILE_NAME)
+        return verify_document(authority_pem, signed_manifest, Manifest)
+    except ValueError as error:
+        raise InputError(
+            f"{path}: {error}; copy the unchanged kit again, and use the gradmesh release that "
+            "wrote it or a later one"
+        ) from None
+
+
+def load_kit(directory: Path) -> Kit:
+    manifest = read_manifest(directory)
+    credentials = Credentials(
+        read_kit_file(directory / AUTHORITY_FILE_NAME),
+        read_kit_file(directory / CERTIFICATE_FILE_NAME),
+        read_private_key(directory / PRIVATE_KEY_FILE_NAME),
+    )
+    signed_manifest = read_kit_file(directory / MANIFEST_FILE_NAME)
+    try:
+        index = get_identity(credentials.certificate_pem).index
+        amendments = read_amendments(directory)
+        kit = Kit(index, credentials, manifest, signed_manifest, amendments, directory.absolute())
+        kit.create_membership()
+        load_private_key(credentials)
+    except ValueError as error:
+        raise InputError(f"{directory}: the kit is damaged: {error}; copy it again") from None
+    return kit
+
+
+def read_private_key(path: Path) -> bytes:
+    """Return a key that only its owner can access. A copy or an archive may have lost its mode."""
+    content, mode = read_kit_file(path), stat.S_IMODE(path.stat().st_mode)
+    if mode & (stat.S_IRWXG | stat.S_IRWXO):
+        with suppress(OSError):
+            path.chmod(mode & PRIVATE_MODE)
+        if stat.S_IMODE(path.stat().st_mode) & ~PRIVATE_MODE:
+            raise InputError(
+                f"{path} has mode {mode:04o}, so other users can access this private key, and the "
+                "mode cannot be changed from here; make this user its owner, with mode 0600"
+            )
+        _logger.warning(
+            "%s had mode %04o and is now private; if another user may have read it, revoke it",
+            path,
+            mode,
+        )
+    return content
+
+
+def read_kit_file(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InputError(
+            f"{path}: {error.strerror}; name a complete kit from `gradmesh provision`"
+        ) from None
+
+
+def read_membership(directory: Path, signed_amendments: tuple[bytes, ...]) -> Membership:
+    """Apply amendments to the manifest of a kit or a state directory."""
+    manifest = read_manifest(directory)
+    authority_pem = (directory / AUTHORITY_FILE_NAME).read_bytes()
+    return _create_membership(manifest, authority_pem, signed_amendments)
+
+
+def read_row_counts(directory: Path, signed_amendments: tuple[bytes, ...]) -> dict[int, int]:
+    """As `read_membership`, for the signed row count of each worker."""
+    authority_pem = (directory / AUTHORITY_FILE_NAME).read_bytes()
+    return _collect_row_counts(read_manifest(directory), authority_pem, signed_amendments)
+
+
+def _collect_row_counts(
+    manifest: Manifest, authority_pem: bytes, signed_amendments: tuple[bytes, ...]
+) -> dict[int, int]:
+    row_counts = dict(enumerate(manifest.row_counts))
+    for signed in signed_amendments:
+        record = verify_document(authority_pem, signed, AmendmentRecord)
+        row_counts.setdefault(record.amendment.member.index, record.row_count)
+    return row_counts
+
+
+def _create_membership(
+    manifest: Manifest, authority_pem: bytes, signed_amendments: tuple[bytes, ...]
+) -> Membership:
+    def verify_amendment(signed: bytes) -> Amendment:
+        return verify_document(authority_pem, signed, AmendmentRecord).amendment
+
+    membership = Membership(manifest.sites, manifest.members, verify_amendment)
+    membership.apply_amendments(signed_amendments)
+    return membership

@@ -1,0 +1,214 @@
+"""Checks a job against its data, and derives the manifest. Nothing here writes a run or a kit."""
+
+import secrets
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from gradmesh.audit.tree_layout import TreeLayout, analyze_layout
+from gradmesh.data.batch import Batch
+from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.reader import iterate_batches
+from gradmesh.data.shards import find_shards
+from gradmesh.data.statistics import (
+    ShardStatistics,
+    compute_statistics,
+    compute_statistics_in_children,
+    merge_frequencies,
+    merge_statistics,
+)
+from gradmesh.errors import InputError, prefix_errors
+from gradmesh.gossip.audit.schedule_report import ScheduleReport, analyze_schedule, check_mixing
+from gradmesh.gossip.refinement import count_refinement_rounds
+from gradmesh.gossip.runtime.pacing import MAX_STEP_COUNT
+from gradmesh.job import Job, load_job
+from gradmesh.protocol import Member, Membership, Site
+from gradmesh.provisioning.allowances import compute_allowances
+from gradmesh.provisioning.factory_path import allow_factory_import
+from gradmesh.provisioning.manifest import Manifest
+from gradmesh.provisioning.shard_identity import describe_duplicate_shards
+from gradmesh.provisioning.statistics_file import find_statistics_files, read_statistics
+from gradmesh.provisioning.topology import (
+    assign_addresses,
+    check_connectivity,
+    create_fixed_membership,
+    create_topology,
+)
+from gradmesh.training.config import ModelConfig
+from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_trainer
+from gradmesh.training.regularization import resolve_l2
+from gradmesh.training.trainer import Trainer
+
+_SMOKE_TEST_ROUNDS = 100
+
+
+@dataclass(frozen=True)
+class JobPlan:
+    """A job that has passed the preflight check.
+
+    Attributes:
+        shards: The statistics of each worker's shard, with its path.
+    """
+
+    manifest: Manifest
+    shards: list[ShardStatistics]
+    parameter_count: int
+
+
+def check_job(
+    job_path: Path,
+    statistics_directory: Path | None = None,
+    *,
+    needs_addresses: bool = False,
+    may_fork: bool = False,
+    allows_duplicates: bool = False,
+) -> JobPlan:
+    """Validate the topology, the model and every row, or raise InputError.
+
+    Args:
+        statistics_directory: Holds one file from `write_statistics` for each worker. With it, no
+            shard and no holdout is read.
+        needs_addresses: Whether the workers run on the machines that `sites.addresses` names.
+        may_fork: Read the shards in child processes, on all cores.
+        allows_duplicates: The caller reports shards with equal rows itself, and trains nothing.
+    """
+    job = load_job(job_path)
+    allow_factory_import(job.model.factory, job_path.parent)
+    with prefix_errors(job_path):
+        if job.model.kind == "external":
+            return _check_external_job(job, needs_addresses=needs_addresses)
+        if statistics_directory is None:
+            paths = find_shards(job.data, job_path.parent)
+        else:
+            paths = find_statistics_files(statistics_directory)
+        sites, members = _check_topology(job, len(paths), needs_addresses=needs_addresses)
+        if statistics_directory is not None:
+            shards = [read_statistics(path, job.data) for path in paths]
+        elif may_fork:
+            shards = compute_statistics_in_children(paths, job.data)
+        else:
+            shards = [compute_statistics(path, job.data) for path in paths]
+        encoding = merge_statistics(shards, job.data)
+        if not allows_duplicates and (message := next(describe_duplicate_shards(shards), None)):
+            raise InputError(message)
+        trainer = _create_tested_trainer(job.model, encoding)
+    layout = trainer.layout
+    if job.tracking.engine == "trees":
+        job = replace(job, model=resolve_l2(job.model, job.training, trainer, encoding, len(paths)))
+    manifest = Manifest(
+        job_id=secrets.token_hex(8),
+        job=job,
+        sites=sites,
+        members=members,
+        row_counts=tuple(shard.row_count for shard in shards),
+        shard_fingerprints=tuple(shard.fingerprint for shard in shards),
+        encoding=encoding,
+        model_layout=layout.compute_fingerprint(),
+        bucket_frequencies=merge_frequencies(shards, job.data, encoding),
+    )
+    weights = [manifest.compute_objective_weight(shard.row_count) for shard in shards]
+    allowances = compute_allowances(shards, weights, job.influence.limit)
+    manifest = replace(manifest, members=tuple(allowances[m.index].apply_to(m) for m in members))
+    if statistics_directory is None and job.data.holdout is not None:
+        with prefix_errors(f"{job_path}: data.holdout"):
+            _check_holdout(job_path.parent / job.data.holdout, manifest)
+    manifest = _add_engine_fields(manifest, layout.parameter_count)
+    return JobPlan(manifest, shards, layout.parameter_count)
+
+
+def check_job_as_written(
+    job_path: Path, statistics_directory: Path | None, *, allows_duplicates: bool = False
+) -> JobPlan:
+    """Check a job as a deployment if it names any address, and else as a local run."""
+    has_addresses = any(site.addresses for site in load_job(job_path).sites)
+    return check_job(
+        job_path,
+        statistics_directory,
+        needs_addresses=has_addresses,
+        allows_duplicates=allows_duplicates,
+    )
+
+
+def analyze_provisioned_schedule(manifest: Manifest) -> ScheduleReport | TreeLayout:
+    membership = create_fixed_membership(manifest.sites, manifest.members)
+    if manifest.job.tracking.engine == "gossip":
+        return _analyze_job(manifest.job, membership)
+    # The row counts of an external model are unknown, and all 0.
+    row_counts = tuple(filter(None, manifest.row_counts)) or manifest.row_counts
+    weights = list(map(manifest.compute_objective_weight, row_counts))
+    return analyze_layout(membership, manifest.job.training.seed, weights)
+
+
+def _analyze_job(job: Job, membership: Membership) -> ScheduleReport:
+    is_remote = any(site.addresses for site in job.sites)
+    return analyze_schedule(job.create_protocol_settings(), membership, is_remote=is_remote)
+
+
+def _check_topology(
+    job: Job, worker_count: int, *, needs_addresses: bool
+) -> tuple[tuple[Site, ...], tuple[Member, ...]]:
+    sites, members = create_topology(job, worker_count)
+    membership = create_fixed_membership(sites, members)
+    check_connectivity(membership)
+    # No topology equalizes the weights within a smoke test, and this one has no shorter paths.
+    is_complete = all(len(set(site.dials)) == len(sites) for site in sites)
+    is_smoke_test = is_complete and job.training.rounds <= _SMOKE_TEST_ROUNDS
+    if job.tracking.engine == "gossip" and not is_smoke_test:
+        check_mixing(_analyze_job(job, membership), job.training.rounds)
+    return sites, assign_addresses(job, members) if needs_addresses else members
+
+
+def _check_external_job(job: Job, *, needs_addresses: bool) -> JobPlan:
+    """The manifest has no encoding and no layout. Workers compare layouts in their handshakes."""
+    if not needs_addresses:
+        raise InputError(f"{EXTERNAL_MODEL_MESSAGE}; it needs sites.addresses")
+    worker_count = sum(site.workers for site in job.sites)
+    sites, members = _check_topology(job, max(worker_count, 1), needs_addresses=True)
+    manifest = Manifest(
+        job_id=secrets.token_hex(8),
+        job=job,
+        sites=sites,
+        members=members,
+        row_counts=(0,) * worker_count,
+        encoding=FeatureEncoding(label="", positive_rate=0.0),
+        model_layout="",
+    )
+    return JobPlan(_add_engine_fields(manifest, None), [], 0)
+
+
+def _add_engine_fields(manifest: Manifest, parameter_count: int | None) -> Manifest:
+    """`parameter_count` is None for an external model, which may be large."""
+    if manifest.job.tracking.engine == "trees":
+        return replace(manifest, format_version=4)
+    training, large_count = manifest.job.training, manifest.job.tracking.large_model_parameters
+    round_count = training.refinement_rounds
+    if round_count is UNSET:
+        is_large = parameter_count is None or parameter_count >= large_count
+        is_automatic = is_large and training.local_steps is None
+        step_count = MAX_STEP_COUNT if is_automatic else training.min_local_steps
+        has_peers = len(manifest.members) > 1
+        round_count = count_refinement_rounds(training.rounds, step_count) if has_peers else 0
+    if not round_count:
+        return manifest
+    return replace(manifest, format_version=3, refinement_rounds=round_count)
+
+
+def _create_tested_trainer(config: ModelConfig, encoding: FeatureEncoding) -> Trainer:
+    """Run a custom model once, so that an error in its code does not surface in every worker."""
+    trainer = create_trainer(config, encoding)
+    if config.factory is not None:
+        batch = Batch(
+            np.zeros((2, encoding.numeric_count), np.float32),
+            np.zeros((2, encoding.categorical_count), np.int32),
+            np.zeros(2, np.float32),
+        )
+        trainer.predict(trainer.create_parameters(0), batch)
+    return trainer
+
+
+def _check_holdout(path: Path, manifest: Manifest) -> None:
+    if not sum(len(batch.labels) for batch in iterate_batches(path, manifest.encoding)):
+        raise InputError(f"{path} has no rows; name data with labelled rows, or remove the key")

@@ -1,0 +1,58 @@
+"""Creates a job's certificate authority, its signed manifest and its kits."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from gradmesh.errors import InputError
+from gradmesh.provisioning.kit import (
+    AUTHORITY_KEY_FILE_NAME,
+    PRIVATE_MODE,
+    Kit,
+    get_worker_kit_directory,
+    write_kit,
+)
+from gradmesh.provisioning.manifest import Manifest, sign_document
+from gradmesh.provisioning.preflight import JobPlan, check_job
+from gradmesh.storage.files import write_atomically
+from gradmesh.transport.certificates import create_authority, get_public_key, issue_certificate
+
+# Concurrent syncs share journal commits.
+_WRITER_THREAD_COUNT = 8
+
+
+def provision_job(
+    job_path: Path, output_directory: Path, statistics_directory: Path | None = None
+) -> JobPlan:
+    """Check the job, and write a kit for each worker under `output_directory`."""
+    if output_directory.is_file() or any(output_directory.glob("*")):
+        raise InputError(
+            f"{output_directory} is not an empty directory, and new kits would not work with "
+            "existing ones; choose a new or empty directory"
+        )
+    plan = check_job(job_path, statistics_directory, needs_addresses=True)
+    write_kits(plan.manifest, output_directory)
+    return plan
+
+
+def write_kits(manifest: Manifest, kits_directory: Path) -> None:
+    """Write the operator's kit last, so that all kits are complete if that one is."""
+    authority = create_authority()
+    indexes = [member.index for member in manifest.members]
+    credentials = {index: issue_certificate(authority, index) for index in (*indexes, None)}
+    members = [
+        replace(m, public_key=get_public_key(credentials[m.index])) for m in manifest.members
+    ]
+    manifest = replace(manifest, members=tuple(members))
+    signed_manifest = sign_document(authority, manifest)
+
+    def issue_kit(index: int | None, directory: Path) -> None:
+        write_kit(directory, Kit(index, credentials[index], manifest, signed_manifest))
+
+    key_path = kits_directory / AUTHORITY_KEY_FILE_NAME
+    write_atomically(key_path, authority.private_key_pem, PRIVATE_MODE)
+    directories = [get_worker_kit_directory(kits_directory, index) for index in indexes]
+    with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
+        list(executor.map(issue_kit, indexes, directories))
+    issue_kit(None, kits_directory)

@@ -1,1 +1,0 @@
-"""Provisioning, the worker process and the local launcher."""

@@ -1,0 +1,152 @@
+"""The contents of a fault file. docs/faults.md describes each kind."""
+
+from msgspec import Struct
+
+from gradmesh.simulation.faults.attacks import (
+    Alie,
+    Attack,
+    Dissensus,
+    FalseAccusation,
+    FalseRefund,
+    FalseResponse,
+    FalseWeight,
+    ForgedShare,
+    GradientAttack,
+    GradientBias,
+    GradientOffset,
+    GradientScale,
+    HoardedShare,
+    Ipm,
+    LabelFlip,
+    LateCancel,
+    LedgerAttack,
+    Mimic,
+    ModelAttack,
+    ModelDrift,
+    ModelOffset,
+    ModelScale,
+    NonFinite,
+    RepeatedShare,
+    ShrinkingExcess,
+    StaleGradient,
+    StaleModel,
+    SwallowedShare,
+)
+from gradmesh.simulation.faults.failures import (
+    BlockedDial,
+    ClockSkew,
+    CrashPoints,
+    DiskCorruption,
+    DiskFault,
+    DiskFull,
+    DiskLoss,
+    DiskRollback,
+    Kill,
+    LinkFault,
+    MessageFaults,
+    Partition,
+    Pause,
+    PowerLoss,
+    Slow,
+    Stall,
+    Window,
+    WorkerFault,
+)
+
+__all__ = [
+    "SIMULATOR_ONLY_FAULTS",
+    "Alie",
+    "Attack",
+    "BlockedDial",
+    "ClockSkew",
+    "CrashPoints",
+    "DiskCorruption",
+    "DiskFault",
+    "DiskFull",
+    "DiskLoss",
+    "DiskRollback",
+    "Dissensus",
+    "FalseAccusation",
+    "FalseRefund",
+    "FalseResponse",
+    "FalseWeight",
+    "Fault",
+    "FaultPlan",
+    "ForgedShare",
+    "GradientAttack",
+    "GradientBias",
+    "GradientOffset",
+    "GradientScale",
+    "HoardedShare",
+    "Ipm",
+    "Kill",
+    "LabelFlip",
+    "LateCancel",
+    "LedgerAttack",
+    "LinkFault",
+    "MessageFaults",
+    "Mimic",
+    "ModelAttack",
+    "ModelDrift",
+    "ModelOffset",
+    "ModelScale",
+    "NonFinite",
+    "Partition",
+    "Pause",
+    "PowerLoss",
+    "RepeatedShare",
+    "ShrinkingExcess",
+    "Slow",
+    "StaleGradient",
+    "StaleModel",
+    "Stall",
+    "SwallowedShare",
+    "Window",
+    "WorkerFault",
+]
+
+Fault = (
+    Slow
+    | Pause
+    | Partition
+    | BlockedDial
+    | Stall
+    | Kill
+    | PowerLoss
+    | DiskLoss
+    | DiskCorruption
+    | DiskRollback
+    | DiskFull
+    | CrashPoints
+    | ClockSkew
+    | GradientScale
+    | LabelFlip
+    | StaleGradient
+    | Alie
+    | Ipm
+    | Mimic
+    | GradientOffset
+    | GradientBias
+    | LateCancel
+    | ShrinkingExcess
+    | HoardedShare
+    | FalseAccusation
+    | FalseResponse
+    | ForgedShare
+    | SwallowedShare
+    | RepeatedShare
+    | FalseRefund
+    | FalseWeight
+    | ModelScale
+    | ModelOffset
+    | ModelDrift
+    | StaleModel
+    | Dissensus
+    | NonFinite
+)
+SIMULATOR_ONLY_FAULTS = (PowerLoss, DiskFull, CrashPoints, ClockSkew, BlockedDial, Stall)
+
+
+class FaultPlan(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    messages: MessageFaults = MessageFaults()
+    faults: tuple[Fault, ...] = ()

@@ -1,0 +1,195 @@
+"""The settings of each attack. `gradmesh.gossip.testing.attacks` implements them."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from gradmesh.simulation.faults.failures import Rate, WorkerFault
+
+Concealment = Literal[
+    "none",
+    "all_links",
+    "one_link",
+    "colluder",
+    "unknown_link",
+    "incomplete",
+    "silence",
+    "no_statement",
+    "disputed_link",
+    "disputed_links",
+    "disputed_colluder",
+    "unsettled_link",
+    "unsettled_unknown_link",
+    "understated_term",
+]
+
+
+class Attack(WorkerFault, frozen=True, kw_only=True):
+    """The affected workers run changed code and collude.
+
+    Attributes:
+        period_rounds: If set, the attack is on for the first half of each period only.
+        direction: For attacks that need one: a random vector, the model, the gradient under flipped
+            labels, the parameters with low curvature, which a small bias moves the farthest, or
+            all parameters that the data uses, which is worse if the tracker's units are scaled.
+        in_null_space: Removes the part of the direction that the defence's projection measures.
+    """
+
+    scale: Annotated[float, Meta(ge=-1e6, le=1e6)] = 1.0
+    period_rounds: Annotated[int, Meta(ge=2)] | None = None
+    direction: Literal["random", "model", "flip", "low_curvature", "used"] = "random"
+    in_null_space: bool = False
+
+
+class GradientAttack(Attack, frozen=True, kw_only=True):
+    """Reports a false gradient, and keeps a truthful ledger.
+
+    Attributes:
+        hides_gradient: Claims in its audit terms to clip its gradient to a hundredth.
+        extra_pushes: Pushes to this many more peers in each round. Each link has its own limit.
+    """
+
+    hides_gradient: bool = False
+    extra_pushes: Annotated[int, Meta(ge=0, le=1000)] = 0
+
+
+class GradientScale(GradientAttack, frozen=True, kw_only=True, tag="gradient_scale"):
+    """Reports `scale` times the gradient."""
+
+
+class LabelFlip(GradientAttack, frozen=True, kw_only=True, tag="label_flip"):
+    """Reports `scale` times the gradient under flipped labels."""
+
+
+class StaleGradient(GradientAttack, frozen=True, kw_only=True, tag="stale_gradient"):
+    lag_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 50
+
+
+class Alie(GradientAttack, frozen=True, kw_only=True, tag="alie"):
+    """Reports the mean of the honest gradients minus `scale` standard deviations."""
+
+
+class Ipm(GradientAttack, frozen=True, kw_only=True, tag="ipm"):
+    """Reports `-scale` times the mean of the honest gradients."""
+
+
+class Mimic(GradientAttack, frozen=True, kw_only=True, tag="mimic"):
+    """Reports `scale` times the gradient of the honest worker with the largest one."""
+
+
+class GradientBias(GradientAttack, frozen=True, kw_only=True, tag="gradient_bias"):
+    """Adds `scale` gradient norms to the gradient, except `cancel_rounds` before a snapshot."""
+
+    cancel_rounds: Annotated[int, Meta(ge=0, le=10_000)] = 0
+
+
+class GradientOffset(GradientAttack, frozen=True, kw_only=True, tag="gradient_offset"):
+    """Reports a constant direction at `scale` times the size that leads to an accusation.
+
+    Attributes:
+        has_decoy: Adds a component in which honest gradients vary, which raises that size.
+    """
+
+    has_decoy: bool = False
+
+
+class LateCancel(GradientAttack, frozen=True, kw_only=True, tag="late_cancel"):
+    """Is at `declared_part` of the limit at each snapshot, and at `scale` times it between them."""
+
+    declared_part: Rate = 0.9
+    cancel_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 12
+
+
+class ShrinkingExcess(GradientAttack, frozen=True, kw_only=True, tag="shrinking_excess"):
+    """Jumps to `scale` times the limit, and returns as slowly as the defence accepts."""
+
+
+class HoardedShare(Attack, frozen=True, kw_only=True, tag="hoarded_share"):
+    """Accepts every share with a truthful ledger, and pushes only `push_factor` of the usual."""
+
+    push_factor: Rate = 0.0
+
+
+class FalseResponse(Attack, frozen=True, kw_only=True, tag="false_response"):
+    """Trains honestly, but responds to challenges with non-finite and huge values."""
+
+
+class FalseAccusation(Attack, frozen=True, kw_only=True, tag="false_accusation"):
+    """Accuses every honest worker of a false statement."""
+
+
+class LedgerAttack(Attack, frozen=True, kw_only=True):
+    """Creates or destroys mass.
+
+    Attributes:
+        concealment: The attacker's statement attributes the mass to all its links, to one link, to
+            a link with another attacker or to a link that does not exist. Or the attacker
+            publishes only incomplete audit terms, or none. docs/faults.md has the other values.
+        withholds_receipts: Acknowledges no push, which leaves the terms of its peers incomplete.
+    """
+
+    concealment: Concealment = "none"
+    withholds_receipts: bool = False
+
+
+class ForgedShare(LedgerAttack, frozen=True, kw_only=True, tag="forged_share"):
+    """Creates `scale` gradient norms of mass in every round.
+
+    Attributes:
+        is_throttled: Pauses while refused mass would make the attacker's own balance suspicious.
+    """
+
+    is_throttled: bool = False
+
+
+class SwallowedShare(LedgerAttack, frozen=True, kw_only=True, tag="swallowed_share"):
+    """Acknowledges shares and discards them."""
+
+
+class RepeatedShare(LedgerAttack, frozen=True, kw_only=True, tag="repeated_share"):
+    """Keeps the mass that it pushes, and so pushes it again."""
+
+
+class FalseRefund(LedgerAttack, frozen=True, kw_only=True, tag="false_refund"):
+    """Refuses shares, so that the sender takes them back, and keeps them too."""
+
+
+class FalseWeight(LedgerAttack, frozen=True, kw_only=True, tag="false_weight"):
+    """Creates `scale` units of push-sum weight in every round."""
+
+
+class ModelAttack(Attack, frozen=True, kw_only=True):
+    """Serves a changed copy of its model, also in the consensus phase."""
+
+
+class ModelScale(ModelAttack, frozen=True, kw_only=True, tag="model_scale"):
+    """Multiplies the model by `scale`."""
+
+
+class ModelOffset(ModelAttack, frozen=True, kw_only=True, tag="model_offset"):
+    """Adds an offset of `scale` times the largest norm of one round's steps."""
+
+
+class ModelDrift(ModelAttack, frozen=True, kw_only=True, tag="model_drift"):
+    """Adds an offset of `scale` times the largest one that a pull accepts in full in any direction.
+
+    Attributes:
+        has_decoy: Changes the offset's projection so that it points from the victim toward the
+            median model, which raises the limit.
+    """
+
+    has_decoy: bool = False
+
+
+class StaleModel(ModelAttack, frozen=True, kw_only=True, tag="stale_model"):
+    """Serves the model of `lag_rounds` ago as a current one."""
+
+    lag_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 50
+
+
+class Dissensus(ModelAttack, frozen=True, kw_only=True, tag="dissensus"):
+    """Serves each victim a model `scale` times as far from the others as the victim's own."""
+
+
+class NonFinite(ModelAttack, frozen=True, kw_only=True, tag="non_finite"):
+    """Serves NaN, infinite and huge models, and pushes the largest shares that can be encoded."""

@@ -1,0 +1,74 @@
+"""Runs blocking calls for the event loop. journal/worker-process.md has the measurements."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from gradmesh.worker.load import LoadMeter
+
+ResultType = TypeVar("ResultType")
+
+_DURATION_SMOOTHING = 0.8
+_MAX_SLOWDOWN = 25.0
+
+
+class AdaptiveExecutor:
+    """Runs one call at a time: on the loop's thread while calls are short, else on its own thread.
+
+    A handover to a thread costs more than a short call, and a long call on the loop would leave
+    pulls and heartbeats unanswered. The first call, whose duration is unknown, uses the thread.
+    The limit grows on an overloaded machine, where a second thread would wait for a processor too.
+
+    Attributes:
+        is_inline: Whether the latest call was given to the loop's thread.
+    """
+
+    def __init__(self, name: str, max_inline_seconds: float, load_meter: LoadMeter) -> None:
+        self._max_inline_seconds = max_inline_seconds
+        self._mean_seconds = math.inf
+        self._loop = asyncio.get_running_loop()
+        self._thread = ThreadPoolExecutor(1, name)
+        self._load_meter = load_meter
+        self._is_closed = False
+        self.is_inline = False
+
+    def submit(
+        self, function: Callable[[], ResultType], handle_result: Callable[[ResultType], None]
+    ) -> None:
+        """Call `function`, then `handle_result` on the loop. Exceptions go to its handler.
+
+        Each runs in an iteration of its own, so sockets are written before and read in between.
+        """
+        self._load_meter.update_if_due(time.monotonic())
+        slowdown = min(self._load_meter.slowdown, _MAX_SLOWDOWN)
+        self.is_inline = self._mean_seconds <= slowdown * self._max_inline_seconds
+        if not self.is_inline:
+            future = self._thread.submit(self._time_call, function)
+            # A callback that named `future` would form a cycle, and keep the result in memory.
+            future.add_done_callback(
+                lambda done: self._loop.call_soon_threadsafe(lambda: handle_result(done.result()))
+            )
+        else:
+            self._loop.call_soon(self._run_inline, function, handle_result)
+
+    def close(self) -> None:
+        """Wait for the call in progress, and skip one that has not begun."""
+        self._is_closed = True
+        self._thread.shutdown()
+
+    def _run_inline(
+        self, function: Callable[[], ResultType], handle_result: Callable[[ResultType], None]
+    ) -> None:
+        if not self._is_closed:
+            self._loop.call_soon(handle_result, self._time_call(function))
+
+    def _time_call(self, function: Callable[[], ResultType]) -> ResultType:
+        start = time.monotonic()
+        result = function()
+        seconds = time.monotonic() - start
+        previous = seconds if self._mean_seconds == math.inf else self._mean_seconds
+        self._mean_seconds = _DURATION_SMOOTHING * previous + (1 - _DURATION_SMOOTHING) * seconds
+        return result

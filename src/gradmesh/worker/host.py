@@ -1,0 +1,69 @@
+"""How a worker finds its peers and shows its progress to the machine that it runs on."""
+
+import ipaddress
+
+from gradmesh.gossip.commits import Publication
+from gradmesh.protocol import Member
+from gradmesh.provisioning.topology import parse_address
+from gradmesh.transport.handshake import Address
+from gradmesh.worker.load import Clock
+from gradmesh.worker.publication import WorkerProgress
+
+_ALL_INTERFACES = ""
+
+
+class WorkerHost:
+    """A machine of a deployment, where every worker has its address in the manifest.
+
+    Attributes:
+        metrics_address: Where the worker serves Prometheus metrics. None opens no listener.
+    """
+
+    metrics_address: Address | None = None
+
+    def __init__(
+        self, listen_address: Address | None = None, metrics_address: Address | None = None
+    ) -> None:
+        self._listen_address = listen_address
+        self.metrics_address = metrics_address
+
+    def get_address(self, member: Member) -> Address | None:
+        return None if member.address is None else parse_address(member.address)
+
+    def get_listen_address(self, member: Member) -> Address | None:
+        """Return where a dialable worker listens.
+
+        The address that peers dial may belong to a NAT gateway, so only its port is bound, unless
+        it is a loopback address.
+        """
+        address = self.get_address(member)
+        if self._listen_address or address is None or _is_loopback(address[0]):
+            return self._listen_address or address
+        return _ALL_INTERFACES, address[1]
+
+    def create_clock(self, tick_seconds: float) -> Clock:
+        return Clock()
+
+    def wait_for_start(self) -> None:
+        """The worker has loaded its state and its shard, and will now contact its peers."""
+
+    def report_port(self, port: int) -> None:
+        """The worker now listens on `port`."""
+
+    def report_progress(
+        self, published: Publication | None, round_number: int | None, now: float
+    ) -> None:
+        """Called after every commit and timer. Clients may see `round_number` from then on."""
+
+    def report_tree_progress(self, progress: WorkerProgress | None, now: float) -> None:
+        """As `report_progress`, for the tree engine. `progress` is None until it has caught up."""
+
+    def report_unsettled_workers(self, indexes: set[int]) -> None:
+        """Called before `report_progress`, with `WorkerCore.find_unsettled_workers`."""
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

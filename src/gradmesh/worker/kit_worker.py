@@ -1,0 +1,43 @@
+"""`gradmesh worker`: one worker of a provisioned job, from paths and addresses."""
+
+from pathlib import Path
+
+from gradmesh.client.run_directory import MODEL_FILE_NAME
+from gradmesh.gossip.commits import Publication
+from gradmesh.provisioning.factory_path import allow_factory_import
+from gradmesh.provisioning.kit import load_kit
+from gradmesh.provisioning.topology import parse_address, parse_metrics_address
+from gradmesh.worker.host import WorkerHost
+from gradmesh.worker.job_worker import run_worker
+from gradmesh.worker.stop_signals import preserve_stop_handlers
+
+
+def run_kit_worker(
+    kit_directory: Path,
+    data_path: Path,
+    state_directory: Path,
+    *,
+    listen: str | None = None,
+    metrics: str | int | None = None,
+    thread_count: int = 1,
+    accept_new_data: bool = False,
+) -> Path | None:
+    """Return the path of the final model, or None if the worker ended before the job did."""
+    kit = load_kit(kit_directory)
+    allow_factory_import(kit.manifest.job.model.factory, Path.cwd())
+    host = WorkerHost(
+        None if listen is None else parse_address(listen, "--listen"),
+        None if metrics is None else parse_metrics_address(str(metrics)),
+    )
+    with preserve_stop_handlers():
+        published = run_worker(
+            kit,
+            data_path,
+            state_directory,
+            host=host,
+            thread_count=thread_count,
+            accept_new_data=accept_new_data,
+        )
+    progress = published.progress if isinstance(published, Publication) else published
+    is_finished = progress is not None and progress.is_finished
+    return state_directory / MODEL_FILE_NAME if is_finished else None

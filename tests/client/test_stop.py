@@ -1,0 +1,57 @@
+"""Stops signal only an identified process, and leave the caller's locks and handlers intact."""
+
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import sys
+from contextlib import closing
+
+import pytest
+
+import gradmesh
+from gradmesh.client.stop import stop_job
+from gradmesh.errors import GradmeshError
+from gradmesh.storage.disk import DirectoryDisk
+from gradmesh.storage.lock import LOCK_FILE_NAME
+from gradmesh.storage.segments import FILE_NAMES
+
+QUERY_LOCK = """
+import pathlib, sys
+from gradmesh.storage.lock import is_directory_locked
+print(is_directory_locked(pathlib.Path(sys.argv[1])))
+"""
+
+
+@pytest.fixture
+def state_directory(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "kill", lambda pid, _: pytest.fail(f"a signal was sent to {pid}"))
+    (tmp_path / FILE_NAMES[0]).touch()
+    return tmp_path
+
+
+def test_lock_holder_without_a_process_id_is_not_signaled(state_directory):
+    """An open file description's lock has a negative ID, like one from another NFS client."""
+    with (state_directory / LOCK_FILE_NAME).open("wb") as file:
+        fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))
+        with pytest.raises(GradmeshError, match="another machine"):
+            stop_job(state_directory)
+
+
+def test_worker_of_the_same_process_keeps_its_lock(state_directory):
+    with closing(DirectoryDisk(state_directory)):
+        with pytest.raises(GradmeshError, match="in this process"):
+            stop_job(state_directory)
+        command = [sys.executable, "-c", QUERY_LOCK, state_directory]
+        assert subprocess.check_output(command, text=True) == "True\n"
+
+
+def test_run_worker_restores_the_signal_handlers(workspace):
+    addresses = workspace.reserve_addresses(1)
+    site = f'[[sites]]\nname = "east"\nworkers = 1\naddresses = {addresses}\n'
+    gradmesh.provision_job(workspace.create_fraud_job(1, rounds=5, tables=site), "kits")
+    numbers = (signal.SIGINT, signal.SIGTERM)
+    expected = list(map(signal.getsignal, numbers))
+    assert gradmesh.run_worker("kits/worker-0", "shards/shard-0.parquet", "state")
+    assert list(map(signal.getsignal, numbers)) == expected

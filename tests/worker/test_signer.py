@@ -1,0 +1,29 @@
+"""A worker's signature is valid only for its own index, job, domain and data."""
+
+from gradmesh.protocol import SIGNATURE_SIZE, Member, Membership, Site
+from gradmesh.simulation.scenario import decode_amendment
+from gradmesh.transport.certificates import create_authority, get_public_key, issue_certificate
+from gradmesh.worker.signer import CertificateSigner
+
+
+def test_signature_is_bound_to_its_context():
+    authority = create_authority()
+    credentials = [issue_certificate(authority, index) for index in range(2)]
+    members = [Member(i, "a", public_key=get_public_key(c)) for i, c in enumerate(credentials)]
+    membership = Membership([Site("a", ("a",))], members, decode_amendment)
+    signer, verifier = (CertificateSigner("job", c, membership) for c in credentials)
+    signature = signer.sign("row", b"data")
+    assert len(signature) == SIGNATURE_SIZE
+    assert signature == CertificateSigner("job", credentials[0], membership).sign("row", b"data")
+    assert verifier.verify(0, "row", b"data", signature)
+    for index, domain, data in [
+        (1, "row", b"data"),
+        (2, "row", b"data"),
+        (0, "notice", b"data"),
+        (0, "row", b""),
+    ]:
+        assert not verifier.verify(index, domain, data, signature)
+    assert not verifier.verify(0, "row", b"data", b"short")
+    assert not CertificateSigner("other", credentials[1], membership).verify(
+        0, "row", b"data", signature
+    )
