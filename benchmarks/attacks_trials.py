@@ -14,19 +14,13 @@ from msgspec import Struct
 from gradmesh.data.reader import read_all
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import GradmeshError
-from gradmesh.gossip.testing.attacks.labels import FlippedLabels
-from gradmesh.gossip.testing.quadratic import create_topology
-from gradmesh.gossip.testing.scenario import Scenario
-from gradmesh.gossip.testing.simulated_worker import find_named_workers
-from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import InfluenceConfig, ProtocolSettings
+from gradmesh.provisioning.topology import create_topology
 from gradmesh.simulation.faults import Fault, FaultPlan
 from gradmesh.training.central import train_centrally
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer
-from gradmesh.training.scaling import create_scaler
 from gradmesh.training.scoring import evaluate_parameters
-from gradmesh.training.solver import create_solver
 
 PLACEMENTS = ("random", "one_site", "largest", "dialable")
 SITE_COUNTS = {20: 2, 100: 4, 900: 6}

@@ -10,13 +10,11 @@ import argparse
 import sys
 from pathlib import Path
 
-from gradmesh.audit.offline import audit_states
 from gradmesh.client.report import evaluate_holdout
-from gradmesh.client.states import read_state
 from gradmesh.data.shards import find_shards
 from gradmesh.provisioning.kit import read_manifest
 from gradmesh.training.central import train_centrally
-from gradmesh.verification.gossip_history import check_history
+from gradmesh.verification.history.checker import check_history
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler
 
 EVALUATED_MODEL_COUNT = 10

@@ -20,7 +20,8 @@ from gradmesh.launcher.launcher import LaunchListener
 from gradmesh.launcher.train import train_job
 from gradmesh.provisioning.kit import read_manifest
 from gradmesh.training.central import train_centrally
-from gradmesh.verification.gossip_history import FileRecorder, check_history
+from gradmesh.verification.history.checker import check_history
+from gradmesh.verification.history.recorder import FileRecorder
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler
 
 SITES = ["north", "east", "south", "west"]

@@ -15,15 +15,14 @@ import numpy as np
 from gradmesh.chunks import MIN_CHUNK_BYTES
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.gossip.messages import decode_message
-from gradmesh.gossip.runtime.driver import WorkerDriver
-from gradmesh.gossip.steps import StepResult
 from gradmesh.launcher.launcher import FaultInjector, Launcher, LaunchListener
 from gradmesh.launcher.processes import WorkerProcesses
 from gradmesh.launcher.run_setup import open_run
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.endpoint import Endpoint
+from gradmesh.verification.history.formats import decode_message
+from gradmesh.worker.driver import WorkerDriver
 from gradmesh.worker.observer import Observer
 
 SO_MAX_PACING_RATE = 47

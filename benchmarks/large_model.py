@@ -15,7 +15,6 @@ import numpy as np
 from instrumented_run import VectorTrainer, create_job, describe_vector_model, run_job, sum_increase
 
 from gradmesh.client.report import create_report, evaluate_holdout
-from gradmesh.client.states import read_member_states
 from gradmesh.provisioning.kit import load_kit
 
 EXAMPLE = Path(__file__).parents[1] / "examples" / "fraud_model.py"

@@ -12,13 +12,11 @@ from collections import Counter, defaultdict
 import msgspec
 import numpy as np
 
-from gradmesh.gossip.delivery import Delivery
-from gradmesh.gossip.routing import Router
-from gradmesh.gossip.state import create_state
-from gradmesh.gossip.tags import Tagger
-from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.kernels.shares import decode_share, encode_share
 from gradmesh.protocol import Membership, ProtocolSettings
+from gradmesh.protocol.membership.routes import Router
+from gradmesh.protocol.records import create_state
+from gradmesh.provisioning.topology import create_topology
 from gradmesh.simulation.scenario import decode_amendment
 from gradmesh.simulation.signer import KeyedHashSigner
 

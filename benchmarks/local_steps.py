@@ -10,13 +10,10 @@ import typer
 
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.gossip.steps import StepTask
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer
-from gradmesh.training.scaling import create_scaler
-from gradmesh.training.solver import create_solver
 from gradmesh.worker.job_worker import limit_threads
 
 # The model and the batch size of each case.

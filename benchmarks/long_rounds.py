@@ -24,22 +24,13 @@ from gradmesh.client.report import evaluate_holdout
 from gradmesh.data.batch import Batch, BatchSource, concatenate_batches
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.gossip.steps import LocalSolver, StepTask
-from gradmesh.gossip.testing.scenario import Scenario
-from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.pytorch import TorchTrainer, create_job_optimizer
 from gradmesh.simulation.faults import FaultPlan, Kill, MessageFaults, Partition, PowerLoss, Slow
 from gradmesh.simulation.scenario import Timing
 from gradmesh.training.config import ModelConfig
-from gradmesh.training.solver import create_solver
-from gradmesh.worker.job_worker import (
-    create_checked_trainer,
-    create_sampler,
-    create_worker_solver,
-    limit_threads,
-)
+from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, limit_threads
 
 TOLERANCE = 0.02
 LONG_ROUND_SECONDS = 2.0

@@ -24,7 +24,8 @@ from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.stop import send_signal
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.launcher.train import train_job
-from gradmesh.verification.gossip_history import FileRecorder, check_history
+from gradmesh.verification.history.checker import check_history
+from gradmesh.verification.history.recorder import FileRecorder
 
 MAX_LOSS_RATIO = 1.01
 PAUSE_COUNT = 20

@@ -14,7 +14,6 @@ import numpy as np
 from instrumented_run import create_job
 
 from gradmesh.arrays import view_bytes
-from gradmesh.gossip.pulls import PullCodec
 from gradmesh.kernels.deltas import encode_delta
 from gradmesh.simulation.job_simulation import simulate_job
 

@@ -14,13 +14,12 @@ from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
-from gradmesh.gossip.runtime.driver import WorkerDriver
-from gradmesh.gossip.testing.process_attacks import install_attacker
-from gradmesh.launcher.process_faults import load_fault_plan
 from gradmesh.launcher.process_worker import FaultyDriver
 from gradmesh.provisioning.kit import load_kit
+from gradmesh.simulation.fault_file import load_fault_plan
 from gradmesh.simulation.fault_schedule import FaultSchedule
-from gradmesh.verification.gossip_history import FileRecorder
+from gradmesh.verification.history.recorder import FileRecorder
+from gradmesh.worker.driver import WorkerDriver
 from gradmesh.worker.job_worker import run_worker
 
 

@@ -20,7 +20,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from gradmesh.client.report import create_report
-from gradmesh.client.states import read_progress, read_state
+from gradmesh.client.states import read_progress
 from gradmesh.data.reader import read_all
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.provisioning.kit import read_manifest

@@ -19,9 +19,8 @@ import msgspec
 from local_runs import count_descriptors, find_pids, query_run, start_training, sum_field
 
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.gossip.testing.quadratic import create_topology, create_weight_test
-from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import ProtocolSettings
+from gradmesh.provisioning.topology import create_topology
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.storage.segments import FILE_NAMES
 

@@ -22,19 +22,13 @@ from threadpoolctl import threadpool_limits
 
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
-from gradmesh.gossip.audit.applied_weights import measure_applied_weights
-from gradmesh.gossip.audit.schedule_report import analyze_schedule
-from gradmesh.gossip.core import WorkerCore
-from gradmesh.gossip.routing import Router
-from gradmesh.gossip.testing.quadratic import QuadraticSolver, create_topology
-from gradmesh.gossip.testing.scenario import Scenario
-from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import InfluenceConfig, ProtocolSettings
+from gradmesh.protocol.membership.routes import Router
+from gradmesh.provisioning.topology import create_topology
 from gradmesh.simulation.faults import FaultPlan, Slow
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.logistic import LogisticTrainer
 from gradmesh.training.objective import compute_probabilities
-from gradmesh.training.solver import create_solver
 
 SITE_COUNT = 6
 SITES = range(SITE_COUNT)

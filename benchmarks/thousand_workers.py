@@ -18,8 +18,6 @@ import numpy as np
 from local_runs import find_pids, query_run, start_training, sum_cpu_seconds, sum_field
 
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.gossip.clock import compute_limits
-from gradmesh.gossip.heartbeats import Phase
 from gradmesh.protocol import ProtocolSettings
 
 SITE_COUNT = 6

@@ -3,9 +3,9 @@
 import msgspec
 import pytest
 
-from gradmesh.client.queries import decode_query
-from gradmesh.gossip.messages import Generation, Header, Request, decode_message
 from gradmesh.provisioning.manifest import AmendmentRecord, verify_document
+from gradmesh.verification.history.formats import Header, decode_message
+from gradmesh.worker.query_handler import decode_query
 
 DEPTH = 20_000
 NESTED_ARRAYS = b"\x91" * DEPTH + b"\xc0"

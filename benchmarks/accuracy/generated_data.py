@@ -22,17 +22,14 @@ from threadpoolctl import threadpool_limits
 
 from gradmesh.arrays import FloatVector
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.client.states import read_state
 from gradmesh.data.batch import Batch
 from gradmesh.data.reader import read_all
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.gossip.testing.scenario import Scenario
-from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.preflight import JobPlan, check_job
 from gradmesh.training.central import train_centrally
 from gradmesh.training.scoring import evaluate_parameters
-from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_solver
+from gradmesh.worker.job_worker import create_checked_trainer, create_sampler
 
 HELD_OUT_TOLERANCE = 0.01
 OBJECTIVE_TOLERANCE = 0.001

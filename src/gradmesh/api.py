@@ -9,13 +9,12 @@ from typing import Any, TypeVar
 
 from numpy.typing import NDArray
 
-from gradmesh.audit.tree_layout import TreeLayout
 from gradmesh.client import audit, export, kit_check, members, speedup, status, stop
+from gradmesh.client.html_report import page
 from gradmesh.data import reader, synthetic
-from gradmesh.gossip.audit.schedule_report import ScheduleReport
 from gradmesh.launcher import train
-from gradmesh.monitoring import page
 from gradmesh.provisioning import preflight, provision, statistics_file
+from gradmesh.provisioning.tree_layout import TreeLayout
 from gradmesh.simulation import job_simulation as simulation
 from gradmesh.training import evaluation, model_file, onnx_file, scoring
 from gradmesh.worker import kit_worker
@@ -54,10 +53,10 @@ def _deliver_afterward(amend: Callable[..., Result]) -> Callable[..., Result]:
 @_accept_strings
 def check_job(
     job_path: Path, statistics_directory: Path | None = None
-) -> tuple[preflight.JobPlan, ScheduleReport | TreeLayout]:
-    """Validate the settings, the topology and every row, and analyze the routing."""
+) -> tuple[preflight.JobPlan, TreeLayout]:
+    """Validate the settings, the topology and every row, and analyze the layout."""
     plan = preflight.check_job_as_written(job_path, statistics_directory)
-    return plan, preflight.analyze_provisioned_schedule(plan.manifest)
+    return plan, preflight.analyze_provisioned_layout(plan.manifest)
 
 
 @_accept_strings

@@ -30,7 +30,7 @@ def convert_document(
 ) -> ConfigType:
     """Validate `document`, the content of `path`."""
     try:
-        return msgspec.convert(document, config_type)
+        return msgspec.convert(document, config_type, str_keys=True)
     except msgspec.ValidationError as error:
         problem, _, location = str(error).partition(" - at `$")
         key = location.strip(".`")

@@ -10,31 +10,24 @@ from gradmesh.config_file import convert_document, read_toml
 from gradmesh.data.config import DataConfig
 from gradmesh.errors import InputError
 from gradmesh.protocol import (
-    GenerationConfig,
     InfluenceConfig,
     NetworkConfig,
     ProtocolSettings,
     TrackingConfig,
 )
 from gradmesh.training.config import ModelConfig, TrainingConfig
-from gradmesh.training.defaults import resolve_tree_defaults
+from gradmesh.training.defaults import resolve_training_defaults
 
 # Rounds are 32-bit integers in messages.
 _MAX_ROUNDS = 1_000_000_000
-_TREE_SHARE_BITS = 16
-_GOSSIP_KEYS = {
+# Keys of releases up to 0.3.0.
+_REMOVED_KEYS = {
     "training": ("refinement_rounds",),
     "network": ("neighbor_count", "cross_site_mbit_per_second"),
-    "tracking": (
-        "push_fraction",
-        "mixing_weight",
-        "large_model_parameters",
-        "consensus_tolerance",
-    ),
-    "generations": GenerationConfig.__struct_fields__,
+    "tracking": ("push_fraction", "mixing_weight", "large_model_parameters", "consensus_tolerance"),
+    "generations": ("absence_rounds", "reset_interval_rounds", "audit_rounds", "settling_rounds"),
     "influence": ("quarantine_rounds",),
 }
-_TREE_KEYS = {"training": ("early_stopping", "validation_fraction", "width_scaling")}
 
 
 class SiteConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -60,20 +53,17 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     training: TrainingConfig = field(default_factory=TrainingConfig)
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)
-    generations: GenerationConfig = field(default_factory=GenerationConfig)
     influence: InfluenceConfig = field(default_factory=InfluenceConfig)
     sites: tuple[SiteConfig, ...] = ()
 
-    def create_protocol_settings(self, refinement_rounds: int = 0) -> ProtocolSettings:
+    def create_protocol_settings(self) -> ProtocolSettings:
         return ProtocolSettings(
-            rounds=self.training.rounds + refinement_rounds,
-            refinement_rounds=refinement_rounds,
+            rounds=self.training.rounds,
             local_steps=self.training.min_local_steps,
             validation_rounds=self.training.validation_rounds,
             seed=self.training.seed,
             network=self.network,
             tracking=self.tracking,
-            generations=self.generations,
             influence=self.influence,
         )
 
@@ -81,26 +71,40 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 def load_job(path: Path) -> Job:
     """Read and validate a job file. It opens no shard."""
     document = read_toml(path)
+    _refuse_removed_keys(path, document)
     model_table = document.get("model")
     is_external = isinstance(model_table, dict) and model_table.get("kind") == "external"
     defaults: dict[str, Any] = {"data": {"shards": []}} if is_external else {}
     job = convert_document(path, defaults | document, Job)
-    if job.tracking.engine == "trees":
-        job = _resolve_tree_defaults(job, document)
+    job = _resolve_defaults(job, document)
     for message, is_violated in _list_contradictions(job, document).items():
         if is_violated:
             raise InputError(f"{path}: {message}")
     return job
 
 
-def _resolve_tree_defaults(job: Job, document: dict[str, Any]) -> Job:
+def _refuse_removed_keys(path: Path, document: dict[str, Any]) -> None:
+    tables = {name: table for name, table in document.items() if isinstance(table, dict)}
+    keys = [
+        f"{name}.{key}"
+        for name in tables
+        for key in _REMOVED_KEYS.get(name, ())
+        if key in tables[name]
+    ]
+    if keys:
+        raise InputError(
+            f"{path}: remove {', '.join(keys)}; since release 0.4.0 every round mixes all workers, "
+            "so nothing replaces them. CHANGELOG.md has the other upgrade steps"
+        )
+
+
+def _resolve_defaults(job: Job, document: dict[str, Any]) -> Job:
     """The manifest stores the result, so a later change of a default alters no stored job."""
-    share_bits = document["tracking"].get("share_bits", _TREE_SHARE_BITS)
-    training = resolve_tree_defaults(job.training, document.get("training", {}))
+    training = resolve_training_defaults(job.training, document.get("training", {}))
     if job.model.kind == "external":
         # The user's own loop has the rows, and decides when to stop.
         training = replace(training, early_stopping=False, validation_fraction=0.0)
-    return replace(job, training=training, tracking=replace(job.tracking, share_bits=share_bits))
+    return replace(job, training=training)
 
 
 def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
@@ -113,9 +117,6 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
         'training.weight_decay has no effect; remove it, or set training.optimizer = "adamw"': (
             "weight_decay" in document.get("training", {}) and job.training.optimizer != "adamw"
         ),
-        'training.optimizer = "soap" needs tracking.engine = "trees"; set that, or use "adam"': (
-            job.training.optimizer == "soap" and job.tracking.engine != "trees"
-        ),
         "training.early_stopping needs validation rows; raise training.validation_fraction "
         "above 0, or set training.early_stopping = false": (
             job.training.early_stopping is True and job.training.validation_fraction == 0
@@ -124,17 +125,12 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
             job.training.rounds > _MAX_ROUNDS
         ),
     }
-    engine = job.tracking.engine
-    for table, ignored_keys in (_GOSSIP_KEYS if engine == "trees" else _TREE_KEYS).items():
-        for key in ignored_keys:
-            message = f'{table}.{key} has no effect with tracking.engine = "{engine}"; remove it'
-            rules[message] = key in document.get(table, {})
     is_logistic = job.model.kind == "logistic" and job.model.factory is None
     for key in ("hidden_sizes", "embedding_size"):
         message = f'model.{key} has no effect; remove it, or set model.kind = "mlp"'
         rules[message] = is_logistic and key in model_keys
     if job.model.kind == "external":
-        training_keys = ("rounds", "local_steps", "refinement_rounds", "seed")
+        training_keys = ("rounds", "local_steps", "seed")
         used_keys = {"data": (), "model": ("kind",), "training": training_keys}
         for table, keys in used_keys.items():
             for key in document.get(table, {}):

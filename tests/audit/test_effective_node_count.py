@@ -6,21 +6,11 @@ import numpy as np
 import pytest
 
 from gradmesh.errors import InputError
-from gradmesh.gossip.audit.applied_weights import measure_applied_weights
-from gradmesh.gossip.audit.planned_weights import (
-    MAX_ROUND_COUNT,
-    PlannedRound,
-    compute_effective_node_count,
-    compute_mixing_rounds,
-    scale_directions,
-)
-from gradmesh.gossip.audit.schedule_report import analyze_schedule, check_mixing
-from gradmesh.gossip.steps import StepResult
-from gradmesh.gossip.testing.quadratic import create_topology, create_weight_test
-from gradmesh.gossip.testing.simulator import Simulator
-from gradmesh.gossip.trace import EVENT_FORMAT, TRACE_CAPACITY, Operation, Trace
 from gradmesh.protocol import Membership, ProtocolSettings, TrackingConfig
+from gradmesh.provisioning.topology import create_topology
+from gradmesh.provisioning.tree_layout import compute_effective_node_count
 from gradmesh.simulation.faults import FaultPlan, Kill, MessageFaults, Slow
+from gradmesh.simulation.faults.failures import Operation
 from gradmesh.simulation.scenario import decode_amendment
 
 SETTINGS = ProtocolSettings(rounds=300)

@@ -4,9 +4,9 @@ import pytest
 
 from gradmesh.cli.output import print_audit
 from gradmesh.client.audit import convert_verdict
+from gradmesh.client.cluster import Cluster
 from gradmesh.protocol import AuditVerdict, Finding
 from gradmesh.simulation.faults import DiskCorruption, DiskLoss, DiskRollback, PowerLoss
-from tests.gossip.cluster import Cluster, create_scenario, run_cluster
 
 
 def get_findings(report):

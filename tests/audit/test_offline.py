@@ -3,10 +3,9 @@
 import numpy as np
 import pytest
 
-from gradmesh.audit.offline import Remainder, audit_states
+from gradmesh.client.cluster import Cluster
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.simulation.faults import DiskLoss, MessageFaults, Partition
-from tests.gossip.cluster import Cluster, create_scenario
 
 MEMBERS = range(5)
 

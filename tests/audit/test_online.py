@@ -1,17 +1,11 @@
 """The audit that workers run by gossip while they train."""
 
-from gradmesh.gossip.testing.quadratic import create_topology
+from gradmesh.client.cluster import Cluster
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
+from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE
+from gradmesh.provisioning.topology import create_topology
 from gradmesh.simulation.faults import DiskLoss, Kill, MessageFaults
-from tests.gossip.cluster import (
-    WEIGHT_TOLERANCE,
-    Cluster,
-    IndexedCore,
-    create_scenario,
-    create_settings,
-    measure_weight_error,
-    run_cluster,
-)
+from tests.protocol.cluster import create_settings
 
 
 def get_verdicts(cluster):

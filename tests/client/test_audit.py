@@ -6,10 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.client import audit
-from gradmesh.gossip.testing.quadratic import create_topology
+from gradmesh.client.cluster import Cluster
 from gradmesh.protocol import AuditVerdict, Finding, MemberStatus
-from tests.gossip.cluster import Cluster, create_scenario, create_settings
+from gradmesh.provisioning.topology import create_topology
 from tests.monitoring.fixtures import create_manifest
+from tests.protocol.cluster import create_settings
 
 WORKER_COUNT = 5
 KIT = SimpleNamespace(manifest=create_manifest({"default": WORKER_COUNT}))

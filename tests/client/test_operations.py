@@ -15,11 +15,11 @@ from gradmesh.client import queries
 from gradmesh.client.cluster import open_cluster
 from gradmesh.client.kit_check import check_kit
 from gradmesh.client.members import allow_member, renew_certificates
-from gradmesh.client.queries import Query, query_all_workers
-from gradmesh.client.states import read_state
+from gradmesh.client.queries import query_all_workers
 from gradmesh.errors import InputError
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.provision import provision_job
+from gradmesh.worker.query_handler import Query
 from tests.provisioning.test_deployment import create_site, start_worker, wait_for_members
 from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, wait_until
 

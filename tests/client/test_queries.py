@@ -5,7 +5,8 @@ import msgspec
 import pytest
 
 from gradmesh.client import queries
-from gradmesh.client.queries import Query, query_all_workers, query_workers
+from gradmesh.client.queries import query_all_workers, query_workers
+from gradmesh.worker.query_handler import Query
 
 KIT = SimpleNamespace(manifest=SimpleNamespace(create_hello=lambda: None), credentials=None)
 

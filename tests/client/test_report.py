@@ -4,7 +4,6 @@ from contextlib import closing
 
 import pytest
 
-from gradmesh.client.states import read_state
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.log import CommitLog
 from tests.workspace import TRAIN

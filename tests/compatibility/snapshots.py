@@ -2,8 +2,6 @@
 
 import msgspec
 
-from gradmesh.client.states import read_state
-
 
 def describe_state(directory):
     state = read_state(directory)

@@ -7,8 +7,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.gossip.heartbeats import HeartbeatTable, Phase
-from gradmesh.gossip.verification import RowVerifier
 from gradmesh.kernels.rows import find_missing_rows, summarize_live_rows
 from gradmesh.simulation.signer import KeyedHashSigner
 

@@ -37,13 +37,13 @@ def test_run_with_the_default_penalty_can_be_resumed(job_path):
 
 
 def test_job_with_a_fault_file_skips_no_round(job_path, monkeypatch):
-    create_report, version_counts = simulation.create_tree_report, []
+    create_report, version_counts = simulation.create_report, []
 
     def record_version_count(states, *arguments):
         version_counts.append(states[0].final.header.number)
         return create_report(states, *arguments)
 
-    monkeypatch.setattr(simulation, "create_tree_report", record_version_count)
+    monkeypatch.setattr(simulation, "create_report", record_version_count)
     job_path.write_text(f"{job_path.read_text()}[training]\nrounds = 400\nearly_stopping = true\n")
     (faults_path := job_path.with_name("faults.toml")).write_text("")
     reports = [simulation.simulate_job(job_path, path) for path in (None, faults_path)]

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from gradmesh.client.states import read_progress
-from gradmesh.gossip.delivery import Delivery
 from gradmesh.launcher.train import train_job
-from gradmesh.verification.gossip_history import FileRecorder, check_history
+from gradmesh.verification.history.checker import check_history
+from gradmesh.verification.history.recorder import FileRecorder
 from tests.workspace import TRAIN, wait_until
 
 TRAIN_WITH_FAULTS = (*TRAIN, "--faults", "faults.toml")

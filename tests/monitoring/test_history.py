@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from gradmesh.client.html_report.timeline import merge_histories
 from gradmesh.monitoring.history import (
     HISTORY_FILE_NAME,
     MAX_SAMPLE_COUNT,
@@ -11,7 +12,6 @@ from gradmesh.monitoring.history import (
     read_history,
 )
 from gradmesh.monitoring.recorder import ParticipationMeter, compute_site_losses
-from gradmesh.monitoring.timeline import merge_histories
 from tests.monitoring.fixtures import create_history, create_member, create_sample
 
 

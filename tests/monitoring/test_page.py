@@ -3,13 +3,12 @@ import math
 import pytest
 
 from gradmesh.client.audit import convert_verdict
+from gradmesh.client.html_report.charts import PLOT_HEIGHT, PLOT_WIDTH, create_line_chart
+from gradmesh.client.html_report.collection import ReportSource
+from gradmesh.client.html_report.page import render_report, write_report
 from gradmesh.errors import InputError
-from gradmesh.gossip.trace import EVENT_FORMAT, Operation
-from gradmesh.monitoring.charts import PLOT_HEIGHT, PLOT_WIDTH, create_line_chart
-from gradmesh.monitoring.collection import ReportSource
-from gradmesh.monitoring.links import measure_link_usage
-from gradmesh.monitoring.page import render_report, write_report
 from gradmesh.protocol import AuditVerdict
+from gradmesh.simulation.faults.failures import Operation
 from tests.monitoring.fixtures import create_history, create_manifest, create_member, create_sample
 from tests.monitoring.pages import Page
 

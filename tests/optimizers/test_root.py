@@ -3,7 +3,7 @@ import pytest
 
 from gradmesh.optimizers import create_root_optimizer
 from gradmesh.training.config import TrainingConfig
-from gradmesh.training.defaults import resolve_tree_defaults
+from gradmesh.training.defaults import resolve_training_defaults
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 
 SHAPES = [(), (0, 4), (5,), (1, 7), (130, 3), (4, 2, 3), (9000, 2)]
@@ -11,7 +11,7 @@ LAYOUT = ParameterLayout(TensorSpec(f"tensor{index}", shape) for index, shape in
 
 
 def create_config(**settings):
-    return resolve_tree_defaults(TrainingConfig(**settings), settings)
+    return resolve_training_defaults(TrainingConfig(**settings), settings)
 
 
 @pytest.mark.parametrize("name", ["sgd", "momentum", "adam", "adamw", "soap"])

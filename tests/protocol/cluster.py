@@ -3,8 +3,8 @@
 import msgspec
 import numpy as np
 
-from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.protocol import NetworkConfig, ProtocolSettings, TrackingConfig
+from gradmesh.provisioning.topology import create_topology
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.tree_cluster import TreeSimulator
 from gradmesh.simulation.weight_test import create_tree_weight_test

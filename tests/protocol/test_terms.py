@@ -4,10 +4,10 @@ from itertools import combinations
 
 import pytest
 
-from gradmesh.gossip.testing.quadratic import create_topology
 from gradmesh.protocol import Membership
 from gradmesh.protocol.exchange.trees import FAN_OUT, TreePlan
 from gradmesh.protocol.membership.roster import Roster
+from gradmesh.provisioning.topology import create_topology
 from tests.protocol.cluster import (
     TOPOLOGIES,
     assert_equal_weights,

@@ -10,7 +10,6 @@ import numpy as np
 import pytest
 
 from gradmesh.client.members import add_member, remove_member
-from gradmesh.client.states import read_state
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.provision import provision_job

@@ -1,17 +1,13 @@
 import numpy as np
 import pytest
 
-from gradmesh.gossip.audit.schedule_report import analyze_schedule
-from gradmesh.gossip.testing.quadratic import create_topology
-from gradmesh.gossip.testing.scenario import Scenario
-from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.protocol import Membership, ProtocolSettings
+from gradmesh.provisioning.topology import create_topology
 from gradmesh.simulation.scenario import Timing, decode_amendment
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.model_defaults import apply_model_defaults
 from gradmesh.training.schedule import get_peak_learning_rate
-from gradmesh.training.solver import create_solver
 from tests.training.problems import QuadraticProblem, create_encoding
 
 

@@ -3,11 +3,8 @@ import pytest
 
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
-from gradmesh.gossip.steps import StepTask
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer
-from gradmesh.training.scaling import create_scaler
-from gradmesh.training.solver import create_solver
 
 FREQUENCIES = {0: 1.0, 3: 3 / 256}
 

@@ -2,10 +2,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from gradmesh.gossip.steps import StepTask
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.schedule import compute_learning_rate
-from gradmesh.training.solver import create_solver
 from tests.training.problems import QuadraticProblem
 
 parametrize_optimizers = pytest.mark.parametrize("optimizer", ["sgd", "momentum", "adam", "adamw"])

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 import gradmesh
-from gradmesh.audit.tree_layout import analyze_layout
 from gradmesh.protocol import Member, Site, TrackingConfig
 from gradmesh.provisioning.kit import read_manifest
 from gradmesh.provisioning.topology import create_fixed_membership
+from gradmesh.provisioning.tree_layout import analyze_layout
 from gradmesh.transport.errors import RefusedError
 from gradmesh.transport.handshake import check_hello
 from tests.worker.jobs import TREES, provision_tree_job

@@ -7,8 +7,6 @@ from contextlib import suppress
 
 import pytest
 
-from gradmesh.audit.offline import audit_states
-from gradmesh.client.states import read_state
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.provisioning.topology import parse_address
 from gradmesh.storage.segments import FILE_NAMES

@@ -10,18 +10,14 @@ import torch
 
 from benchmarks.peers.trial import Trial, Worker
 from benchmarks.peers.workloads import SITE_COUNT, TABLE_RATE_VARIABLE
-from gradmesh.audit.offline import audit_states
-from gradmesh.client.states import read_state
-from gradmesh.gossip.commits import Publication
-from gradmesh.gossip.runtime.components import WorkerComponents
-from gradmesh.gossip.runtime.driver import WorkerDriver
-from gradmesh.gossip.steps import LocalSolver, StepResult, StepTask
 from gradmesh.launcher.process_worker import FaultyDriver, FollowedSchedule, SharedClock
 from gradmesh.provisioning.kit import get_worker_kit_directory, load_kit
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.faults import FaultPlan, MessageFaults
 from gradmesh.worker import job_worker as runtime
+from gradmesh.worker.components import WorkerComponents
+from gradmesh.worker.driver import WorkerDriver
 from gradmesh.worker.host import WorkerHost
 
 RESTARTS_ALL_WORKERS = False

@@ -1,4 +1,4 @@
-"""The offline audit of the tree engine.
+"""The offline audit.
 
 It takes the totals from the workers' own logs, sends them again through the tree that their entries
 describe, and compares the result with the input that the leader logged. That covers whole vectors
@@ -56,7 +56,6 @@ def audit_durable_states(
         passed=verdict == "passed",
         verdict=verdict,
         relative_error=relative_error,
-        generation=None,
         missing_workers=tuple(sorted(missing)),
         violations=tuple(violations),
         findings=findings,

@@ -22,17 +22,12 @@ def run_check_command(
     if job_path.is_dir():
         _check_kit(job_path)
         return
-    from gradmesh.audit.tree_layout import TreeLayout
-    from gradmesh.provisioning.preflight import analyze_provisioned_schedule, check_job_as_written
+    from gradmesh.provisioning.preflight import analyze_provisioned_layout, check_job_as_written
     from gradmesh.provisioning.shard_identity import describe_duplicate_shards
 
     plan = check_job_as_written(job_path, statistics_directory, allows_duplicates=True)
     output.print_plan(plan)
-    analysis, worker_count = analyze_provisioned_schedule(plan.manifest), len(plan.manifest.members)
-    if isinstance(analysis, TreeLayout):
-        output.print_layout(analysis, worker_count)
-    else:
-        output.print_schedule(analysis, worker_count)
+    output.print_layout(analyze_provisioned_layout(plan.manifest), len(plan.manifest.members))
     messages = describe_duplicate_shards(plan.shards)
     lines = [f"train and provision refuse this job: {message}" for message in messages]
     print("\n".join(lines) or "the job is valid")

@@ -11,7 +11,6 @@ from gradmesh.cli.parameters import IsJson, RunOrKit
 
 app = typer.Typer()
 
-_NO_SNAPSHOT_NOTE = "  no snapshot is complete yet; one is taken every generations.audit_rounds"
 _NO_VERSION_NOTE = "  no round is complete yet; `gradmesh status` shows what the job waits for"
 
 
@@ -44,7 +43,7 @@ def run_report_command(
     output_path: Annotated[Path, Option("--output", help="The .html file to write.")],
 ) -> None:
     """Write one self-contained HTML page about a running or stopped job."""
-    from gradmesh.monitoring.page import write_report
+    from gradmesh.client.html_report.page import write_report
 
     write_report(path, output_path)
     print(f"wrote the report to {output_path}")
@@ -52,10 +51,10 @@ def run_report_command(
 
 @app.command("speedup")
 def run_speedup_command(
-    path: Annotated[Path, Argument(metavar="RUN", help="A run or, with trees, a state directory.")],
+    path: Annotated[Path, Argument(metavar="RUN", help="A run or a state directory.")],
     is_json: IsJson = False,
 ) -> None:
-    """Measure the effective node count from the pulls and pushes that the workers applied."""
+    """Measure the effective node count from the minibatches that the model has applied."""
     from gradmesh.client.speedup import measure_run_weights
 
     weights = measure_run_weights(path)
@@ -82,5 +81,5 @@ def run_audit_command(
     else:
         output.print_audit(report)
         if report.mode == "online" and report.verdict == "incomplete" and not report.snapshot_index:
-            print(_NO_VERSION_NOTE if report.generation is None else _NO_SNAPSHOT_NOTE)
+            print(_NO_VERSION_NOTE)
     output.exit_with_verdict(report)

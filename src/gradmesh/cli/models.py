@@ -27,7 +27,7 @@ def run_export_command(
     ],
     output_path: Annotated[Path, Option("--output", help="A .safetensors or .onnx file to write.")],
     worker_index: Annotated[
-        int | None, Option("--worker", help="By default, one that the majority agrees with.")
+        int | None, Option("--worker", help="By default, the one with the newest model.")
     ] = None,
     factory: _Factory = None,
 ) -> None:

@@ -5,16 +5,15 @@ from typing import TYPE_CHECKING
 
 import typer
 
-from gradmesh.monitoring.descriptions import describe_wait, format_indexes
+from gradmesh.client.descriptions import describe_wait, format_indexes
 
 if TYPE_CHECKING:
     from gradmesh.audit.offline import AuditReport
-    from gradmesh.audit.tree_layout import TreeLayout
     from gradmesh.client.report import JobReport
-    from gradmesh.client.status import JobStatus, WorkerSummary
-    from gradmesh.gossip.audit.applied_weights import AppliedWeights
-    from gradmesh.gossip.audit.schedule_report import ScheduleReport
+    from gradmesh.client.speedup import AppliedWeights
+    from gradmesh.client.status import JobStatus
     from gradmesh.provisioning.preflight import JobPlan
+    from gradmesh.provisioning.tree_layout import TreeLayout
     from gradmesh.training.evaluation import Evaluation
     from gradmesh.training.metrics import Metrics
 
@@ -84,8 +83,6 @@ def format_number(value: float | None) -> str | None:
 
 def describe_job(status: "JobStatus") -> str:
     audit = f"; online audit: {status.audit}" if status.audit else ""
-    if status.correction_factor not in (None, 1):
-        audit += "; hidden outflow"
     term = f"; term {status.term.name}, led by worker {status.term.leader}" if status.term else ""
     return f"job {status.job_id}: {status.total_rounds} rounds{term}{audit}"
 
@@ -97,31 +94,27 @@ def format_weight(weight: float | None) -> str | None:
 def print_status(status: "JobStatus") -> None:
     from gradmesh.protocol import LIMITED_WEIGHT
 
-    rows: list[list[object]] = [["worker", "site", "state", "round", "loss", "pid"]]
+    rows: list[list[object]] = [["worker", "site", "state", "round", "loss", "pid", "weight"]]
     rows += (
-        [w.index, w.site, w.state, w.round, format_number(w.loss), w.pid] for w in status.workers
+        [
+            w.index,
+            w.site,
+            w.state,
+            w.round,
+            format_number(w.loss),
+            w.pid,
+            format_weight(w.applied_weight),
+        ]
+        for w in status.workers
     )
-    print_worker_table(status, status.workers, rows)
+    print_table(rows)
     for worker in status.workers:
-        if worker.quarantine_reason:
-            print_quarantine(worker.index, worker.quarantine_reason)
-        elif worker.effective_weight < LIMITED_WEIGHT:
+        if worker.effective_weight < LIMITED_WEIGHT:
             print_limit(worker.index, worker.effective_weight)
-    print_hidden_outflow(status.correction_factor)
     print_underweighted({worker.index: worker.applied_weight for worker in status.workers})
     print(describe_job(status))
     if wait := describe_wait(status):
         print(wait)
-
-
-def print_worker_table(
-    status: "JobStatus", workers: "Sequence[WorkerSummary]", rows: Sequence[Sequence[object]]
-) -> None:
-    """Print a header and a row for each of `workers`, with their weights if the job has trees."""
-    if status.quorum_size is not None:
-        weights = ["weight", *(format_weight(worker.applied_weight) for worker in workers)]
-        rows = [[*row, weight] for row, weight in zip(rows, weights, strict=True)]
-    print_table(rows)
 
 
 def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -> None:
@@ -134,19 +127,12 @@ def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -
 
 def print_audit(report: "AuditReport") -> None:
     error = "unknown" if report.relative_error is None else f"{report.relative_error:.3g}"
-    generation = "" if report.generation is None else f"; generation {report.generation}"
-    print(f"audit: {report.verdict}; relative error {error}{generation}")
+    print(f"audit: {report.verdict}; relative error {error}")
     if weights := report.applied_weights.values():
         print(f"  applied weights: {min(weights):.3f} to {max(weights):.3f} of the objective's")
     print_underweighted(report.applied_weights, indent="  ")
     if report.missing_workers:
-        problem = "absent or with a wrong weight" if report.generation is None else "not covered"
-        print(f"  {problem}: workers {list(report.missing_workers)}")
-    for remainder in report.remainders:
-        print(
-            f"  generation {remainder.generation} has a remainder of norm {remainder.norm:.3g} "
-            f"from workers {list(remainder.workers)}"
-        )
+        print(f"  absent or with a wrong weight: workers {list(report.missing_workers)}")
     losses = [finding for finding in report.findings if not finding.is_violation]
     for finding in losses:
         print(f"  worker {finding.worker} lost synced commits: {finding.message}")
@@ -156,40 +142,14 @@ def print_audit(report: "AuditReport") -> None:
         print(f"  violation: {violation}")
 
 
-def print_quarantine(index: int, reason: str | None) -> None:
-    from gradmesh.protocol import THROTTLE_REASON
-
-    effect = "its data is left out of the objective"
-    if reason == THROTTLE_REASON:
-        effect = "its gradient counts only up to the size expected of its shard"
-    print(f"quarantined: worker {index} ({reason}); {effect}")
-
-
 def print_limit(index: int, effective_weight: float) -> None:
     print(
         f"limited: worker {index} has an effective weight of {effective_weight:.2f}, because its "
-        "gradient is far outside the others; if its data is valid, add it to influence.allowances"
+        "gradient is far outside the others; if its data is valid, run `gradmesh members allow`"
     )
 
 
-def print_hidden_outflow(correction_factor: float | None) -> None:
-    if correction_factor is not None and correction_factor < 1:
-        print(
-            "hidden outflow: an unidentified worker pushed or reported a bias that it did not "
-            f"declare; gradient tracking was reduced to {correction_factor:.0%}, so outbound-only "
-            "and unusual shards count less"
-        )
-
-
 def print_report(report: "JobReport") -> None:
-    if report.audit.generation is None:
-        _print_tree_outcome(report)
-    else:
-        _print_gossip_outcome(report)
-    print_audit(report.audit)
-
-
-def _print_tree_outcome(report: "JobReport") -> None:
     if report.stop_round is not None:
         print(
             f"early stopping: the validation loss stopped falling; ran {report.stop_round} rounds"
@@ -198,31 +158,15 @@ def _print_tree_outcome(report: "JobReport") -> None:
         print(f"returned to the model of round {report.best_round}, which validated best")
     if report.extension_rounds:
         print(f"repeated {report.extension_rounds} rounds, to restore the weight of late workers")
+    for worker in report.restricted_workers:
+        print_limit(worker.index, worker.effective_weight)
     print_missing_workers(report.missing_workers)
+    print_audit(report.audit)
 
 
 def print_missing_workers(indexes: Sequence[int]) -> None:
     if indexes:
         print(f"missing workers: {list(indexes)} do not have the objective's weight in the model")
-
-
-def _print_gossip_outcome(report: "JobReport") -> None:
-    if report.missing_workers:
-        print(f"missing workers: {list(report.missing_workers)} were absent when the job ended")
-    for worker in report.restricted_workers:
-        if worker.is_quarantined:
-            print_quarantine(worker.index, worker.quarantine_reason)
-        else:
-            print_limit(worker.index, worker.effective_weight)
-    print_hidden_outflow(report.min_correction_factor)
-    resets = ", ".join(f"{reset.cause} (worker {reset.worker})" for reset in report.resets)
-    print(f"resets: {resets or 'none'}")
-    if report.extension_rounds:
-        print(f"extended by {report.extension_rounds} rounds, after a late reset or return")
-    print(
-        f"consensus: {'reached' if report.has_consensus else 'FAILED'}; models differ by "
-        f"{report.model_distance:.2g}, and the tolerance is {report.consensus_tolerance:g}"
-    )
 
 
 def print_plan(plan: "JobPlan") -> None:
@@ -260,18 +204,6 @@ def _print_columns(plan: "JobPlan") -> None:
     for title, names in groups.items():
         if names:
             print(f"{title}: {', '.join(names)}")
-
-
-def print_schedule(report: "ScheduleReport", worker_count: int) -> None:
-    print(f"effective node count: {report.effective_node_count:.1f} of {worker_count}, as planned")
-    print(
-        f"mixing time: {report.mixing_rounds} rounds; workers have equal weights after "
-        f"{report.required_rounds} rounds"
-    )
-    print(
-        f"links: {report.cross_site_fraction:.0%} cross sites; the busiest worker answers "
-        f"{report.max_fan_in:.1f} pulls a round"
-    )
 
 
 def print_layout(layout: "TreeLayout", worker_count: int) -> None:

@@ -11,9 +11,9 @@ from pathlib import Path
 
 from gradmesh.audit.weights import is_underweighted
 from gradmesh.cli import output
+from gradmesh.client.descriptions import describe_wait
 from gradmesh.client.status import JobStatus, WorkerSummary, get_job_status
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.monitoring.descriptions import describe_wait
 from gradmesh.protocol import LIMITED_WEIGHT
 
 # The title, two headers, two blank lines, the count of omitted workers, and the cursor.
@@ -41,10 +41,18 @@ def print_overview(status: JobStatus, line_count: int) -> None:
     workers = sorted(status.workers, key=lambda w: _describe_state(w) in ("training", "finished"))
     shown = workers[: max(1, line_count - len(wait_lines) - len(sites) - _FIXED_LINE_COUNT)]
     rows = [
-        [w.index, w.site, _describe_state(w), w.round, output.format_number(w.loss)] for w in shown
+        [
+            w.index,
+            w.site,
+            _describe_state(w),
+            w.round,
+            output.format_number(w.loss),
+            output.format_weight(w.applied_weight),
+        ]
+        for w in shown
     ]
     print()
-    output.print_worker_table(status, shown, [["worker", "site", "state", "round", "loss"], *rows])
+    output.print_table([["worker", "site", "state", "round", "loss", "weight"], *rows])
     if len(shown) < len(workers):
         print(f"and {len(workers) - len(shown)} more workers")
 
@@ -81,8 +89,6 @@ def _summarize_site(workers: list[WorkerSummary]) -> list[object]:
 
 
 def _describe_state(worker: WorkerSummary) -> str:
-    if worker.quarantine_reason:
-        return f"quarantined ({worker.quarantine_reason})"
     if worker.state == "training" and worker.effective_weight < LIMITED_WEIGHT:
         return f"limited (weight {worker.effective_weight:.2f})"
     if worker.state in ("training", "finished") and is_underweighted(worker.applied_weight):

@@ -1,26 +1,23 @@
 """`gradmesh audit`: the workers' online verdict, or the offline audit of a stopped run."""
 
 import time
-from collections import Counter
 from collections.abc import Sequence
-from functools import partial
 from pathlib import Path
 from typing import Literal
 
 from msgspec.structs import asdict, replace
 
-from gradmesh.audit.offline import AuditReport, audit_states, describe_violations
+from gradmesh.audit.offline import AuditReport, describe_violations
 from gradmesh.audit.replay import audit_durable_states
 from gradmesh.audit.weights import get_applied_weights, list_underweighted_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
-from gradmesh.client.queries import Answer, Query, query_all_workers
+from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.client.states import read_durable_states, read_findings, read_member_states
+from gradmesh.client.states import read_durable_states, read_findings
 from gradmesh.client.status import select_view
-from gradmesh.gossip.clock import count_tolerated_liars
 from gradmesh.protocol import AuditVerdict, Finding, WorkerStatus
-from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.lock import is_directory_locked
+from gradmesh.worker.query_handler import Answer, Query
 
 DEFAULT_WAIT_SECONDS = 10.0
 _POLL_SECONDS = 0.2
@@ -52,7 +49,7 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
         if not is_waiting or time.monotonic() >= deadline:
             findings = tuple(f for answer in answers for f in _list_own_findings(answer))
             report = convert_verdict(verdict, _find_dead_workers(cluster), findings)
-            return add_applied_weights(report, cluster.kit.manifest, view)
+            return add_applied_weights(report, view)
         time.sleep(_POLL_SECONDS)
 
 
@@ -66,15 +63,11 @@ def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
     start_counts = run.process_table.rows["start_count"].copy()
     if not is_stopped() or any(map(run.process_table.find_pid, indexes)):
         return None
-    if cluster.kit.manifest.job.tracking.engine == "trees":
-        states, membership = read_durable_states(run, cluster.kit)
-        findings = read_findings(run, membership.members)
-        audit = partial(audit_durable_states, states, membership.members, findings)
-    else:
-        audit = partial(audit_states, *read_member_states(run, cluster.kit))
+    states, membership = read_durable_states(run, cluster.kit)
+    findings = read_findings(run, membership.members)
     if not is_stopped() or (start_counts != run.process_table.rows["start_count"]).any():
         return None
-    return audit()
+    return audit_durable_states(states, membership.members, findings)
 
 
 def _collect_answers(cluster: Cluster) -> list[Answer]:
@@ -82,14 +75,14 @@ def _collect_answers(cluster: Cluster) -> list[Answer]:
     result = cluster.query_members()
     if not result.answers and cluster.run is None:
         raise create_unreachable_error(result)
-    answers = _exclude_quarantined_workers(result.answers)
+    answers = result.answers
     failure_count = sum(answer.status.audit.verdict == "failed" for answer in answers)
     if not 0 < failure_count <= _count_tolerated_liars(cluster):
         return answers
     result = query_all_workers(cluster.kit, cluster.get_addresses(), Query())
     # A worker that has exited since the first query keeps its vote.
     latest = {answer.status.index: answer for answer in (*answers, *result.answers)}
-    return _exclude_quarantined_workers(list(latest.values()))
+    return list(latest.values())
 
 
 def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerStatus | None:
@@ -105,8 +98,8 @@ def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerS
         return None
     statuses = sorted((answer.status for answer in answers), key=_rank_verdict, reverse=True)
     status = statuses[min(_count_tolerated_liars(cluster), (len(statuses) - 1) // 2)]
-    # With trees, a cut-off worker still has the verdict and the weights of an outdated version.
-    return select_view(statuses) if status.term and status.audit.verdict != "failed" else status
+    # A cut-off worker still has the verdict and the weights of an outdated version.
+    return select_view(statuses) if status.audit.verdict != "failed" else status
 
 
 def _list_own_findings(answer: Answer) -> list[Finding]:
@@ -114,15 +107,7 @@ def _list_own_findings(answer: Answer) -> list[Finding]:
 
 
 def _count_tolerated_liars(cluster: Cluster) -> int:
-    return count_tolerated_liars(len(cluster.membership.members))
-
-
-def _exclude_quarantined_workers(answers: Sequence[Answer]) -> list[Answer]:
-    """Drop the answer of each worker that most of `answers` report as quarantined."""
-    votes: Counter[int] = Counter()
-    for answer in answers:
-        votes.update({member.index for member in answer.status.members if member.quarantine_reason})
-    return [answer for answer in answers if 2 * votes[answer.status.index] <= len(answers)]
+    return len(cluster.membership.members) // 20
 
 
 def _has_unreachable_member(answer: Answer) -> bool:
@@ -160,7 +145,6 @@ def convert_verdict(
         passed=name == "passed",
         verdict=name,
         relative_error=verdict.relative_error,
-        generation=verdict.generation,
         missing_workers=tuple(sorted(missing)),
         violations=tuple(describe_violations(findings) or [_ALARM]) if name == "failed" else (),
         findings=findings,
@@ -169,13 +153,7 @@ def convert_verdict(
     )
 
 
-def add_applied_weights(
-    report: JobAudit, manifest: Manifest, view: WorkerStatus | None
-) -> JobAudit:
-    if manifest.job.tracking.engine == "gossip":
-        return report
+def add_applied_weights(report: JobAudit, view: WorkerStatus | None) -> JobAudit:
     weights = get_applied_weights(view) if view else {}
     underweighted = list_underweighted_workers(weights)
-    return replace(
-        report, generation=None, applied_weights=weights, underweighted_workers=underweighted
-    )
+    return replace(report, applied_weights=weights, underweighted_workers=underweighted)

@@ -4,13 +4,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from gradmesh.client.process_table import LocalHost
-from gradmesh.client.queries import Query, QueryResult, query_workers
+from gradmesh.client.queries import QueryResult, query_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.protocol import Membership
 from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, Kit, load_kit
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.host import WorkerHost
+from gradmesh.worker.query_handler import Query
 
 _MAX_LISTED_FAILURES = 3
 

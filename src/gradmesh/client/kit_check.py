@@ -5,13 +5,14 @@ from datetime import datetime
 from pathlib import Path
 
 from gradmesh.client.cluster import open_cluster
-from gradmesh.client.queries import Answer, Query, query_all_workers
+from gradmesh.client.queries import query_all_workers
 from gradmesh.transport.certificates import (
     Identity,
     check_credentials,
     get_expiry_time,
     get_identity,
 )
+from gradmesh.worker.query_handler import Answer, Query
 
 
 @dataclass(frozen=True)

@@ -16,7 +16,6 @@ from typing import Literal
 from msgspec.structs import replace
 
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
-from gradmesh.client.queries import Query
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state
 from gradmesh.config_file import suggest_name
@@ -46,6 +45,7 @@ from gradmesh.transport.certificates import (
     get_public_key,
     issue_certificate,
 )
+from gradmesh.worker.query_handler import Query
 
 _CONFIRMATION_TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.1
@@ -203,7 +203,7 @@ def _amend_kit(
 
 
 def _check_run_is_unfinished(cluster: Cluster) -> None:
-    if cluster.run is None or cluster.kit.manifest.job.tracking.engine == "gossip":
+    if cluster.run is None:
         return
     if (state := read_newest_state(cluster.run, cluster.membership.members)) and state.final:
         raise InputError(

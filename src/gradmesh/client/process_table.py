@@ -7,6 +7,7 @@ on ports that the kernel chooses at each start, so no other program can take the
 """
 
 import fcntl
+import math
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -14,9 +15,7 @@ from pathlib import Path
 
 import numpy as np
 
-from gradmesh.gossip.commits import Publication
-from gradmesh.gossip.heartbeats import Phase
-from gradmesh.protocol import MAX_WORKER_COUNT, Member
+from gradmesh.protocol import MAX_WORKER_COUNT, Member, NetworkConfig
 from gradmesh.storage.lock import find_lock_holder
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.heap import release_free_pages
@@ -36,22 +35,22 @@ _ROW_TYPE = np.dtype(
         ("position", "<i4"),
         ("start_count", "<i4"),
         ("port", "<u2"),
-        ("phase", "<u2"),
         ("exit_code", "<i2"),
         ("is_finished", "?"),
         ("is_fatal", "?"),
         ("is_loaded", "?"),
-        ("unsettled_worker_bits", "u1", MAX_WORKER_COUNT // 8),
+        ("is_active", "?"),
     ]
 )
 _HEADER_TYPE = np.dtype([("fault_digest", "<u8"), ("is_stop_requested", "<u8")])
 _TABLE_TYPE = np.dtype([("header", _HEADER_TYPE), ("rows", _ROW_TYPE, MAX_WORKER_COUNT)])
-# The number in both names is the format version.
-_TABLE_FILE_NAME = "processes-2.table"
+# The number in each name is the format version.
+_TABLE_FILE_NAME = "processes-3.table"
 _LOCK_FILE_NAME = "processes-2.lock"
 # The launcher locks this byte while the workers load. Its death releases them too.
 _START_LOCK_OFFSET = MAX_WORKER_COUNT
 _RELEASE_INTERVAL_SECONDS = 3.0
+_WORKERS_PER_TIMEOUT = 128
 
 
 class ProcessTable:
@@ -78,17 +77,12 @@ class ProcessTable:
 
     def clear_row(self, index: int) -> None:
         row = self.rows[index]
-        row["port"], row["phase"], row["updated_at"] = 0, Phase.RECOVERING, 0
+        row["port"], row["is_active"], row["updated_at"] = 0, False, 0
         row["exit_code"], row["is_fatal"], row["is_loaded"] = NO_EXIT_CODE, False, False
 
     def get_address(self, index: int) -> Address | None:
         port = int(self.rows["port"][index])
         return (LOOPBACK_HOST, port) if port and self.find_pid(index) else None
-
-    def find_unsettled_workers(self, indexes: list[int]) -> set[int]:
-        """Return the workers that any of the finished workers `indexes` still needs."""
-        bits = np.bitwise_or.reduce(self.rows["unsettled_worker_bits"][indexes])
-        return set(np.flatnonzero(np.unpackbits(bits)).tolist())
 
     @contextmanager
     def hold_start_lock(self, *, is_exclusive: bool) -> Iterator[None]:
@@ -106,7 +100,6 @@ class LocalHost(WorkerHost):
     def __init__(self, table: ProcessTable, index: int) -> None:
         self._table = table
         self._row = table.rows[index]
-        self._unsettled_indexes: set[int] | None = None
         self._release_time = 0.0
 
     def get_address(self, member: Member) -> Address | None:
@@ -126,41 +119,21 @@ class LocalHost(WorkerHost):
     def report_port(self, port: int) -> None:
         self._row["port"] = port
 
-    def report_unsettled_workers(self, indexes: set[int]) -> None:
-        if indexes != self._unsettled_indexes:
-            self._unsettled_indexes = indexes
-            is_unsettled = np.isin(np.arange(MAX_WORKER_COUNT), list(indexes))
-            self._row["unsettled_worker_bits"] = np.packbits(is_unsettled)
-
-    def report_progress(
-        self, published: Publication | None, round_number: int | None, now: float
-    ) -> None:
+    def report_progress(self, progress: WorkerProgress | None, now: float) -> None:
         row = self._row
-        self._note_activity(now)
-        if published is None:
-            row["phase"] = Phase.RECOVERING
-            return
-        progress = published.progress
-        row["is_finished"] = progress.is_finished
-        if round_number is not None:
-            row["position"], row["step_index"] = progress.position, progress.step_index
-            row["round"], row["loss"] = round_number, progress.loss
-        row["phase"] = published.phase
-
-    def report_tree_progress(self, progress: WorkerProgress | None, now: float) -> None:
-        row = self._row
-        self._note_activity(now)
         if progress:
             row["position"], row["step_index"] = progress.position, progress.step_index
             row["round"], row["loss"] = progress.round, progress.loss
-            row["is_finished"] = progress.is_finished
-            row["phase"] = Phase.FINISHED if progress.is_finished else Phase.TRAINING
-
-    def _note_activity(self, now: float) -> None:
-        self._row["updated_at"] = now
+            row["is_finished"], row["is_active"] = progress.is_finished, True
+        row["updated_at"] = now
         if now >= self._release_time:
             self._release_time = now + _RELEASE_INTERVAL_SECONDS
             release_free_pages()
+
+
+def compute_local_timeout(network: NetworkConfig, worker_count: int) -> float:
+    """Return the liveness timeout in real seconds, for workers that share this machine's cores."""
+    return network.liveness_timeout_seconds * math.ceil(worker_count / _WORKERS_PER_TIMEOUT)
 
 
 def map_array(path: Path, dtype: np.dtype) -> np.ndarray:

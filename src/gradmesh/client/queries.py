@@ -5,25 +5,18 @@ from collections.abc import Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
-from datetime import datetime
-from importlib.metadata import version
 from itertools import islice
-from typing import Literal
 
 import msgspec
-from msgspec import Struct
 
 from gradmesh.decoding import create_checked_decoder
-from gradmesh.monitoring.history import History
-from gradmesh.protocol import WorkerStatus
 from gradmesh.provisioning.kit import Kit
 from gradmesh.transport.control import query_worker
 from gradmesh.transport.errors import LinkError
 from gradmesh.transport.handshake import Address
+from gradmesh.worker.query_handler import Answer, Query
 
-# Read at import, because an upgrade replaces the files under a running worker.
-RELEASE = version("gradmesh")
-# Each worker knows the whole cluster by gossip, so a few answers are enough.
+# Each worker knows the whole cluster, so a few answers are enough.
 _FIRST_BATCH_SIZE = 5
 _LATER_BATCH_SIZE = 64
 # In a larger cluster, more workers are asked than must answer, because some are always slow.
@@ -34,30 +27,6 @@ _TIMEOUT_SECONDS = 5.0
 _STRAGGLER_SECONDS = 0.5
 
 
-class Query(Struct, frozen=True):
-    """Asks for the status, after applying the amendments that are new to the worker.
-
-    A worker obeys `is_stop_request` only from the operator's kit and from its own. With an
-    `attachment`, the status omits the members, because many workers are asked.
-    """
-
-    signed_amendments: tuple[bytes, ...] = ()
-    is_stop_request: bool = False
-    attachment: Literal["history", "trace"] | None = None
-
-
-class Answer(Struct, frozen=True):
-    """`durable_membership_version` is the number of amendments that are in the worker's log."""
-
-    status: WorkerStatus
-    durable_membership_version: int
-    release: str
-    certificate_expiry_time: datetime
-    history: History | None = None
-    trace: bytes = b""
-
-
-decode_query = create_checked_decoder(msgspec.msgpack.Decoder(Query))
 _decode_answer = create_checked_decoder(msgspec.msgpack.Decoder(Answer))
 
 

@@ -11,8 +11,7 @@ from msgspec import Struct
 from gradmesh.client.process_table import ProcessTable
 from gradmesh.errors import InputError
 from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
-
-MODEL_FILE_NAME = "model.safetensors"
+from gradmesh.worker.model_output import MODEL_FILE_NAME
 
 
 class FileFingerprint(Struct, frozen=True):

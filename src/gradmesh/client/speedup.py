@@ -1,25 +1,38 @@
 """`gradmesh speedup`: the effective node count, from the minibatches that a model has applied."""
 
 import statistics
+from dataclasses import dataclass
 from pathlib import Path
 
-from gradmesh.audit.tree_layout import compute_effective_node_count
 from gradmesh.client.cluster import open_cluster
 from gradmesh.client.states import is_state_directory, read_durable_state, read_newest_state
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.gossip.audit.applied_weights import AppliedWeights
-from gradmesh.gossip.runtime.traces import measure_traced_run
 from gradmesh.protocol import DurableState, compute_applied_weights
 from gradmesh.provisioning.kit import read_manifest, read_membership, read_row_counts
+from gradmesh.provisioning.tree_layout import compute_effective_node_count
+
+
+@dataclass(frozen=True)
+class AppliedWeights:
+    """The weights of the gradients from the rounds `first_round` to `last_round`.
+
+    Attributes:
+        effective_node_count: The number of equally weighted gradients a round that would give the
+            model the same noise.
+        worker_weights: Each worker's part of the total weight, scaled to a mean of 1.
+    """
+
+    effective_node_count: float
+    worker_weights: dict[int, float]
+    first_round: int
+    last_round: int
 
 
 def measure_run_weights(path: Path) -> AppliedWeights:
-    """Measure a run, live or stopped. With trees, any worker's state directory has the counts."""
-    if is_state_directory(path) and read_manifest(path).job.tracking.engine == "trees":
+    """Measure a run, live or stopped. Any worker's state directory has the counts."""
+    if is_state_directory(path):
         return _measure_tally(path, read_durable_state(path))
     cluster = open_cluster(path)
-    if cluster.kit.manifest.job.tracking.engine == "gossip":
-        return measure_traced_run(cluster)
     if cluster.run is None:
         raise InputError(
             f"{path} is a kit, which has no minibatch counts; name the state directory of any "

@@ -16,23 +16,20 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from gradmesh.audit.tree_layout import compute_quorum_size
 from gradmesh.audit.weights import get_applied_weights
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.client.process_table import compute_local_timeout
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state, read_progress
-from gradmesh.gossip.clock import compute_limits
-from gradmesh.gossip.heartbeats import Phase
 from gradmesh.protocol import (
-    AccusationReason,
     MemberStatus,
     TermStatus,
     Verdict,
     WorkerStateName,
     WorkerStatus,
     compute_applied_weights,
-    get_quarantine_weight,
 )
+from gradmesh.provisioning.tree_layout import compute_quorum_size
 from gradmesh.storage.files import write_atomically
 
 _REPORTED_ROUNDS_FILE_NAME = "reported-rounds.json"
@@ -53,23 +50,17 @@ class WorkerSummary(Struct, kw_only=True):
     site: str
     loss: float | None = None
     effective_weight: float = 1.0
-    quarantine_reason: AccusationReason | None = None
     applied_weight: float | None = None
 
 
 class JobStatus(Struct, frozen=True, kw_only=True):
-    """`generation`, `audit`, `correction_factor` and `term` are None if no worker answered.
-
-    Only gossip has `generation`, and only the tree engine has `term` and `quorum_size`.
-    """
+    """`audit` and `term` are None if no worker answered."""
 
     job_id: str
     total_rounds: int
-    generation: int | None
     audit: Verdict | None
-    correction_factor: float | None = None
     term: TermStatus | None = None
-    quorum_size: int | None = None
+    quorum_size: int
     workers: list[WorkerSummary]
 
 
@@ -93,22 +84,18 @@ def get_job_status(path: Path) -> JobStatus:
     if cluster.run is not None:
         _add_local_processes(workers, cluster, cluster.run, has_view=view is not None)
     manifest = cluster.kit.manifest
-    if has_trees := manifest.job.tracking.engine == "trees":
-        weights = get_applied_weights(view) if view else _read_applied_weights(cluster)
-        for index, worker in workers.items():
-            worker.applied_weight = weights.get(index)
+    weights = get_applied_weights(view) if view else _read_applied_weights(cluster)
+    for index, worker in workers.items():
+        worker.applied_weight = weights.get(index)
     # A kit may be read-only.
     with suppress(OSError):
         _merge_reported_rounds(workers, cluster.kit_directory, manifest.job_id)
-    factors = [status.correction_factor for status in statuses]
     return JobStatus(
         job_id=manifest.job_id,
         total_rounds=manifest.job.training.rounds,
-        generation=view.generations[-1].number if view and view.generations else None,
         audit=view.audit.verdict if view else None,
-        correction_factor=statistics.median(factors) if factors else None,
         term=view.term if view else None,
-        quorum_size=compute_quorum_size(len(workers)) if has_trees else None,
+        quorum_size=compute_quorum_size(len(workers)),
         workers=list(workers.values()),
     )
 
@@ -121,7 +108,7 @@ def select_view(statuses: Sequence[WorkerStatus]) -> WorkerStatus | None:
 def _rank_view(status: WorkerStatus) -> tuple[int, int, int]:
     live_count = sum(member.state != "unreachable" for member in status.members)
     # A worker that has just started has not noticed yet that it lacks a quorum.
-    has_quorum = status.term and status.term.wait_reason != "quorum" and status.round is not None
+    has_quorum = status.term.wait_reason != "quorum" and status.round is not None
     return status.membership_version, status.audit.snapshot_index if has_quorum else 0, live_count
 
 
@@ -140,15 +127,15 @@ def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, Wo
     }
     if view is None:
         return workers
-    gossiped = {
+    reported = {
         m.index: WorkerSummary(
             index=m.index, round=0, state=m.state, site=m.site, loss=m.loss or None
         )
         for m in view.members
     }
     if view.membership_version > cluster.membership.version:
-        return gossiped
-    return {index: gossiped.get(index, worker) for index, worker in workers.items()}
+        return reported
+    return {index: reported.get(index, worker) for index, worker in workers.items()}
 
 
 def _merge_rounds(workers: dict[int, WorkerSummary], statuses: Sequence[WorkerStatus]) -> None:
@@ -166,24 +153,19 @@ def _merge_restrictions(
         answers[member.index].append(member)
     for index in workers.keys() & answers.keys():
         worker, members = workers[index], answers[index]
-        worker.quarantine_reason = statistics.mode(m.quarantine_reason for m in members)
         worker.effective_weight = statistics.median(m.effective_weight for m in members)
-        if worker.quarantine_reason:
-            worker.state = "quarantined"
-            worker.effective_weight = get_quarantine_weight(worker.quarantine_reason)
 
 
 def _add_local_processes(
     workers: dict[int, WorkerSummary], cluster: Cluster, run: RunDirectory, *, has_view: bool
 ) -> None:
-    settings = cluster.kit.manifest.create_protocol_settings()
-    liveness_seconds = compute_limits(settings, len(workers)).liveness_seconds
+    liveness_seconds = compute_local_timeout(cluster.kit.manifest.job.network, len(workers))
     for index, worker in workers.items():
         worker.pid = run.process_table.find_pid(index)
         row = run.process_table.rows[index].copy()
         worker.round = max(worker.round, int(row["round"]))
-        if worker.pid is None or row["phase"] < Phase.TRAINING:
-            progress = read_progress(run.get_state_directory(index), cluster.kit.manifest.job)
+        if worker.pid is None or not row["is_active"]:
+            progress = read_progress(run.get_state_directory(index))
             worker.round, worker.loss = max(worker.round, progress.round), progress.loss or None
             idle_state: WorkerStateName = "stopped" if worker.pid is None else "recovering"
             worker.state = "finished" if progress.is_finished else idle_state

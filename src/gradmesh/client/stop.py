@@ -7,12 +7,13 @@ from collections.abc import Callable
 from pathlib import Path
 
 from gradmesh.client.cluster import Cluster, open_cluster
-from gradmesh.client.queries import Query, query_all_workers
+from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import is_state_directory
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, load_kit
 from gradmesh.storage.lock import UNKNOWN_PID, find_directory_holder, is_directory_locked
+from gradmesh.worker.query_handler import Query
 
 # SIGKILL follows after this time. It loses nothing that was published.
 _STOP_TIMEOUT_SECONDS = 60.0

@@ -6,19 +6,15 @@ import statistics
 import time
 from collections.abc import Collection
 from dataclasses import dataclass
-from typing import Any
 
 from gradmesh.client.process_table import NO_EXIT_CODE, is_process_suspended
 from gradmesh.client.states import read_progress
 from gradmesh.client.stop import send_signal
 from gradmesh.errors import DivergenceError, GradmeshError, InputError
-from gradmesh.gossip.heartbeats import Phase
-from gradmesh.gossip.runtime.components import WorkerComponents
-from gradmesh.gossip.runtime.worker_loop import create_default_driver
 from gradmesh.launcher.processes import WorkerProcesses
 from gradmesh.provisioning.kit import load_kit, read_amendments
-from gradmesh.worker.driver import TreeComponents
-from gradmesh.worker.endpoint_driver import EndpointDriver
+from gradmesh.worker.components import WorkerComponents
+from gradmesh.worker.driver import WorkerDriver
 
 # The run fails when a worker dies this many times in a row without completing a round.
 MAX_CONSECUTIVE_FAILURES = 10
@@ -65,9 +61,9 @@ class FaultInjector:
     digest = 0
     attacker_indexes: frozenset[int] = frozenset()
 
-    def create_driver(self, components: WorkerComponents | TreeComponents) -> EndpointDriver[Any]:
+    def create_driver(self, components: WorkerComponents) -> WorkerDriver:
         """Called in each worker process."""
-        return create_default_driver(components)
+        return WorkerDriver(components)
 
     def attach(self, processes: WorkerProcesses, listener: LaunchListener) -> None:
         """Called once, before any worker starts."""
@@ -145,7 +141,7 @@ class Launcher:
                 send_signal(pid, signal.SIGCONT)
                 self._restarts[index] = _Restart(int(row["step_index"]))
             else:
-                progress = read_progress(self._run.get_state_directory(index), self._job)
+                progress = read_progress(self._run.get_state_directory(index))
                 self._run.process_table.clear_row(index)
                 row["is_finished"], row["position"] = progress.is_finished, progress.position
         if self._restarts:
@@ -204,7 +200,9 @@ class Launcher:
         if row["is_fatal"]:
             error_type = InputError if exit_code == InputError.exit_code else DivergenceError
             raise error_type(f"worker {index}: {self._read_output(index)}")
-        has_advanced = row["step_index"] != restart.step_index or row["phase"] > Phase.TRAINING
+        has_advanced = row["step_index"] != restart.step_index or (
+            row["is_active"] and row["is_finished"]
+        )
         restart.failure_count = 0 if has_advanced or exit_code == 0 else restart.failure_count + 1
         cause = "was killed" if exit_code == NO_EXIT_CODE else f"exited with code {exit_code}"
         if restart.failure_count >= MAX_CONSECUTIVE_FAILURES:
@@ -230,21 +228,16 @@ class Launcher:
             timeout = network.start_timeout_seconds + network.linger_seconds
             self._finished_count, self._finish_deadline = len(finished), time.monotonic() + timeout
         return bool(finished) and (
-            (self._injector.is_complete(finished, unfinished) and self._is_settled(finished))
+            self._injector.is_complete(finished, unfinished)
             or time.monotonic() > self._finish_deadline
         )
 
     def _list_honest_workers(self) -> list[int]:
         return [i for i in self._membership.members if i not in self._injector.attacker_indexes]
 
-    def _is_settled(self, finished: list[int]) -> bool:
-        """Return whether no push and no reset is pending among the finished workers that run."""
-        running = [index for index in finished if not self._injector.is_held_down(index)]
-        return self._run.process_table.find_unsettled_workers(running).isdisjoint(running)
-
     def _measure_progress(self) -> RunProgress:
         rows = self._rows[list(self._membership.members)]
-        losses = rows["loss"][rows["phase"] >= Phase.TRAINING].tolist()
+        losses = rows["loss"][rows["is_active"]].tolist()
         return RunProgress(
             round=min(statistics.median_high(rows["position"].tolist()), self._job.training.rounds),
             total_rounds=self._job.training.rounds,

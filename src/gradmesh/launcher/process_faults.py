@@ -6,26 +6,20 @@ import statistics
 import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import xxhash
 
+from gradmesh.client.process_table import compute_local_timeout
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.stop import send_signal
-from gradmesh.config_file import convert_document, read_toml
 from gradmesh.data.shards import find_shards
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
-from gradmesh.gossip.clock import compute_limits
-from gradmesh.gossip.heartbeats import Phase
-from gradmesh.gossip.runtime.components import WorkerComponents
-from gradmesh.gossip.testing.process_attacks import install_attacker
 from gradmesh.job import Job, load_job
 from gradmesh.launcher.launcher import FaultInjector, LaunchListener
 from gradmesh.launcher.process_disks import copy_log, corrupt_log, erase_directory
 from gradmesh.launcher.process_worker import (
     FaultyDriver,
-    FaultyTreeDriver,
     FollowedSchedule,
     SharedClock,
 )
@@ -33,10 +27,10 @@ from gradmesh.launcher.processes import WorkerProcesses
 from gradmesh.protocol import Member
 from gradmesh.provisioning.kit import read_manifest
 from gradmesh.provisioning.topology import create_topology
+from gradmesh.simulation.fault_file import load_fault_plan
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.faults import (
     SIMULATOR_ONLY_FAULTS,
-    Attack,
     DiskCorruption,
     DiskFault,
     DiskRollback,
@@ -45,28 +39,13 @@ from gradmesh.simulation.faults import (
     Partition,
     Pause,
 )
-from gradmesh.worker.driver import TreeComponents
-from gradmesh.worker.endpoint_driver import EndpointDriver
+from gradmesh.worker.components import WorkerComponents
+from gradmesh.worker.driver import WorkerDriver
 
 _POLL_SECONDS = 0.005
-_PERIOD_WINDOW_SECONDS = 0.1
 # If no worker advances for this many liveness timeouts, the next fault boundary is due.
 _STALL_TIMEOUTS = 4
 _GIVE_UP_TIMEOUTS = 60
-
-
-def load_fault_plan(path: Path, job: Job, members: Sequence[Member]) -> FaultPlan:
-    """Read a fault file, and check its workers and sites against `members`."""
-    plan = convert_document(path, read_toml(path), FaultPlan)
-    with prefix_errors(path):
-        FaultSchedule(plan, members)
-    for index, fault in enumerate(plan.faults):
-        if isinstance(fault, Attack) and job.tracking.engine == "trees":
-            raise InputError(
-                f"{path}: faults[{index}].kind: {fault.kind} is an attack, against which "
-                'tracking.engine = "trees" has no defense; remove it, or use "gossip"'
-            )
-    return plan
 
 
 def create_fault_injector(
@@ -102,22 +81,16 @@ class ProcessFaultInjector(FaultInjector):
         self._members = members
         self._run = run
         self._total_rounds = job.training.rounds
-        limits = compute_limits(job.create_protocol_settings(), len(members))
-        self._liveness_seconds = limits.liveness_seconds
+        self._liveness_seconds = compute_local_timeout(job.network, len(members))
         self._directory = run.path / f"faults-{self.digest:016x}"
         self._rng = random.Random(job.training.seed)
         self._paused_pids: set[int] = set()
         self._unimpaired_indexes: list[int] = []
         self._positions: list[int] = []
-        self._advanced_at = self._measured_at = time.monotonic()
+        self._advanced_at = time.monotonic()
 
-    def create_driver(self, components: WorkerComponents | TreeComponents) -> EndpointDriver[Any]:
-        schedule = self._follow_schedule()
-        if isinstance(components, TreeComponents):
-            return FaultyTreeDriver(components, schedule)
-        if components.index in self.attacker_indexes:
-            components = install_attacker(components, schedule, self._run)
-        return FaultyDriver(components, schedule)
+    def create_driver(self, components: WorkerComponents) -> WorkerDriver:
+        return FaultyDriver(components, self._follow_schedule())
 
     def attach(self, processes: WorkerProcesses, listener: LaunchListener) -> None:
         self._processes, self._listener = processes, listener
@@ -159,10 +132,10 @@ class ProcessFaultInjector(FaultInjector):
     def _measure_progress(self) -> float:
         """Return the fraction of the rounds that the typical worker has passed."""
         rows = self._run.process_table.rows[self._unimpaired_indexes]
-        rows = rows[rows["phase"] >= Phase.TRAINING]
+        rows = rows[rows["is_active"]]
         positions: list[int] = rows["position"].tolist()
         progress = statistics.median_low(positions or [-1]) / self._total_rounds
-        self._measure_speed()
+        self._detect_advance()
         stalled_timeouts = (time.monotonic() - self._advanced_at) / self._liveness_seconds
         boundary = self._schedule.next_boundary
         if boundary is not None and self._schedule.progress >= 0:
@@ -178,24 +151,10 @@ class ProcessFaultInjector(FaultInjector):
         outages = (Kill, Pause, Partition)
         return any(isinstance(fault, outages) and fault.end is None for fault in self._plan.faults)
 
-    def _measure_speed(self) -> None:
-        """Note whether any worker advances, and publish the round period for the slow ones."""
-        now = time.monotonic()
-        if now - self._measured_at < _PERIOD_WINDOW_SECONDS:
-            return
+    def _detect_advance(self) -> None:
         positions = self._run.process_table.rows["position"][: len(self._members)].tolist()
-        previous = self._positions or positions
-        if self._positions and positions == previous:
-            return
-        round_counts = [
-            positions[index] - previous[index]
-            for index in self._unimpaired_indexes
-            if self._schedule.get_speed(index) == 1
-        ]
-        round_count = statistics.median(round_counts or [0])
-        seconds = now - self._measured_at
-        self._followed.clock.round_seconds = seconds / round_count if round_count >= 1 else 0.0
-        self._positions, self._measured_at, self._advanced_at = positions, now, now
+        if positions != self._positions:
+            self._positions, self._advanced_at = positions, time.monotonic()
 
     def _pass_boundary(self, boundary: float) -> None:
         self._followed.pass_boundary()

@@ -13,18 +13,14 @@ import numpy as np
 
 from gradmesh.chunks import Chunks
 from gradmesh.client.process_table import map_array
-from gradmesh.gossip.runtime.components import WorkerComponents
-from gradmesh.gossip.runtime.driver import WorkerDriver
-from gradmesh.gossip.steps import StepResult
 from gradmesh.protocol import Compute
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.endpoint import Endpoint
-from gradmesh.worker.driver import TreeComponents, TreeDriver
+from gradmesh.worker.components import WorkerComponents
+from gradmesh.worker.driver import WorkerDriver
 
-_CLOCK_TYPE = np.dtype([("boundary_count", "<i8"), ("round_seconds", "<f8")])
-_MIN_TIMER_SECONDS = 0.001
-_MAX_TIMER_SECONDS = 0.05
+_CLOCK_TYPE = np.dtype([("boundary_count", "<i8")])
 
 
 class SharedClock:
@@ -41,15 +37,6 @@ class SharedClock:
     @boundary_count.setter
     def boundary_count(self, count: int) -> None:
         self._fields["boundary_count"] = count
-
-    @property
-    def round_seconds(self) -> float:
-        """The recent round period of a worker at full speed, or 0 if it is unknown."""
-        return float(self._fields["round_seconds"])
-
-    @round_seconds.setter
-    def round_seconds(self, seconds: float) -> None:
-        self._fields["round_seconds"] = seconds
 
 
 class FollowedSchedule:
@@ -119,46 +106,9 @@ class FaultyEndpoint(Endpoint):
 
 
 class FaultyDriver(WorkerDriver):
-    """A slow worker holds each result back until its round has lasted `1 / speed` periods."""
-
-    def __init__(self, components: WorkerComponents, schedule: FollowedSchedule) -> None:
-        self._schedule = schedule
-        self._released_at = time.monotonic()
-        self._excess_seconds = 0.0
-        super().__init__(components)
-
-    def create_endpoint(self, create: Callable[..., Endpoint] = Endpoint) -> Endpoint:
-        return super().create_endpoint(partial(FaultyEndpoint, self._schedule))
-
-    def finish_round(self, result: StepResult) -> None:
-        # Without workers at full speed, the reference is this round. It may include a wait.
-        timeout = self.components.kit.manifest.job.network.liveness_timeout_seconds
-        self._hold_result(result, min(time.monotonic() - self._released_at, timeout))
-
-    def _hold_result(self, result: StepResult, own_period: float) -> None:
-        speed = self._schedule.get_current().get_speed(self.components.index)
-        now, period = time.monotonic(), self._schedule.clock.round_seconds or own_period
-        delay = self._released_at + period / speed - now - self._excess_seconds
-        if speed < 1 and delay > _MAX_TIMER_SECONDS:
-            # The period may include a wait of the other workers, and falls once they train.
-            loop = asyncio.get_running_loop()
-            loop.call_later(_MAX_TIMER_SECONDS, self._hold_result, result, own_period)
-        elif speed < 1 and delay >= _MIN_TIMER_SECONDS:
-            asyncio.get_running_loop().call_later(delay, self._release_result, result, now + delay)
-        else:
-            self._release_result(result, now + max(delay, 0) if speed < 1 else now)
-
-    def _release_result(self, result: StepResult, due_time: float) -> None:
-        self._released_at = time.monotonic()
-        # Timers have a resolution of about one round, so the next round makes up the difference.
-        self._excess_seconds = self._released_at - due_time
-        super().finish_round(result)
-
-
-class FaultyTreeDriver(TreeDriver):
     """Each gradient of a slow worker takes `1 / speed` times as long."""
 
-    def __init__(self, components: TreeComponents, schedule: FollowedSchedule) -> None:
+    def __init__(self, components: WorkerComponents, schedule: FollowedSchedule) -> None:
         self._schedule = schedule
         self._speed = 1.0
         super().__init__(components)

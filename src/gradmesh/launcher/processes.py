@@ -15,7 +15,6 @@ from gradmesh.client.process_table import LocalHost, ProcessTable
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.stop import send_signal, stop_processes
 from gradmesh.errors import DivergenceError, GradmeshError, InputError
-from gradmesh.gossip.runtime.worker_loop import DriverFactory
 from gradmesh.launcher.fork_server import ForkServer
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import (
@@ -26,6 +25,7 @@ from gradmesh.provisioning.kit import (
 )
 from gradmesh.storage.lock import DirectoryLockedError
 from gradmesh.transport.certificates import check_credentials
+from gradmesh.worker.driver import DriverFactory
 from gradmesh.worker.job_worker import limit_threads, run_worker
 from gradmesh.worker.lifecycle import ObserverFactory
 

@@ -134,7 +134,7 @@ def _compare_jobs(previous_job: Job, job: Job) -> Iterator[str]:
     if job.data.max_bucket_count is None:
         # Without a limit, the job accepts the bucket counts of the run's encoding.
         del previous_values["data.max_bucket_count"], values["data.max_bucket_count"]
-    if job.model.l2 is None and job.tracking.engine == "trees":
+    if job.model.l2 is None:
         # The manifest has the default that the shards' statistics gave.
         del previous_values["model.l2"], values["model.l2"]
     for key in values | previous_values:

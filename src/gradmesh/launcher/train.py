@@ -7,19 +7,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gradmesh.arrays import FloatVector
-from gradmesh.client.export import save_trained_model, save_worker_model
-from gradmesh.client.report import JobReport, create_report, create_tree_report, evaluate_holdout
+from gradmesh.client.report import JobReport, create_report, evaluate_holdout
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.client.states import read_durable_states, read_findings, read_member_states
+from gradmesh.client.states import read_durable_states, read_findings
 from gradmesh.launcher.launcher import Launcher, LaunchListener
 from gradmesh.launcher.process_faults import create_fault_injector
 from gradmesh.launcher.processes import WorkerProcesses
 from gradmesh.launcher.run_setup import open_run
 from gradmesh.launcher.worker_main import create_worker_command
 from gradmesh.provisioning.factory_path import allow_factory_import
-from gradmesh.provisioning.kit import Kit, load_kit
+from gradmesh.provisioning.kit import load_kit
 from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer
+from gradmesh.worker.model_output import save_trained_model
 from gradmesh.worker.stop_signals import list_stop_signals, preserve_stop_handlers
 
 
@@ -57,33 +56,13 @@ def train_job(
             Launcher(processes, injector, listener or LaunchListener()).run()
         allow_factory_import(job.model.factory, job_path.parent)
         kit = load_kit(run.kits_directory)
-        report, model = _save_result(run, kit, injector.attacker_indexes)
+        states, membership = read_durable_states(run, kit)
+        report, trained = create_report(states, membership, read_findings(run, states))
+        save_trained_model(run.model_path, kit.manifest, trained)
     if job.data.holdout is None:
         return report
     holdout_path = job_path.parent / job.data.holdout
-    return replace(report, metrics=evaluate_holdout(kit.manifest, model, holdout_path))
-
-
-def _save_result(
-    run: RunDirectory, kit: Kit, attacker_indexes: frozenset[int]
-) -> tuple[JobReport, FloatVector]:
-    if kit.manifest.job.tracking.engine == "trees":
-        logs, membership = read_durable_states(run, kit)
-        report, trained = create_tree_report(logs, membership, read_findings(run, logs))
-        save_trained_model(run.model_path, kit.manifest, trained)
-        return report, trained.model
-    states, member_indexes = read_member_states(run, kit)
-    report = create_report(
-        kit.manifest,
-        states,
-        member_indexes,
-        attacker_indexes,
-        kit.compute_secret_seed(),
-    )
-    result = states[report.result_worker]
-    progress = replace(result.progress, missing_workers=report.missing_workers)
-    save_worker_model(run.model_path, kit.manifest, result.model, progress)
-    return report, result.model
+    return replace(report, metrics=evaluate_holdout(kit.manifest, trained.model, holdout_path))
 
 
 @contextmanager

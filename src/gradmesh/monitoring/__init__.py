@@ -1,1 +1,1 @@
-"""What an operator sees of a job: its history, its metrics and its HTML report."""
+"""What a worker records and serves for its operator: its history and its metrics."""

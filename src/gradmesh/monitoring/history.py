@@ -29,19 +29,16 @@ class Sample(Struct, frozen=True, kw_only=True, array_like=True):
     Attributes:
         round: The round of the latest observation, whose Unix time is `time`.
         site_losses: The median training loss of each site's reachable workers, averaged over time.
-        disagreement: The mean relative distance from the own model to a pulled one.
     """
 
     round: int
     time: float
     observation_count: int = 1
     site_losses: dict[str, float]
-    disagreement: float | None
     verdict: Verdict
     unreachable_count: int
     limited_count: int
-    quarantined_count: int
-    underweighted_count: int = 0
+    underweighted_count: int
 
 
 class History(Struct, kw_only=True):
@@ -53,7 +50,7 @@ class History(Struct, kw_only=True):
         participation: For each member, the fraction of the recent rounds that it computed.
     """
 
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     job_id: str
     status: WorkerStatus
     samples: list[Sample]
@@ -104,18 +101,13 @@ def _merge_samples(earlier: Sample, later: Sample) -> Sample:
     site_losses = earlier.site_losses | later.site_losses
     for site, loss in earlier.site_losses.items():
         site_losses[site] = loss + weight * (site_losses[site] - loss)
-    disagreement = earlier.disagreement if later.disagreement is None else later.disagreement
-    if earlier.disagreement is not None and disagreement is not None:
-        disagreement = earlier.disagreement + weight * (disagreement - earlier.disagreement)
     return Sample(
         round=later.round,
         time=later.time,
         observation_count=observation_count,
         site_losses=site_losses,
-        disagreement=disagreement,
         verdict=find_worst_verdict((earlier, later)),
         unreachable_count=max(earlier.unreachable_count, later.unreachable_count),
         limited_count=max(earlier.limited_count, later.limited_count),
-        quarantined_count=max(earlier.quarantined_count, later.quarantined_count),
         underweighted_count=max(earlier.underweighted_count, later.underweighted_count),
     )

@@ -31,7 +31,6 @@ class MetricSource:
 
     manifest: Manifest
     status: WorkerStatus
-    disagreement: float | None
     certificate_expiry: datetime
 
 
@@ -86,7 +85,6 @@ def _create_worker_metrics(source: MetricSource) -> Iterator[Metric]:
     status, manifest = source.status, source.manifest
     member = next((member for member in status.members if member.index == status.index), None)
     site, weight = (member.site, member.effective_weight) if member else ("", None)
-    weight, factor = (None, None) if status.term else (weight, status.correction_factor)
     applied = get_applied_weights(status).get(status.index)
     labels = {"worker": str(status.index), "site": site}
     yield InfoMetricFamily("gradmesh_worker", "The identity of this worker.", labels)
@@ -97,11 +95,9 @@ def _create_worker_metrics(source: MetricSource) -> Iterator[Metric]:
         ("clock_round", "The cluster clock, as this worker sees it.", status.clock),
         ("planned_rounds", "The job's training.rounds.", manifest.job.training.rounds),
         ("training_loss", "The moving average of this worker's loss.", status.loss or None),
-        ("model_disagreement", "The relative distance to a pulled model.", source.disagreement),
         ("effective_weight", "Below 1 if this worker's gradient is limited.", weight),
-        ("correction_factor", "Below 1 while a worker hides a bias.", factor),
         ("applied_weight", "Below 1 if the model lacks some of this worker's data.", applied),
-        ("neighbors", "The peers that this worker pulls from.", len(status.neighbors)),
+        ("neighbors", "The parents of this worker.", len(status.neighbors)),
         (
             "certificate_expiry_timestamp_seconds",
             "The earlier expiry of this worker's certificate and of the authority's.",
@@ -121,7 +117,6 @@ def _create_cluster_metrics(status: WorkerStatus) -> Iterator[Metric]:
     for name, selected in (
         ("underweighted", [m for m in members if is_underweighted(weights.get(m.index))]),
         ("limited", [member for member in members if member.is_limited]),
-        ("quarantined", [member for member in members if member.quarantine_reason]),
     ):
         site_counts = Counter({(site,): 0 for site in sites})
         site_counts.update((member.site,) for member in selected)
@@ -131,14 +126,12 @@ def _create_cluster_metrics(status: WorkerStatus) -> Iterator[Metric]:
     verdicts = {(verdict,): verdict == audit.verdict for verdict in VERDICTS}
     yield _create_gauge("audit_verdict", "1 for the online audit's verdict.", ["verdict"], verdicts)
     term = status.term
-    reasons = {(name,): name == term.wait_reason if term else None for name in get_args(WaitReason)}
+    reasons = {(name,): name == term.wait_reason for name in get_args(WaitReason)}
     yield _create_gauge("wait_reason", "1 for the reason why the job waits.", ["reason"], reasons)
-    generation = status.generations[-1].number if status.generations else None
     for name, description, value in (
-        ("audit_snapshot_index", "The latest audited snapshot.", audit.snapshot_index),
+        ("audit_snapshot_index", "The latest audited version.", audit.snapshot_index),
         ("audit_relative_error", "The error of the tracker sum.", audit.relative_error),
-        ("generation", "Rises with every reset of the trackers.", generation),
-        ("leader", "The index of the worker that leads the term.", term.leader if term else None),
+        ("leader", "The index of the worker that leads the term.", term.leader),
     ):
         yield _create_gauge(name, description, [], {(): value})
 

@@ -28,11 +28,7 @@ _PARTICIPATION_HORIZON_ROUNDS = 1000
 
 
 class HistoryRecorder:
-    """Continues the history in `state_directory`.
-
-    Attributes:
-        disagreement: The latest relative distance from the own model to a pulled one.
-    """
+    """Continues the history in `state_directory`."""
 
     def __init__(
         self, state_directory: Path, job_id: str, get_status: Callable[[], WorkerStatus]
@@ -45,12 +41,6 @@ class HistoryRecorder:
         self._participation = ParticipationMeter(stored.participation if stored else {})
         self._due_round = 1
         self._written_at = time.monotonic()
-        self._is_disagreement_due = True
-        self.disagreement: float | None = None
-
-    def note_pulled_model(self, measure_disagreement: Callable[[], float | None]) -> None:
-        if self._is_disagreement_due and (distance := measure_disagreement()):
-            self.disagreement, self._is_disagreement_due = distance, False
 
     def record_if_due(self, reported_round: int | None) -> None:
         if (reported_round or 0) >= self._due_round:
@@ -84,15 +74,12 @@ class HistoryRecorder:
             round=max(status.round, self._samples[-1].round if self._samples else 0),
             time=time.time(),
             site_losses=compute_site_losses(members),
-            disagreement=None if self._is_disagreement_due else self.disagreement,
             verdict=status.audit.verdict,
             unreachable_count=sum(member.state == "unreachable" for member in members),
             limited_count=sum(member.is_limited for member in members),
-            quarantined_count=sum(member.quarantine_reason is not None for member in members),
             underweighted_count=len(list_underweighted_workers(get_applied_weights(status))),
         )
         add_sample(self._samples, sample)
-        self._is_disagreement_due = True
 
 
 @dataclass(slots=True)
@@ -102,11 +89,7 @@ class _Counts:
 
 
 class ParticipationMeter:
-    """Compares each member's commits with its rounds.
-
-    A slow worker skips rounds to stay on the cluster clock, so its round does not show that it is
-    slow. It commits once for each round that it computes, and one heartbeat has both numbers.
-    """
+    """Compares each member's totals with its rounds. A slow worker repeats its previous total."""
 
     def __init__(self, stored_fractions: dict[int, float]) -> None:
         self._stored_fractions = stored_fractions
@@ -136,7 +119,7 @@ class ParticipationMeter:
 
 
 def compute_site_losses(members: Sequence[MemberStatus]) -> dict[str, float]:
-    """Return medians, which a minority of false heartbeats cannot move far."""
+    """Return medians, which a minority of false reports cannot move far."""
     losses = defaultdict(list)
     for member in members:
         if member.state in ("training", "finished") and member.loss and math.isfinite(member.loss):

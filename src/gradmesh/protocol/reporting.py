@@ -34,7 +34,6 @@ def create_status(core: TreeCore) -> WorkerStatus:
         loss=_get_finite_loss(core.committer.durable.loss),
         neighbors=tuple(sorted({link.peer for link in control.router.parents})),
         membership_version=core.membership.version,
-        generations=(),
         audit=create_verdict(header, missing if core.is_finished else absent),
         missing_workers=missing,
         members=members,
@@ -47,11 +46,11 @@ def create_status(core: TreeCore) -> WorkerStatus:
 def create_verdict(header: Header, missing_workers: tuple[int, ...]) -> AuditVerdict:
     """Leaders check the tracker sum of every round, and a failure stays in all later headers."""
     if header.progress.failed_number:
-        return AuditVerdict("failed", header.progress.failed_number, 0, None, missing_workers)
+        return AuditVerdict("failed", header.progress.failed_number, None, missing_workers)
     if not header.number:
         return AuditVerdict(missing_workers=missing_workers)
     return AuditVerdict(
-        "incomplete" if missing_workers else "passed", header.number, 0, 0.0, missing_workers
+        "incomplete" if missing_workers else "passed", header.number, 0.0, missing_workers
     )
 
 
@@ -87,7 +86,6 @@ def _list_members(core: TreeCore) -> tuple[MemberStatus, ...]:
                 site=member.site,
                 round=round_number,
                 state=state,
-                generation=0,
                 loss=_get_finite_loss(loss),
                 commit_index=total_count,
                 applied_weight=weights.get(index),

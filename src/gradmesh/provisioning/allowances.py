@@ -10,8 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from gradmesh.arrays import FloatVector
 from gradmesh.data.statistics import ShardStatistics
-from gradmesh.gossip.influence.scale import select_quantile
 from gradmesh.protocol import Member
 
 # Statistics are not verified, so a site can claim no more than this by itself.
@@ -45,9 +45,14 @@ def compute_allowances(
     mean_rate = np.average(rates, weights=weights)
     smallest_deviation = _MIN_RELATIVE_DEVIATION * min(mean_rate, 1 - mean_rate)
     sizes = weights * np.maximum(np.abs(rates - mean_rate), smallest_deviation)
-    scores = sizes / max(float(select_quantile(sizes)), np.finfo(float).tiny)
+    scores = sizes / max(float(_select_quantile(sizes)), np.finfo(float).tiny)
     factors = np.clip(_HEADROOM * scores / limit, 1, _MAX_ALLOWANCE).round(1)
     # A large objective weight also multiplies the part of a gradient that no label rate predicts.
-    is_unpredictable = (factors > 1) & (weights > select_quantile(weights))
+    is_unpredictable = (factors > 1) & (weights > _select_quantile(weights))
     deviations = np.where(is_unpredictable, 0.0, weights * (rates - mean_rate))
     return list(map(Allowance, factors.tolist(), deviations.tolist()))
+
+
+def _select_quantile(values: FloatVector) -> float:
+    """Return the 90th percentile. It is never the largest of several values."""
+    return float(np.sort(values)[max(0, int(0.9 * len(values)) - 1)])

@@ -4,7 +4,6 @@ The output directory of `provision` is the operator's kit. It has the workers' k
 subdirectories, and the authority's private key, which is in none of them.
 """
 
-import hashlib
 import logging
 import stat
 from contextlib import suppress
@@ -56,10 +55,6 @@ class Kit:
             record = verify_document(self.credentials.authority_pem, signed, AmendmentRecord)
             fingerprints.setdefault(record.amendment.member.index, record.shard_fingerprint)
         return {index: fingerprints.get(index, ()) for index in self.create_membership().members}
-
-    def compute_secret_seed(self) -> int:
-        """Return a reproducible seed that the holder of another kit cannot predict."""
-        return int.from_bytes(hashlib.sha256(self.credentials.private_key_pem).digest()[:8])
 
 
 def get_worker_kit_directory(kits_directory: Path, index: int) -> Path:

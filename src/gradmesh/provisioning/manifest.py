@@ -8,28 +8,25 @@ from msgspec import Struct
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.decoding import create_checked_decoder
-from gradmesh.gossip.messages import PROTOCOL_VERSION
 from gradmesh.job import Job
 from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
 
-_PROTOCOL_VERSIONS = {"gossip": PROTOCOL_VERSION, "trees": 2}
+_PROTOCOL_VERSION = 2
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
     """Everything about a job that its workers must agree on.
 
     Attributes:
-        format_version: The oldest that describes the job. The tree engine needs 4.
         row_counts: The size of each member's shard at provisioning, which fixes the row weighting.
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
-        refinement_rounds: Above 0 only in format 3, because older releases would ignore it.
         runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
     """
 
-    format_version: Literal[1, 2, 3, 4] = 2
+    format_version: Literal[4] = 4
     job_id: str
     job: Job
     sites: tuple[Site, ...]
@@ -38,18 +35,16 @@ class Manifest(Struct, frozen=True, kw_only=True):
     encoding: FeatureEncoding
     model_layout: str
     bucket_frequencies: dict[int, float] = {}
-    refinement_rounds: int = 0
     runs_all_rounds: bool = False
     shard_fingerprints: tuple[ShardFingerprint, ...] = ()
 
     def create_protocol_settings(self) -> ProtocolSettings:
-        settings = self.job.create_protocol_settings(self.refinement_rounds)
+        settings = self.job.create_protocol_settings()
         return msgspec.structs.replace(settings, runs_all_rounds=self.runs_all_rounds)
 
     def create_hello(self) -> Hello:
         feature_schema = self.encoding.compute_fingerprint()
-        protocol_version = _PROTOCOL_VERSIONS[self.job.tracking.engine]
-        return Hello(protocol_version, self.job_id, self.model_layout, feature_schema)
+        return Hello(_PROTOCOL_VERSION, self.job_id, self.model_layout, feature_schema)
 
     def compute_objective_weight(self, row_count: int) -> float:
         """Return the weight of a worker with `row_count` rows. The original members average 1."""
@@ -80,13 +75,7 @@ _SIGNATURE_DOMAINS = {Manifest: "manifest", AmendmentRecord: "amendment"}
 
 def sign_document(authority: Authority, document: Manifest | AmendmentRecord) -> bytes:
     """Return one line of JSON with `document` and its signature."""
-    fields = msgspec.to_builtins(document)
-    if isinstance(document, Manifest) and document.job.tracking.engine == "gossip":
-        # Release 0.3.0 refuses this key, and a bucket limit of null.
-        del fields["job"]["tracking"]["engine"]
-        if document.job.data.max_bucket_count is None:
-            del fields["job"]["data"]["max_bucket_count"]
-    content = msgspec.json.encode(fields)
+    content = msgspec.json.encode(document)
     signature = sign_bytes(authority, _SIGNATURE_DOMAINS[type(document)], content)
     return msgspec.json.encode(_SignedDocument(signature, msgspec.Raw(content)))
 

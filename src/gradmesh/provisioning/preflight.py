@@ -5,10 +5,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from msgspec import UNSET
 from msgspec.structs import replace
 
-from gradmesh.audit.tree_layout import TreeLayout, analyze_layout
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import iterate_batches
@@ -21,11 +19,8 @@ from gradmesh.data.statistics import (
     merge_statistics,
 )
 from gradmesh.errors import InputError, prefix_errors
-from gradmesh.gossip.audit.schedule_report import ScheduleReport, analyze_schedule, check_mixing
-from gradmesh.gossip.refinement import count_refinement_rounds
-from gradmesh.gossip.runtime.pacing import MAX_STEP_COUNT
 from gradmesh.job import Job, load_job
-from gradmesh.protocol import Member, Membership, Site
+from gradmesh.protocol import Member, Site
 from gradmesh.provisioning.allowances import compute_allowances
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
@@ -37,12 +32,11 @@ from gradmesh.provisioning.topology import (
     create_fixed_membership,
     create_topology,
 )
+from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_trainer
 from gradmesh.training.regularization import resolve_l2
 from gradmesh.training.trainer import Trainer
-
-_SMOKE_TEST_ROUNDS = 100
 
 
 @dataclass(frozen=True)
@@ -96,8 +90,7 @@ def check_job(
             raise InputError(message)
         trainer = _create_tested_trainer(job.model, encoding)
     layout = trainer.layout
-    if job.tracking.engine == "trees":
-        job = replace(job, model=resolve_l2(job.model, job.training, trainer, encoding, len(paths)))
+    job = replace(job, model=resolve_l2(job.model, job.training, trainer, encoding, len(paths)))
     manifest = Manifest(
         job_id=secrets.token_hex(8),
         job=job,
@@ -115,7 +108,6 @@ def check_job(
     if statistics_directory is None and job.data.holdout is not None:
         with prefix_errors(f"{job_path}: data.holdout"):
             _check_holdout(job_path.parent / job.data.holdout, manifest)
-    manifest = _add_engine_fields(manifest, layout.parameter_count)
     return JobPlan(manifest, shards, layout.parameter_count)
 
 
@@ -132,19 +124,12 @@ def check_job_as_written(
     )
 
 
-def analyze_provisioned_schedule(manifest: Manifest) -> ScheduleReport | TreeLayout:
+def analyze_provisioned_layout(manifest: Manifest) -> TreeLayout:
     membership = create_fixed_membership(manifest.sites, manifest.members)
-    if manifest.job.tracking.engine == "gossip":
-        return _analyze_job(manifest.job, membership)
     # The row counts of an external model are unknown, and all 0.
     row_counts = tuple(filter(None, manifest.row_counts)) or manifest.row_counts
     weights = list(map(manifest.compute_objective_weight, row_counts))
     return analyze_layout(membership, manifest.job.training.seed, weights)
-
-
-def _analyze_job(job: Job, membership: Membership) -> ScheduleReport:
-    is_remote = any(site.addresses for site in job.sites)
-    return analyze_schedule(job.create_protocol_settings(), membership, is_remote=is_remote)
 
 
 def _check_topology(
@@ -153,11 +138,6 @@ def _check_topology(
     sites, members = create_topology(job, worker_count)
     membership = create_fixed_membership(sites, members)
     check_connectivity(membership)
-    # No topology equalizes the weights within a smoke test, and this one has no shorter paths.
-    is_complete = all(len(set(site.dials)) == len(sites) for site in sites)
-    is_smoke_test = is_complete and job.training.rounds <= _SMOKE_TEST_ROUNDS
-    if job.tracking.engine == "gossip" and not is_smoke_test:
-        check_mixing(_analyze_job(job, membership), job.training.rounds)
     return sites, assign_addresses(job, members) if needs_addresses else members
 
 
@@ -176,24 +156,7 @@ def _check_external_job(job: Job, *, needs_addresses: bool) -> JobPlan:
         encoding=FeatureEncoding(label="", positive_rate=0.0),
         model_layout="",
     )
-    return JobPlan(_add_engine_fields(manifest, None), [], 0)
-
-
-def _add_engine_fields(manifest: Manifest, parameter_count: int | None) -> Manifest:
-    """`parameter_count` is None for an external model, which may be large."""
-    if manifest.job.tracking.engine == "trees":
-        return replace(manifest, format_version=4)
-    training, large_count = manifest.job.training, manifest.job.tracking.large_model_parameters
-    round_count = training.refinement_rounds
-    if round_count is UNSET:
-        is_large = parameter_count is None or parameter_count >= large_count
-        is_automatic = is_large and training.local_steps is None
-        step_count = MAX_STEP_COUNT if is_automatic else training.min_local_steps
-        has_peers = len(manifest.members) > 1
-        round_count = count_refinement_rounds(training.rounds, step_count) if has_peers else 0
-    if not round_count:
-        return manifest
-    return replace(manifest, format_version=3, refinement_rounds=round_count)
+    return JobPlan(manifest, [], 0)
 
 
 def _create_tested_trainer(config: ModelConfig, encoding: FeatureEncoding) -> Trainer:

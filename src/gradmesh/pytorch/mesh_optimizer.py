@@ -17,8 +17,7 @@ from gradmesh.errors import GradmeshError, InputError
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.pytorch.batches import start_epoch
 from gradmesh.pytorch.flat_module import FlatModule
-from gradmesh.pytorch.gossip.loop import GossipLoop
-from gradmesh.pytorch.tree_loop import TreeLoop
+from gradmesh.pytorch.round_loop import RoundLoop
 from gradmesh.worker.lifecycle import get_worker_index
 
 _SIGN_SAMPLE_SIZE = 256
@@ -76,8 +75,7 @@ class MeshOptimizer:
         layout = _compute_model_fingerprint(flat_module)
         manifest = msgspec.structs.replace(worker_kit.manifest, model_layout=layout)
         worker_kit = dataclasses.replace(worker_kit, manifest=manifest)
-        loop_type = TreeLoop if job.tracking.engine == "trees" else GossipLoop
-        self._loop = loop_type(
+        self._loop = RoundLoop(
             flat_module, self._optimizers, schedulers, max_gradient_norm, worker_kit, state_path
         )
         self._start_round()

@@ -12,18 +12,14 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.errors import InputError
-from gradmesh.gossip.steps import LocalSolver
 from gradmesh.optimizers import create_root_optimizer
 from gradmesh.protocol import GradientSource, RootOptimizer
 from gradmesh.pytorch.flat_module import FlatModule
-from gradmesh.pytorch.gossip.local_steps import LocalSteps
-from gradmesh.pytorch.gossip.solver import ModuleSolver
 from gradmesh.pytorch.gradients import ModuleGradientSource
 from gradmesh.pytorch.optimizers import create_job_optimizer, create_job_scheduler
 from gradmesh.pytorch.root_optimizer import BufferAveragingOptimizer, TorchRootOptimizer
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import check_call
-from gradmesh.training.label_shift import LabelShifter
 from gradmesh.training.model_file import load_model
 from gradmesh.training.objective import L2Penalty, compute_probabilities
 
@@ -48,8 +44,8 @@ class TorchTrainer:
         create_module: Returns a new module on every call. PyTorch's generator is seeded before.
         create_optimizer: Returns one optimizer or several. The default follows [training]. It
             is gradmesh's own optimizer, unless `create_scheduler` needs one of PyTorch's.
-        create_scheduler: Called for each optimizer. The scheduler takes one step for each round of
-            the cluster clock. The default follows [training].
+        create_scheduler: Called for each optimizer. The scheduler takes one step for each round.
+            The default follows [training].
         loss_function: Maps logits and labels to the mean loss.
     """
 
@@ -103,25 +99,6 @@ class TorchTrainer:
             optimizer = create_root_optimizer(self.layout, config, table_names, model)
         return BufferAveragingOptimizer(flat_module, optimizer)
 
-    def create_solver(
-        self, batch_source: BatchSource, config: TrainingConfig, objective_weight: float
-    ) -> LocalSolver:
-        """Return a solver with its own module, optimizers and schedulers."""
-        flat_module = self._create_flat_module()
-        optimizers, schedulers = self._create_torch_optimizers(flat_module.module, config)
-        steps = LocalSteps(
-            flat_module, optimizers, schedulers, config.min_local_steps, self._l2, objective_weight
-        )
-        shifter = LabelShifter(self)
-
-        def run_backward(step_index: int, label_shift: float) -> Tensor | float:
-            batch, weight = batch_source.read_batch(step_index), 0.0
-            if label_shift and objective_weight and len(batch.labels):
-                weight = shifter.compute_positive_weight(batch, label_shift / objective_weight)
-            return self._run_backward(flat_module, batch, weight)
-
-        return ModuleSolver(flat_module, steps, run_backward, config.seed)
-
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
         flat_module = self._scoring_module
         # A forward pass in training mode writes to buffers.
@@ -168,19 +145,12 @@ class TorchTrainer:
         optimizers = [created] if isinstance(created, Optimizer) else created
         return optimizers, [self._create_scheduler(optimizer, config) for optimizer in optimizers]
 
-    def _run_backward(
-        self, flat_module: FlatModule, batch: Batch, positive_weight: float = 0.0
-    ) -> Tensor | float:
-        """Set the gradients and return the loss. An empty batch has neither."""
-        if len(batch.labels) == 0:
-            return 0.0
+    def _run_backward(self, flat_module: FlatModule, batch: Batch) -> Tensor | float:
+        """Set the gradients and return the loss."""
         labels = torch.tensor(batch.labels, device=flat_module.device)
         logits = _compute_logits(flat_module, batch)
-        loss = shifted_loss = self._loss_function(logits, labels)
-        if positive_weight:
-            positive_loss = self._loss_function(logits[labels > 0.5], labels[labels > 0.5])
-            shifted_loss = loss.lerp(positive_loss, positive_weight)
-        torch.autograd.backward(shifted_loss)
+        loss = self._loss_function(logits, labels)
+        torch.autograd.backward(loss)
         return loss.detach()
 
 

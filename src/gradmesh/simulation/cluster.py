@@ -136,9 +136,7 @@ class SimulatedCluster(ABC, Generic[Worker, ScenarioType]):
 
     def _update_progress(self) -> None:
         positions = [p for w in self.workers.values() if (p := w.get_position()) is not None]
-        progress = (
-            statistics.median_low(positions or [-1]) / self.scenario.settings.published_rounds
-        )
+        progress = statistics.median_low(positions or [-1]) / self.scenario.settings.rounds
         timeout = self.scenario.settings.network.liveness_timeout_seconds
         timeout *= 1 + len(self.workers) // 128
         stalled_timeouts = (self.queue.now - self._advanced_at) / timeout

@@ -1,25 +1,16 @@
-"""`gradmesh simulate`: a job's real data and solver, on simulated time, network and disks."""
+"""`gradmesh simulate`: a job's real data and model, on simulated time, network and disks."""
 
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from gradmesh.client.report import JobReport, create_report, create_tree_report, evaluate_holdout
-from gradmesh.gossip.steps import LocalSolver
-from gradmesh.gossip.testing.attacks.labels import FlippedLabels
-from gradmesh.gossip.testing.scenario import Scenario
-from gradmesh.gossip.testing.simulator import Simulator
-from gradmesh.launcher.process_faults import load_fault_plan
+from gradmesh.client.report import JobReport, create_report, evaluate_holdout
 from gradmesh.provisioning.preflight import check_job
+from gradmesh.simulation.fault_file import load_fault_plan
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import TreeScenario
 from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.worker.job_worker import (
-    create_checked_trainer,
-    create_sampler,
-    create_worker_learner,
-    create_worker_solver,
-)
+from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
 from gradmesh.worker.process import Learner
 
 
@@ -36,38 +27,15 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
         create_sampler(manifest, i, Path(shard.path)) for i, shard in enumerate(plan.shards)
     ]
 
-    def create_solver(index: int) -> LocalSolver:
-        return create_worker_solver(manifest, trainer, samplers[index], manifest.row_counts[index])
-
-    def create_flipped_solver(index: int) -> LocalSolver:
-        source = FlippedLabels(samplers[index])
-        return create_worker_solver(manifest, trainer, source, manifest.row_counts[index])
-
     def create_learner(index: int) -> Learner:
         return create_worker_learner(manifest, trainer, samplers[index], manifest.row_counts[index])
 
     model = trainer.create_parameters(job.training.seed)
     inputs = (manifest.create_protocol_settings(), manifest.sites, manifest.members, model)
-    if job.tracking.engine == "trees":
-        cluster = TreeSimulator(TreeScenario(*inputs, create_learner, faults=faults, seed=seed))
-        cluster.run_until_finished()
-        report, trained = create_tree_report(cluster.read_states(), cluster.membership)
-        model = trained.model
-    else:
-        simulator = Simulator(
-            Scenario(
-                *inputs,
-                create_solver,
-                faults=faults,
-                seed=seed,
-                create_flipped_solver=create_flipped_solver,
-            )
-        )
-        simulator.run()
-        states, attackers = simulator.read_states(), simulator.schedule.attacker_indexes
-        report = create_report(manifest, states, simulator.membership.members, attackers)
-        model = states[report.result_worker].model
+    cluster = TreeSimulator(TreeScenario(*inputs, create_learner, faults=faults, seed=seed))
+    cluster.run_until_finished()
+    report, trained = create_report(cluster.read_states(), cluster.membership)
     if job.data.holdout is None:
         return report
     holdout_path = job_path.parent / job.data.holdout
-    return replace(report, metrics=evaluate_holdout(manifest, model, holdout_path))
+    return replace(report, metrics=evaluate_holdout(manifest, trained.model, holdout_path))

@@ -19,7 +19,7 @@ from gradmesh.protocol import (
 )
 from gradmesh.simulation.scenario import TreeScenario
 from gradmesh.training.config import TrainingConfig
-from gradmesh.training.defaults import resolve_tree_defaults
+from gradmesh.training.defaults import resolve_training_defaults
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 
 _OVERFIT_PER_ROUND = 1e-7
@@ -68,7 +68,9 @@ def create_tree_weight_test(
     sites, members = topology
     centers = np.eye(len(members) + added_worker_count, dtype=np.float32)
     layout = ParameterLayout([TensorSpec("weights", (len(centers),))])
-    config = training or resolve_tree_defaults(TrainingConfig(rounds=settings.rounds), ["rounds"])
+    config = training or resolve_training_defaults(
+        TrainingConfig(rounds=settings.rounds), ["rounds"]
+    )
 
     def create_learner(index: int) -> tuple[GradientSource, RootOptimizer]:
         source = QuadraticSource(None if index in empty_workers else centers[index], best_position)

@@ -62,15 +62,12 @@ class ModelConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
 
 
 class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The local optimizer and its schedule.
+    """The optimizer and its schedule.
 
     Attributes:
-        rounds: The length of the job on the cluster clock.
+        rounds: The number of optimizer steps.
         batch_size: The rows in one minibatch.
-        local_steps: The minibatches in one round. None selects 2, and lets each worker with a
-            large model take more, so that the exchange hides behind computation.
-        refinement_rounds: The short rounds after `rounds`. `Manifest.refinement_rounds` has the
-            value in use. An unset key is not encoded, so release 0.2.0 can read the manifest.
+        local_steps: The minibatches in the gradient of one round. None selects 2.
         optimizer: The update rule.
         learning_rate: The peak rate. None selects a default for the model and `optimizer`.
         schedule: The decay of the learning rate. "constant" also disables the warm-up.
@@ -80,17 +77,16 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         epsilon: Added to the root of Adam's second moment.
         weight_decay: The decoupled decay of "adamw". It is not part of the objective.
         seed: Selects the initial model, the minibatch order and the routing.
-        early_stopping: Whether the validation loss ends the job, with `rounds` as the limit. With
-            trees, it defaults to whether the job file omits `rounds`. Unset, so false, with gossip.
+        early_stopping: Whether the validation loss ends the job, with `rounds` as the limit. It
+            defaults to whether the job file omits `rounds`.
         validation_fraction: The fraction of each shard that is never trained on.
         width_scaling: Whether the rate is divided by the square root of the model's width, and
-            for tables by the fourth root. With trees, the default rate of "soap" has it.
+            for tables by the fourth root. The default rate of "soap" has it.
     """
 
     rounds: _PositiveInt = 2000
     batch_size: _PositiveInt = 512
     local_steps: _PositiveInt | None = None
-    refinement_rounds: Annotated[int, Meta(ge=0, le=1_000_000)] | UnsetType = UNSET
     optimizer: OptimizerName = "adam"
     learning_rate: _PositiveFloat | None = None
     schedule: ScheduleName = "quadratic"

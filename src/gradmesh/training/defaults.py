@@ -1,4 +1,4 @@
-"""The [training] defaults of the tree engine.
+"""The [training] defaults.
 
 journal/root-optimizer.md and journal/early-stopping.md have the measurements behind them.
 """
@@ -16,7 +16,9 @@ _SOAP_RATE_AT_ONE_ROUND = 3.0
 _AVERAGING_RATE_FACTOR = 2
 
 
-def resolve_tree_defaults(config: TrainingConfig, given_keys: Collection[str]) -> TrainingConfig:
+def resolve_training_defaults(
+    config: TrainingConfig, given_keys: Collection[str]
+) -> TrainingConfig:
     """Return `config` with a value for each key that is not among the job file's `given_keys`."""
 
     def set_defaults(**defaults: object) -> TrainingConfig:

@@ -1,4 +1,4 @@
-"""The tree engine's default of `model.l2`. journal/early-stopping.md has the measurements."""
+"""The default of `model.l2`. journal/early-stopping.md has the measurements."""
 
 from msgspec.structs import replace
 

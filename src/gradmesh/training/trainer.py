@@ -3,9 +3,7 @@
 from typing import Protocol, runtime_checkable
 
 from gradmesh.arrays import FloatVector
-from gradmesh.data.batch import Batch, BatchSource
-from gradmesh.gossip.steps import LocalSolver
-from gradmesh.training.config import TrainingConfig
+from gradmesh.data.batch import Batch
 from gradmesh.training.layout import ParameterLayout
 
 
@@ -35,15 +33,4 @@ class Trainer(Protocol):
 
     def predict(self, parameters: FloatVector, batch: Batch) -> FloatVector:
         """Return the probability of label 1 for each row of `batch`."""
-        ...
-
-
-@runtime_checkable
-class SolverProvider(Protocol):
-    """A `Trainer` that runs local steps with its own optimizer."""
-
-    def create_solver(
-        self, batch_source: BatchSource, config: TrainingConfig, objective_weight: float
-    ) -> LocalSolver:
-        """Return a solver whose gradients are multiplied by `objective_weight`."""
         ...

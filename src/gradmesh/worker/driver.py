@@ -4,7 +4,6 @@ import logging
 import time
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 from typing import Any, get_args
 
@@ -16,14 +15,14 @@ from gradmesh.protocol import (
     Persist,
     QueueName,
     Send,
-    TreeCore,
     WorkerStatus,
     create_status,
     decode_message,
     encode_message,
 )
 from gradmesh.transport.certificates import Identity
-from gradmesh.worker.endpoint_driver import EndpointDriver, ProcessResources
+from gradmesh.worker.components import WorkerComponents
+from gradmesh.worker.endpoint_driver import EndpointDriver
 from gradmesh.worker.events import ChangeDetector, describe_result
 from gradmesh.worker.persistence import persist_record, report_disk_errors
 from gradmesh.worker.publication import TrainedModel, WorkerProgress, describe_version
@@ -33,18 +32,12 @@ from gradmesh.worker.query_handler import answer_query
 _MAX_INLINE_SECONDS = 0.005
 
 
-@dataclass(frozen=True, kw_only=True)
-class TreeComponents(ProcessResources):
-    core: TreeCore
-    save_result: Callable[[TrainedModel], None]
-
-
-class TreeDriver(EndpointDriver[TreeComponents]):
+class WorkerDriver(EndpointDriver):
     """`result` is the final model, once it has been saved."""
 
     max_inline_step_seconds = _MAX_INLINE_SECONDS
 
-    def __init__(self, components: TreeComponents) -> None:
+    def __init__(self, components: WorkerComponents) -> None:
         super().__init__(components)
         self._core = components.core
         self._commits = self._create_executor("commits", _MAX_INLINE_SECONDS)
@@ -93,7 +86,7 @@ class TreeDriver(EndpointDriver[TreeComponents]):
     def handle_control(self, identity: Identity, payload: bytes) -> bytes:
         if self._outcome.done():
             return b""
-        return answer_query(self, identity, payload, len(self._core.committer.durable.amendments))
+        return answer_query(self, identity, payload)
 
     def run_computation(self, action: Compute[Any]) -> Any:
         """Called on the thread of `action.queue`, or on the loop."""
@@ -201,4 +194,7 @@ class TreeDriver(EndpointDriver[TreeComponents]):
                 core.committer.durable.loss,
                 core.is_finished,
             )
-        self.components.host.report_tree_progress(progress, time.monotonic())
+        self.components.host.report_progress(progress, time.monotonic())
+
+
+DriverFactory = Callable[[WorkerComponents], WorkerDriver]

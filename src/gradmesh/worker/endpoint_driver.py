@@ -4,52 +4,26 @@ import asyncio
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from dataclasses import dataclass
-from typing import Any, Generic, TypeVar
+from typing import Any
 
-from gradmesh.monitoring.recorder import HistoryRecorder
-from gradmesh.protocol import Membership, WorkerStatus
-from gradmesh.provisioning.kit import Kit
-from gradmesh.storage.log import CommitLog
+from gradmesh.protocol import WorkerStatus
 from gradmesh.transport.endpoint import Endpoint
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.certificate_watcher import CertificateWatcher
-from gradmesh.worker.event_log import EventLog
+from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.executor import AdaptiveExecutor
-from gradmesh.worker.host import WorkerHost
-from gradmesh.worker.load import Clock
-from gradmesh.worker.observer import Observer
 
 # uvloop rounds a delay to milliseconds, and a shorter one would spin until the deadline.
 _MIN_TIMER_SECONDS = 0.001
 
 
-@dataclass(frozen=True, kw_only=True)
-class ProcessResources:
-    """What a worker process creates at its start. Its core updates `membership`."""
-
-    index: int
-    kit: Kit
-    membership: Membership
-    commit_log: CommitLog
-    event_log: EventLog
-    observer: Observer
-    host: WorkerHost
-    clock: Clock
-    max_message_bytes: int
-    history_recorder: HistoryRecorder
-
-
-Components = TypeVar("Components", bound=ProcessResources)
-
-
-class EndpointDriver(ABC, Generic[Components]):
+class EndpointDriver(ABC):
     """The `Handler` of a worker's endpoint. Create it on the running loop.
 
     Any exception on the loop ends `run`, because the core may then be ahead of its log.
     """
 
-    def __init__(self, components: Components) -> None:
+    def __init__(self, components: WorkerComponents) -> None:
         self.components = components
         self._read_time = components.clock.read_time
         self._loop = asyncio.get_running_loop()

@@ -2,7 +2,6 @@
 
 import ipaddress
 
-from gradmesh.gossip.commits import Publication
 from gradmesh.protocol import Member
 from gradmesh.provisioning.topology import parse_address
 from gradmesh.transport.handshake import Address
@@ -50,16 +49,8 @@ class WorkerHost:
     def report_port(self, port: int) -> None:
         """The worker now listens on `port`."""
 
-    def report_progress(
-        self, published: Publication | None, round_number: int | None, now: float
-    ) -> None:
-        """Called after every commit and timer. Clients may see `round_number` from then on."""
-
-    def report_tree_progress(self, progress: WorkerProgress | None, now: float) -> None:
-        """As `report_progress`, for the tree engine. `progress` is None until it has caught up."""
-
-    def report_unsettled_workers(self, indexes: set[int]) -> None:
-        """Called before `report_progress`, with `WorkerCore.find_unsettled_workers`."""
+    def report_progress(self, progress: WorkerProgress | None, now: float) -> None:
+        """Called after every commit and timer, with None until the worker has caught up."""
 
 
 def _is_loopback(host: str) -> bool:

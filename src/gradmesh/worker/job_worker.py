@@ -5,39 +5,30 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 from threadpoolctl import ThreadpoolController
 
-from gradmesh.client.export import save_trained_model, save_worker_model
-from gradmesh.client.run_directory import MODEL_FILE_NAME
 from gradmesh.data.batch import BatchSource
 from gradmesh.data.fast_start import Sampler, open_sampler
 from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.errors import InputError
-from gradmesh.gossip.commits import Publication
-from gradmesh.gossip.runtime.worker_loop import DriverFactory, create_default_driver, run_solver
-from gradmesh.gossip.steps import LocalSolver
-from gradmesh.provisioning.kit import (
-    Kit,
-)
+from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.shard_identity import check_own_shard, save_shard_record
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.learner import create_gradient_source, create_optimizer
-from gradmesh.training.scaling import create_scaler
-from gradmesh.training.solver import create_solver
 from gradmesh.training.trainer import Trainer
+from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer, get_worker_index
-from gradmesh.worker.process import Learner, run_tree_worker
+from gradmesh.worker.model_output import MODEL_FILE_NAME, save_trained_model
+from gradmesh.worker.process import Learner, run_learner
 from gradmesh.worker.publication import TrainedModel
 
 _CACHE_DIRECTORY_NAME = "cache"
 _SEED_STRIDE = 2**16
-
-Consumer = TypeVar("Consumer")
 
 
 def run_worker(
@@ -50,8 +41,8 @@ def run_worker(
     may_fork: bool = False,
     accept_new_data: bool = False,
     create_observer: ObserverFactory = create_null_observer,
-    create_driver: DriverFactory = create_default_driver,
-) -> Publication | TrainedModel | None:
+    create_driver: DriverFactory = WorkerDriver,
+) -> TrainedModel | None:
     """Run until the job is over, the worker is removed, or SIGTERM or SIGINT arrives.
 
     Args:
@@ -62,17 +53,14 @@ def run_worker(
             may be called on another thread than the other methods.
 
     Returns:
-        The last durable state, or None if the worker never heard from a peer. With the tree
-        engine, as for `run_tree_worker`.
+        As for `run_learner`.
     """
     index, manifest = get_worker_index(kit), kit.manifest
     trainer = create_checked_trainer(manifest)
     limit_threads(thread_count)
 
     @contextmanager
-    def open_consumer(
-        create_consumer: Callable[[BatchSource], Consumer], step_index: int, event_log: EventLog
-    ) -> Iterator[Consumer]:
+    def open_learner(step_index: int, event_log: EventLog) -> Iterator[Learner]:
         shard_record = check_own_shard(
             data_path,
             index,
@@ -88,35 +76,15 @@ def run_worker(
             save_shard_record(state_directory, shard_record)
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
-            yield create_consumer(shard)
+            row_count = kit.get_row_count(index)
+            yield create_worker_learner(manifest, trainer, shard, row_count, state_directory)
 
-    create_model = partial(trainer.create_parameters, manifest.job.training.seed)
-    row_count = kit.get_row_count(index)
-    if manifest.job.tracking.engine == "trees":
-        create_learner = partial(
-            create_worker_learner,
-            manifest,
-            trainer,
-            row_count=row_count,
-            state_directory=state_directory,
-        )
-        return run_tree_worker(
-            kit,
-            state_directory,
-            create_model,
-            partial(open_consumer, create_learner),
-            partial(save_trained_model, state_directory / MODEL_FILE_NAME, manifest),
-            host=host,
-            create_observer=create_observer,
-            create_driver=create_driver,
-        )
-    create_solver = partial(create_worker_solver, manifest, trainer, row_count=row_count)
-    return run_solver(
+    return run_learner(
         kit,
         state_directory,
-        create_model,
-        partial(open_consumer, create_solver),
-        partial(_save_result, state_directory, manifest),
+        partial(trainer.create_parameters, manifest.job.training.seed),
+        open_learner,
+        partial(save_trained_model, state_directory / MODEL_FILE_NAME, manifest),
         host=host,
         create_observer=create_observer,
         create_driver=create_driver,
@@ -145,16 +113,6 @@ def create_sampler(
     return open_sampler(
         data_path, manifest.encoding, training.batch_size, seed, cache_directory, **options
     )
-
-
-def create_worker_solver(
-    manifest: Manifest, trainer: Trainer, sampler: BatchSource, row_count: int
-) -> LocalSolver:
-    weight = manifest.compute_objective_weight(row_count)
-    scaler = create_scaler(
-        manifest.job.model, trainer.layout, manifest.encoding, manifest.bucket_frequencies
-    )
-    return create_solver(trainer, sampler, manifest.job.training, weight, scaler)
 
 
 def create_worker_learner(
@@ -192,8 +150,3 @@ def _open_shard(
     return GrowingShard(
         path, manifest.encoding, create, state_directory, cache_directory, event_log.write_event
     )
-
-
-def _save_result(state_directory: Path, manifest: Manifest, published: Publication) -> None:
-    path = state_directory / MODEL_FILE_NAME
-    save_worker_model(path, manifest, published.model, published.progress)

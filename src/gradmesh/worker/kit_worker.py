@@ -2,13 +2,12 @@
 
 from pathlib import Path
 
-from gradmesh.client.run_directory import MODEL_FILE_NAME
-from gradmesh.gossip.commits import Publication
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.topology import parse_address, parse_metrics_address
 from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.job_worker import run_worker
+from gradmesh.worker.model_output import MODEL_FILE_NAME
 from gradmesh.worker.stop_signals import preserve_stop_handlers
 
 
@@ -30,7 +29,7 @@ def run_kit_worker(
         None if metrics is None else parse_metrics_address(str(metrics)),
     )
     with preserve_stop_handlers():
-        published = run_worker(
+        result = run_worker(
             kit,
             data_path,
             state_directory,
@@ -38,6 +37,4 @@ def run_kit_worker(
             thread_count=thread_count,
             accept_new_data=accept_new_data,
         )
-    progress = published.progress if isinstance(published, Publication) else published
-    is_finished = progress is not None and progress.is_finished
-    return state_directory / MODEL_FILE_NAME if is_finished else None
+    return state_directory / MODEL_FILE_NAME if result else None

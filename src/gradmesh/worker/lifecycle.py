@@ -5,7 +5,7 @@ import logging
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, closing, contextmanager, nullcontext
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import uvloop
 
@@ -21,7 +21,7 @@ from gradmesh.worker.observer import Observer
 from gradmesh.worker.stop_signals import list_stop_signals
 
 ObserverFactory = Callable[[int], Observer]
-Driver = TypeVar("Driver", bound=EndpointDriver[Any])
+Driver = TypeVar("Driver", bound=EndpointDriver)
 
 
 def create_null_observer(index: int) -> Observer:
@@ -66,7 +66,7 @@ def run_driver(create_driver: Callable[[], Driver]) -> Driver:
 
 
 def _check_state_directory(directory: Path, manifest: Manifest) -> None:
-    """Refuse before anything is written. `load_state` checks the log itself."""
+    """Refuse before anything is written. `load_durable_state` checks the log itself."""
     if (directory / CERTIFICATE_FILE_NAME).exists():
         raise InputError(f"{directory} is a kit; give the state a directory of its own")
     if not (directory / MANIFEST_FILE_NAME).exists():
@@ -83,7 +83,7 @@ def _check_state_directory(directory: Path, manifest: Manifest) -> None:
         )
 
 
-def _serve_metrics(driver: EndpointDriver[Any]) -> AbstractContextManager[None]:
+def _serve_metrics(driver: EndpointDriver) -> AbstractContextManager[None]:
     components = driver.components
     if (address := components.host.metrics_address) is None:
         return nullcontext()
@@ -92,9 +92,6 @@ def _serve_metrics(driver: EndpointDriver[Any]) -> AbstractContextManager[None]:
 
     def read_source() -> MetricSource:
         kit, status = components.kit, driver.get_status()
-        disagreement = components.history_recorder.disagreement
-        return MetricSource(
-            kit.manifest, status, disagreement, driver.certificate_watcher.expiry_time
-        )
+        return MetricSource(kit.manifest, status, driver.certificate_watcher.expiry_time)
 
     return serve_metrics(address, read_source)

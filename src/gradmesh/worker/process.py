@@ -17,7 +17,8 @@ from gradmesh.protocol import (
     create_status,
 )
 from gradmesh.provisioning.kit import Kit, write_manifest
-from gradmesh.worker.driver import TreeComponents, TreeDriver
+from gradmesh.worker.components import WorkerComponents
+from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.lifecycle import (
@@ -34,7 +35,7 @@ from gradmesh.worker.signer import CertificateSigner
 Learner = tuple[GradientSource, RootOptimizer]
 
 
-def run_tree_worker(
+def run_learner(
     kit: Kit,
     state_directory: Path,
     create_initial_model: Callable[[], FloatVector],
@@ -43,7 +44,7 @@ def run_tree_worker(
     *,
     host: WorkerHost | None = None,
     create_observer: ObserverFactory = create_null_observer,
-    create_driver: Callable[[TreeComponents], TreeDriver] = TreeDriver,
+    create_driver: DriverFactory = WorkerDriver,
 ) -> TrainedModel | None:
     """Return the final model, or None if the worker was stopped or removed before it had one.
 
@@ -64,7 +65,7 @@ def run_tree_worker(
             signer = CertificateSigner(job_id, kit.credentials, membership)
             nonce = 1 + secrets.randbits(63)
             core = TreeCore(settings, membership, state, *learner, signer, nonce, clock.read_time())
-            components = TreeComponents(
+            components = WorkerComponents(
                 index=index,
                 kit=kit,
                 membership=membership,

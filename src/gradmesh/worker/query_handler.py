@@ -1,37 +1,62 @@
-"""The worker's side of the control queries in `queries.py`."""
+"""The control queries that commands send to a running worker, and its answers."""
 
-from collections.abc import Callable
-from typing import Any
+from datetime import datetime
+from importlib.metadata import version
+from typing import Literal
 
 import msgspec
+from msgspec import Struct
 
-from gradmesh.client.queries import RELEASE, Answer, Query, decode_query
+from gradmesh.decoding import create_checked_decoder
+from gradmesh.monitoring.history import History
+from gradmesh.protocol import WorkerStatus
 from gradmesh.transport.certificates import Identity
 from gradmesh.worker.endpoint_driver import EndpointDriver
 
+# Read at import, because an upgrade replaces the files under a running worker.
+RELEASE = version("gradmesh")
 
-def answer_query(
-    driver: EndpointDriver[Any],
-    identity: Identity,
-    payload: bytes,
-    durable_membership_version: int,
-    get_trace: Callable[[], bytes] = bytes,
-) -> bytes:
+
+class Query(Struct, frozen=True):
+    """Asks for the status, after applying the amendments that are new to the worker.
+
+    A worker obeys `is_stop_request` only from the operator's kit and from its own. With an
+    `attachment`, the status omits the members, because many workers are asked.
+    """
+
+    signed_amendments: tuple[bytes, ...] = ()
+    is_stop_request: bool = False
+    attachment: Literal["history"] | None = None
+
+
+class Answer(Struct, frozen=True):
+    """`durable_membership_version` is the number of amendments that are in the worker's log."""
+
+    status: WorkerStatus
+    durable_membership_version: int
+    release: str
+    certificate_expiry_time: datetime
+    history: History | None = None
+
+
+decode_query = create_checked_decoder(msgspec.msgpack.Decoder(Query))
+
+
+def answer_query(driver: EndpointDriver, identity: Identity, payload: bytes) -> bytes:
     """Return the encoded `Answer`. Its round counts as published."""
     query, recorder = _apply_query(driver, identity, payload), driver.components.history_recorder
     status = driver.get_status()
     answer = Answer(
         msgspec.structs.replace(status, members=()) if query.attachment else status,
-        durable_membership_version,
+        len(driver.components.core.committer.durable.amendments),
         RELEASE,
         driver.certificate_watcher.expiry_time,
         history=recorder.create_history() if query.attachment == "history" else None,
-        trace=get_trace() if query.attachment == "trace" else b"",
     )
     return msgspec.msgpack.encode(answer)
 
 
-def _apply_query(driver: EndpointDriver[Any], identity: Identity, payload: bytes) -> Query:
+def _apply_query(driver: EndpointDriver, identity: Identity, payload: bytes) -> Query:
     """Pass the amendments and the stop request to the core. A malformed query counts as empty."""
     query, components = Query(), driver.components
     try:

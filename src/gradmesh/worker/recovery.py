@@ -15,7 +15,7 @@ from gradmesh.worker.observer import Observer
 _logger = logging.getLogger(__name__)
 
 
-def recover_records(log: CommitLog, index: int, observer: Observer) -> Sequence[Buffer]:
+def _recover_records(log: CommitLog, index: int, observer: Observer) -> Sequence[Buffer]:
     """A corrupt log is set aside, and counts as empty."""
     try:
         records: Sequence[Buffer] = UnpackedRecords(log.recover())
@@ -27,7 +27,7 @@ def recover_records(log: CommitLog, index: int, observer: Observer) -> Sequence[
     return records
 
 
-def check_owner(stored_job_id: str, stored_index: int, job_id: str, index: int) -> None:
+def _check_owner(stored_job_id: str, stored_index: int, job_id: str, index: int) -> None:
     if (stored_job_id, stored_index) != (job_id, index):
         raise InputError(
             f"the state directory belongs to worker {stored_index} of job {stored_job_id}, "
@@ -43,12 +43,12 @@ def load_durable_state(
     observer: Observer,
 ) -> DurableState:
     """The intact part of a corrupt log is an old disk, which every start must expect anyway."""
-    records, salvage = recover_records(log, index, observer), None
+    records, salvage = _recover_records(log, index, observer), None
     if not records and (salvage := log.salvage()):
         records = UnpackedRecords(salvage.records)
     state = recover_state(records) if records else None
     if state:
-        check_owner(state.owner.job_id, state.owner.index, job_id, index)
+        _check_owner(state.owner.job_id, state.owner.index, job_id, index)
     if state is None or not state.version.id.number:
         initial = create_state(job_id, index, create_model())
         state = replace(state, version=initial.version) if state else initial

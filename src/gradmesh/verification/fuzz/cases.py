@@ -92,7 +92,7 @@ def _sample_settings(rng: random.Random, seed: int) -> ProtocolSettings:
             # A finished worker must outlast every fault, or a healed one may find nobody.
             linger_seconds=1e6,
         ),
-        tracking=TrackingConfig(engine="trees", share_bits=rng.choice((8, 8, 16, 64))),
+        tracking=TrackingConfig(share_bits=rng.choice((8, 8, 16, 64))),
     )
 
 

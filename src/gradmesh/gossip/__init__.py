@@ -1,1 +1,0 @@
-"""The worker state machine. It imports no socket, file, clock or global random source."""

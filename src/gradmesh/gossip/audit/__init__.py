@@ -1,1 +1,0 @@
-"""The audits of the gossip engine."""

@@ -1,1 +1,0 @@
-"""The worker process of the gossip engine."""

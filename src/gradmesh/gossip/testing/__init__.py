@@ -1,1 +1,0 @@
-"""The simulator, fault injection and the history checker."""

@@ -1,1 +1,0 @@
-"""Changed cores that try to move the objective or the models of the honest workers."""

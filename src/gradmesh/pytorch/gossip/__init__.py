@@ -1,1 +1,0 @@
-"""PyTorch on the gossip engine: local steps with the tracking correction."""

@@ -1,0 +1,120 @@
+"""The rounds of a `MeshOptimizer`. The user's loop is the gradient source of its worker."""
+
+from collections.abc import Sequence
+from contextlib import nullcontext
+from pathlib import Path
+
+import numpy as np
+from torch import Tensor
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from gradmesh.arrays import BLOCK_SIZE, FloatVector
+from gradmesh.errors import InputError
+from gradmesh.protocol import Gradient, GradientTask
+from gradmesh.provisioning.kit import Kit
+from gradmesh.pytorch.background_worker import BackgroundWorker, record_layout
+from gradmesh.pytorch.flat_module import FlatModule
+from gradmesh.pytorch.gradients import GradientSum
+from gradmesh.pytorch.loop_optimizer import LoopOptimizer
+from gradmesh.pytorch.root_optimizer import BufferAveragingOptimizer
+from gradmesh.worker.components import WorkerComponents
+from gradmesh.worker.driver import WorkerDriver
+from gradmesh.worker.process import Learner, run_learner
+
+
+class _ThreadedDriver(WorkerDriver):
+    # `LoopOptimizer.compute_step` may wait for the loop.
+    max_inline_step_seconds = -1.0
+
+
+class RoundLoop:
+    """Starts a worker. Call `start_round`, `add_step` until that is true, and `finish_round`."""
+
+    def __init__(
+        self,
+        flat_module: FlatModule,
+        optimizers: Sequence[Optimizer],
+        schedulers: Sequence[LRScheduler],
+        max_gradient_norm: float | None,
+        kit: Kit,
+        state_directory: Path,
+    ) -> None:
+        self._flat_module = flat_module
+        self._optimizer = LoopOptimizer(flat_module, optimizers, schedulers, max_gradient_norm)
+        self._worker = BackgroundWorker[GradientTask, Gradient](self._optimizer.close)
+        self.close = self._worker.close
+        self._rounds = kit.manifest.job.training.rounds
+        self._loss, self._is_loader_empty = 0.0, False
+        self._worker.start_thread(lambda: self._run_worker(kit, state_directory))
+
+    def start_round(self) -> tuple[int, int] | None:
+        """Load the next model. Return its round and the data position, or None if it is final."""
+        if not isinstance(event := self._worker.wait_for_task(), GradientTask):
+            self._flat_module.load_vector(event)
+            return None
+        self._sum = GradientSum(self._flat_module, event.model)
+        self._step_count = event.step_count
+        self._used_parameters: set[Tensor] = set()
+        self._optimizer.start_round(event.position)
+        return event.position, event.step_index
+
+    def add_step(self, is_loader_empty: bool) -> bool:
+        """Consume the module's gradients, and return whether the round is complete."""
+        self._is_loader_empty = is_loader_empty
+        self._used_parameters |= self._sum.add_gradients()
+        self._optimizer.record_step(self._used_parameters, is_loader_empty)
+        return self._sum.minibatch_count == self._step_count
+
+    def finish_round(self, loss: float, next_step_index: int) -> None:
+        _check_frozen_parameters(self._flat_module, self._sum.model)
+        values = self._sum.compute_mean()
+        values[-1] = self._optimizer.edit_flag
+        self._loss = loss
+        del self._sum
+        gradient = Gradient(None if self._is_loader_empty else values, loss, next_step_index)
+        self._worker.submit_result(gradient)
+
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        if task.position < self._rounds:
+            return self._worker.run_task(task)
+        # The last version needs only a vote, and the loop must not see a round past its schedule.
+        values = None if self._is_loader_empty else np.zeros_like(task.model)
+        return Gradient(values, self._loss, task.step_index)
+
+    def _run_worker(self, kit: Kit, state_directory: Path) -> FloatVector | None:
+        def open_learner(*_: object) -> nullcontext[Learner]:
+            record_layout(state_directory, kit)
+            return nullcontext((self, BufferAveragingOptimizer(self._flat_module, self._optimizer)))
+
+        result = run_learner(
+            kit,
+            state_directory,
+            self._create_initial_model,
+            open_learner,
+            save_result=lambda _: None,
+            create_driver=self._create_driver,
+        )
+        return result.model if result else None
+
+    def _create_initial_model(self) -> FloatVector:
+        """Append a value for `LoopOptimizer.edit_flag`, in a block of its own."""
+        vector = self._flat_module.create_vector()
+        return np.pad(vector, (0, -len(vector) % BLOCK_SIZE + 1))
+
+    def _create_driver(self, components: WorkerComponents) -> WorkerDriver:
+        driver = _ThreadedDriver(components)
+        self._worker.set_stop_handler(driver.request_stop)
+        return driver
+
+
+def _check_frozen_parameters(flat_module: FlatModule, model: FloatVector) -> None:
+    """The next model would silently undo a change, to a moving average of weights for example."""
+    tensors = flat_module.layout.split_vector(model)
+    for name, parameter in flat_module.module.named_parameters():
+        is_frozen = not parameter.requires_grad and name in tensors
+        if is_frozen and not np.array_equal(parameter.numpy(force=True), tensors[name]):
+            raise InputError(
+                f"the loop changed the frozen parameter {name!r}, which the next model would undo; "
+                "register it as a buffer, or keep it outside the module of the MeshOptimizer"
+            )

@@ -1,0 +1,32 @@
+"""The objects that a worker process creates at its start, and its driver uses."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from gradmesh.monitoring.recorder import HistoryRecorder
+from gradmesh.protocol import Membership, TreeCore
+from gradmesh.provisioning.kit import Kit
+from gradmesh.storage.log import CommitLog
+from gradmesh.worker.event_log import EventLog
+from gradmesh.worker.host import WorkerHost
+from gradmesh.worker.load import Clock
+from gradmesh.worker.observer import Observer
+from gradmesh.worker.publication import TrainedModel
+
+
+@dataclass(frozen=True, kw_only=True)
+class WorkerComponents:
+    """`core` updates `membership`."""
+
+    index: int
+    kit: Kit
+    membership: Membership
+    commit_log: CommitLog
+    event_log: EventLog
+    observer: Observer
+    host: WorkerHost
+    clock: Clock
+    max_message_bytes: int
+    history_recorder: HistoryRecorder
+    core: TreeCore
+    save_result: Callable[[TrainedModel], None]

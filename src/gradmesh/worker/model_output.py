@@ -1,0 +1,26 @@
+"""Writes a version as a model file."""
+
+from pathlib import Path
+
+import msgspec
+
+from gradmesh.provisioning.manifest import Manifest
+from gradmesh.training.model_file import save_model
+from gradmesh.training.onnx_file import is_onnx_path, save_onnx_model
+from gradmesh.worker.publication import TrainedModel
+
+MODEL_FILE_NAME = "model.safetensors"
+
+
+def save_trained_model(path: Path, manifest: Manifest, trained: TrainedModel) -> None:
+    """The metadata values other than `job_id` are JSON."""
+    fields = {
+        "round": trained.round,
+        "is_final": trained.is_finished,
+        "missing_workers": trained.missing_workers,
+        "applied_weights": {i: round(weight, 4) for i, weight in trained.applied_weights.items()},
+    }
+    metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
+    metadata["job_id"] = manifest.job_id
+    save = save_onnx_model if is_onnx_path(path) else save_model
+    save(path, trained.model, manifest.job.model, manifest.encoding, metadata)
