@@ -13,7 +13,7 @@ from gradmesh.simulation import job_simulation as simulation
 @pytest.fixture
 def job_path(tmp_path):
     path = generate_dataset(tmp_path, worker_count=3, row_count=6000, positive_rate=0.2)
-    tables = '[model]\nkind = "mlp"\nl2 = 0\n[tracking]\nengine = "trees"\n'
+    tables = '[model]\nkind = "mlp"\nl2 = 0\n'
     path.write_text(f"{path.read_text()}\n{tables}")
     return path
 

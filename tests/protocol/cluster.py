@@ -1,4 +1,4 @@
-"""Simulated weight tests on the tree engine."""
+"""Simulated weight tests."""
 
 import msgspec
 import numpy as np
@@ -28,7 +28,7 @@ def create_settings(rounds, share_bits=16, **network):
         rounds=rounds,
         local_steps=2,
         network=NetworkConfig(**network),
-        tracking=TrackingConfig(engine="trees", share_bits=share_bits),
+        tracking=TrackingConfig(share_bits=share_bits),
     )
 
 

@@ -25,16 +25,11 @@ def device(request):
 
 
 @pytest.fixture
-def engine():
-    return "trees"
-
-
-@pytest.fixture
-def provision_kits(workspace, engine):
+def provision_kits(workspace):
     def provision_external_job(directory, worker_count, training):
         addresses = workspace.reserve_addresses(worker_count)
         (directory / "job.toml").write_text(
-            f'[model]\nkind = "external"\n[training]\n{training}\n[tracking]\nengine = "{engine}"\n'
+            f'[model]\nkind = "external"\n[training]\n{training}\n'
             f'[[sites]]\nname = "local"\nworkers = {worker_count}\naddresses = {addresses}\n'
         )
         provision_job(directory / "job.toml", directory / "kits")

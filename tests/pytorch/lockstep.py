@@ -1,4 +1,4 @@
-"""Synchronous rounds of the tree engine, without its network and its encoding."""
+"""Synchronous rounds, without its network and its encoding."""
 
 import numpy as np
 

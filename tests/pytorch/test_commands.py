@@ -42,14 +42,13 @@ def create_module(config, encoding):
 """
 
 
-def write_job(directory, factory, training, engine):
+def write_job(directory, factory, training):
     job_path = generate_dataset(
         directory, worker_count=3, row_count=30_000, positive_rate=0.1, holdout_row_count=5000
     )
     with job_path.open("a") as file:
         # Without a regularizer, several epochs of these few rows overfit.
         file.write(f'[model]\nfactory = "{factory}"\nl2 = 1e-3\n[training]\n{training}\n')
-        file.write(f'[tracking]\nengine = "{engine}"\n')
     (directory / "faults.toml").write_text(RESTART)
     return job_path
 
@@ -65,16 +64,11 @@ def create_small_fraud_trainer(config, encoding):
     return TorchTrainer(config, lambda: FraudModel(encoding, bucket_count=4096))
 
 
-@pytest.fixture(scope="module", params=["gossip", "trees"])
-def engine(request):
-    return request.param
-
-
 @pytest.fixture(scope="module")
-def directory(tmp_path_factory, engine):
+def directory(tmp_path_factory):
     """A finished run on real processes, one of which was killed and restarted."""
     path = tmp_path_factory.mktemp("job")
-    job_path = write_job(path, FACTORY, "rounds = 200\nbatch_size = 128", engine)
+    job_path = write_job(path, FACTORY, "rounds = 200\nbatch_size = 128")
     options = ["--output-directory", path / "run", "--faults", path / "faults.toml"]
     run_python("-m", "gradmesh", "train", job_path, *options)
     return path
@@ -128,8 +122,8 @@ def test_predict_equals_the_loaded_module(directory, tmp_path):
     np.testing.assert_allclose(scores, logits.detach().sigmoid()[:, 0], atol=1e-5)
 
 
-def test_workers_can_use_cuda_although_the_launcher_has_used_it(tmp_path, device, engine):
-    job_path = write_job(tmp_path, "device_model:create_module", "rounds = 60", engine)
+def test_workers_can_use_cuda_although_the_launcher_has_used_it(tmp_path, device):
+    job_path = write_job(tmp_path, "device_model:create_module", "rounds = 60")
     (tmp_path / "device_model.py").write_text(DEVICE_MODEL.format(device=device))
     (tmp_path / "faults.toml").write_text("[messages]\nloss_rate = 0.01")
     options = ["--output-directory", tmp_path / "run", "--faults", tmp_path / "faults.toml"]
@@ -138,19 +132,17 @@ def test_workers_can_use_cuda_although_the_launcher_has_used_it(tmp_path, device
     assert report["metrics"]["log_loss"] < MAX_LOG_LOSS
 
 
-def test_simulation_with_dropout_and_a_restart_is_reproducible(tmp_path, engine):
-    job_path = write_job(tmp_path, FACTORY, "rounds = 40\nbatch_size = 64", engine)
+def test_simulation_with_dropout_and_a_restart_is_reproducible(tmp_path):
+    job_path = write_job(tmp_path, FACTORY, "rounds = 40\nbatch_size = 64")
     first, second = (simulate_job(job_path, tmp_path / "faults.toml") for _ in range(2))
     assert first.audit.passed
     assert first.metrics == second.metrics
 
 
-def test_fraud_example_learns_with_a_smaller_table(tmp_path, engine):
+def test_fraud_example_learns_with_a_smaller_table(tmp_path):
     factory = "tests.pytorch.test_commands:create_small_fraud_trainer"
     training = "rounds = 20\nlocal_steps = 8\nbatch_size = 64"
-    if engine == "gossip":
-        training += "\nlearning_rate = 0.003\nepsilon = 1e-4"
-    report = simulate_job(write_job(tmp_path, factory, training, engine))
+    report = simulate_job(write_job(tmp_path, factory, training))
     assert report.audit.passed
     assert report.metrics.log_loss < MAX_LOG_LOSS
 

@@ -21,11 +21,6 @@ from tests.training.problems import create_batch, create_encoding
 EXAMPLE = Path(__file__).parents[2] / "examples/own_loop.py"
 
 
-@pytest.fixture(params=["gossip", "trees"])
-def engine(request):
-    return request.param
-
-
 def create_model(seed=0, device="cpu"):
     generator = torch.Generator().manual_seed(seed)
     tensors = {name: torch.randn(4, generator=generator) for name in ("shared", "private")}
@@ -121,7 +116,7 @@ def test_restart_resumes_the_order_of_batches(provision_kits, tmp_path):
     expected = read_batches(tmp_path / "uninterrupted", None)
     before, after = (read_batches(tmp_path / "restarted", count) for count in (14, None))
     assert 0 < min(after) <= 12
-    # The tree engine repeats rounds after a late restart, with the following batches.
+    # A job repeats rounds after a late restart, with the following batches.
     assert (before | after).items() >= expected.items()
     assert [expected[i] for i in range(5)] != [expected[i] for i in range(5, 10)]
 

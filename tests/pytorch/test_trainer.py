@@ -1,4 +1,4 @@
-"""`TorchTrainer` on the tree engine, against plain PyTorch and the NumPy trainer."""
+"""`TorchTrainer`, against plain PyTorch and the NumPy trainer."""
 
 import numpy as np
 import pytest

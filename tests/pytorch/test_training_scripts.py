@@ -1,6 +1,6 @@
 """The habits of ordinary training scripts give the values of data-parallel PyTorch.
 
-Each script is the body of a loop. It runs on two workers of the tree engine, whose leader changes
+Each script is the body of a loop. It runs on two workers, whose leader changes
 every few rounds, and on `ReferenceOptimizer`.
 """
 

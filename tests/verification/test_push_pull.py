@@ -1,4 +1,4 @@
-"""A run of the tree engine is `X' = R (X - a Y)`, `Y' = C Y + G' - G`.
+"""A run is `X' = R (X - a Y)`, `Y' = C Y + G' - G`.
 
 `X`, `Y` and `G` are measured from what the workers installed, logged, sent and received. `R` and
 `C` are built only from who pulled from and pushed to whom. A round is two iterations: the pushes,

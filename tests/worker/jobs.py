@@ -1,4 +1,4 @@
-"""Weight-test jobs of the tree engine, as local runs and as deployments."""
+"""Weight-test jobs, as local runs and as deployments."""
 
 import json
 from contextlib import suppress
@@ -8,14 +8,12 @@ from gradmesh.errors import GradmeshError
 from gradmesh.provisioning.provision import provision_job
 from tests.workspace import HOLD_SECONDS, wait_until
 
-TREES = '[tracking]\nengine = "trees"\n'
 
-
-def provision_tree_job(workspace, worker_count, rounds, **options):
+def provision_weight_job(workspace, worker_count, rounds, **options):
     """The job advances slowly until the test sets the step time to 0."""
     addresses = json.dumps(workspace.reserve_addresses(worker_count))
     site = f'[[sites]]\nname = "east"\nworkers = {worker_count}\naddresses = {addresses}\n'
-    job_path = workspace.create_weight_job([2] * worker_count, rounds, TREES + site, **options)
+    job_path = workspace.create_weight_job([2] * worker_count, rounds, site, **options)
     provision_job(job_path, workspace.path / "kits")
     workspace.set_step_seconds(10 * HOLD_SECONDS)
 

@@ -1,18 +1,11 @@
-"""What `check` and `provision` make of a job of the tree engine."""
-
-import json
+"""What `check` and `provision` make of a job."""
 
 import pytest
-from msgspec.structs import replace
 
 import gradmesh
-from gradmesh.protocol import Member, Site, TrackingConfig
-from gradmesh.provisioning.kit import read_manifest
+from gradmesh.protocol import Member, Site
 from gradmesh.provisioning.topology import create_fixed_membership
 from gradmesh.provisioning.tree_layout import analyze_layout
-from gradmesh.transport.errors import RefusedError
-from gradmesh.transport.handshake import check_hello
-from tests.worker.jobs import TREES, provision_tree_job
 
 
 def analyze_sites(**sites):
@@ -54,38 +47,9 @@ def test_the_layout_names_each_loss_that_stops_training(sites, expected_workers,
 def test_check_accepts_a_short_job_on_a_chain_of_sites(workspace):
     dials = {"a": ["a"], "b": ["a"], "c": ["b"], "d": ["c"]}
     sites = "".join(f'[[sites]]\nname = "{n}"\nworkers = 2\ndials = {dials[n]}\n' for n in dials)
-    workspace.create_weight_job([2] * 8, 20, f"local_steps = 200\n{TREES}{sites}")
+    workspace.create_weight_job([2] * 8, 20, f"local_steps = 200\n{sites}")
     output = workspace.run("check", "job.toml")
     assert "candidates: workers 0-1 " in output
     assert "site d has no worker that its own workers can dial, so 4 vectors" in output
     assert "sites whose loss alone stops training: a, b" in output
     assert gradmesh.check_job("job.toml")[0].manifest.create_protocol_settings().rounds == 20
-
-
-def test_attacks_and_influence_keys_are_refused(workspace):
-    workspace.create_weight_job([2] * 3, tables=TREES)
-    workspace.write_file("faults.toml", 'faults = [{ kind = "label_flip", workers = [1] }]')
-    with pytest.raises(gradmesh.InputError, match="label_flip is an attack"):
-        gradmesh.train_job("job.toml", "run", "faults.toml")
-    with pytest.raises(gradmesh.InputError, match="label_flip is an attack"):
-        gradmesh.simulate_job("job.toml", "faults.toml")
-    workspace.create_weight_job([2] * 3, tables=f"{TREES}[influence]\nquarantine_rounds = 2\n")
-    with pytest.raises(gradmesh.InputError, match=r"influence\.quarantine_rounds has no effect"):
-        gradmesh.check_job("job.toml")
-
-
-def test_only_tree_kits_need_a_new_release(workspace):
-    provision_tree_job(workspace, 2, rounds=600)
-    workspace.write_file("job.toml", (workspace.path / "job.toml").read_text().replace(TREES, ""))
-    gradmesh.provision_job("job.toml", "gossip-kits")
-    trees, gossip = (
-        json.loads((workspace.path / name / "manifest.json").read_text())["content"]
-        for name in ("kits", "gossip-kits")
-    )
-    assert (trees["format_version"], gossip["format_version"]) == (4, 2)
-    assert "engine" not in gossip["job"]["tracking"]
-    assert "max_bucket_count" not in gossip["job"]["data"]
-    manifest = read_manifest(workspace.path / "kits")
-    other = replace(manifest, job=replace(manifest.job, tracking=TrackingConfig()))
-    with pytest.raises(RefusedError, match="protocol version differs: 2 here and 1"):
-        check_hello(manifest.create_hello(), other.create_hello())

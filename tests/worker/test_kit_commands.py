@@ -1,4 +1,4 @@
-"""The commands on the kits of a deployed job of the tree engine."""
+"""The commands on the kits of a deployed job."""
 
 import signal
 
@@ -6,7 +6,7 @@ import numpy as np
 
 from tests.monitoring.test_live_job import create_page, scrape_metrics
 from tests.provisioning.test_deployment import start_worker, wait_for_members
-from tests.worker.jobs import provision_tree_job, wait_for_status
+from tests.worker.jobs import provision_weight_job, wait_for_status
 from tests.workspace import wait_until
 
 
@@ -21,7 +21,7 @@ def read_final_weights(workspace, workers):
 
 
 def test_a_lost_quorum_is_explained_and_removals_restore_it(workspace):
-    provision_tree_job(workspace, 4, rounds=300)
+    provision_weight_job(workspace, 4, rounds=300)
     port = int(workspace.reserve_addresses(1)[0].partition(":")[2])
     workers = {index: start_worker(workspace, index) for index in range(3)}
     arguments = ("--data", "shards/3.csv", "--state-directory", "state/3", "--metrics", port)
@@ -49,7 +49,7 @@ def test_a_lost_quorum_is_explained_and_removals_restore_it(workspace):
 
 
 def test_members_change_across_a_stop_of_the_job(workspace):
-    provision_tree_job(workspace, 3, rounds=300, column_count=4)
+    provision_weight_job(workspace, 3, rounds=300, column_count=4)
     workers = {index: start_worker(workspace, index) for index in range(3)}
     wait_for_members(workspace, [0, 1, 2])
     workspace.run("members", "add", "kits", "--address", *workspace.reserve_addresses(1))

@@ -1,4 +1,4 @@
-"""The commands on a local run of the tree engine."""
+"""The commands on a local run."""
 
 import json
 import re
@@ -10,14 +10,13 @@ import pytest
 import gradmesh
 from gradmesh.launcher.process_disks import erase_directory
 from tests.monitoring.test_live_job import create_page
-from tests.worker.jobs import TREES
 from tests.workspace import HOLD_SECONDS, TRAIN
 
 GOSSIP_TERMS = re.compile("reset|generation|consensus|quarantin|mixing|disagreement", re.IGNORECASE)
 
 
 def test_a_run_is_auditable_while_running_stopped_and_killed(workspace):
-    workspace.create_weight_job([2] * 3, 300, TREES)
+    workspace.create_weight_job([2] * 3, 300)
     workspace.set_step_seconds(10 * HOLD_SECONDS)
     launcher = workspace.start(*TRAIN)
     workspace.wait_for_round(5)
@@ -50,7 +49,7 @@ def test_a_run_is_auditable_while_running_stopped_and_killed(workspace):
 
 
 def test_every_command_names_a_worker_that_the_final_model_lacks(workspace):
-    workspace.create_weight_job([2] * 3, 200, f"{TREES}[network]\nstart_timeout_seconds = 2\n")
+    workspace.create_weight_job([2] * 3, 200, "[network]\nstart_timeout_seconds = 2\n")
     workspace.set_step_seconds(0.002)
     workspace.write_file("faults.toml", 'faults = [{ kind = "kill", workers = [2], start = 0.1 }]')
     summary = workspace.run(*TRAIN, "--faults", "faults.toml", exit_code=3)
@@ -63,7 +62,7 @@ def test_every_command_names_a_worker_that_the_final_model_lacks(workspace):
 
 
 def test_a_late_return_repeats_rounds_and_lowers_the_effective_node_count(workspace):
-    workspace.create_weight_job([2] * 3, 200, TREES)
+    workspace.create_weight_job([2] * 3, 200)
     workspace.set_step_seconds(0.002)
     fault = '{ kind = "kill", workers = [2], start = 0.1, end = 0.99 }'
     workspace.write_file("faults.toml", f"faults = [{fault}]")
@@ -73,7 +72,7 @@ def test_a_late_return_repeats_rounds_and_lowers_the_effective_node_count(worksp
 
 
 def test_a_default_job_reports_its_early_stop(workspace):
-    job_path = workspace.create_fraud_job(3, tables=TREES)
+    job_path = workspace.create_fraud_job(3)
     job_path.write_text(job_path.read_text().replace("rounds = 300\n", ""))
     report = gradmesh.train_job(job_path, "run")
     assert report.audit.passed and report.has_consensus
@@ -91,7 +90,7 @@ def test_a_default_job_reports_its_early_stop(workspace):
 
 
 def test_a_late_revocation_takes_the_worker_out_of_the_model(workspace):
-    workspace.create_weight_job([2] * 4, 60, TREES)
+    workspace.create_weight_job([2] * 4, 60)
     workspace.set_step_seconds(2 * HOLD_SECONDS)
     launcher = workspace.start(*TRAIN)
     workspace.wait_for_round(20)
