@@ -9,7 +9,7 @@ groups:
           severity: critical
         annotations:
           summary: The online audit of job {{ $labels.job_id }} has failed.
-          remedy: Run `gradmesh audit KIT`, and find the audit_alarm or durability_alarm event in events.jsonl.
+          remedy: Run `gradmesh audit KIT`, and find the audit_alarm event in events.jsonl.
 
       # A weight recovers within about 4% of the job's rounds. Raise `for` to that time.
       - alert: GradmeshWorkerUnderweighted
@@ -37,24 +37,8 @@ groups:
         labels:
           severity: warning
         annotations:
-          summary: The data of workers in site {{ $labels.site }} is under-weighted.
-          remedy: Find them with `gradmesh status KIT`. Correct their shards, or set influence.allowances.
-
-      - alert: GradmeshWorkerQuarantined
-        expr: quantile by (job_id, site) (0.5, gradmesh_quarantined_members) > 0
-        labels:
-          severity: critical
-        annotations:
-          summary: Workers in site {{ $labels.site }} are quarantined.
-          remedy: Find them and the reason with `gradmesh status KIT`. Repair or revoke them.
-
-      - alert: GradmeshHiddenOutflow
-        expr: quantile by (job_id) (0.5, gradmesh_correction_factor) < 1
-        labels:
-          severity: critical
-        annotations:
-          summary: An unidentified worker of job {{ $labels.job_id }} runs changed code, so gradient tracking is reduced.
-          remedy: Have each site reinstall and restart its workers. Tracking recovers once the bias is gone.
+          summary: The data of workers in site {{ $labels.site }} counts less, because their gradients are clipped.
+          remedy: Find them with `gradmesh status KIT`. Correct their shards, or run `gradmesh members allow` or `revoke`.
 
       # The median ignores a cut-off worker, to which all others look unreachable.
       - alert: GradmeshWorkerUnreachable

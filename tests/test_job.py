@@ -28,6 +28,9 @@ BAD_JOBS = [
     (DATA + "[network]\nliveness_timeout_seconds = 25", "network.start_timeout_seconds = 20"),
     (DATA + "[network]\noutbound_only = [3]", "use indexes from 0 to 2"),
     (DATA + "[network]\noutbound_only = [0, 1, 2]", "sites ['default'] have no dial path"),
+    (DATA + "[generations]\naudit_rounds = 9", "remove generations.audit_rounds; since"),
+    (DATA + "[influence]\nallowances = {x = 2}", "influence.allowances"),
+    (DATA + "[influence]\nallowances = {1 = 0.5}", "influence.allowances"),
     (DATA + "ignore = ['label']", "both data.label and data.ignore"),
     (DATA + "label = 'fraud'", "'fraud'"),
     (DATA + "holdout = 'absent.csv'", "data.holdout"),
@@ -111,3 +114,8 @@ def test_statistics_files_give_the_same_encoding_as_the_shards(workspace):
     workspace.write_file("job.toml", DATA + "categorical = ['x00']")
     with pytest.raises(InputError, match="run `gradmesh statistics` again"):
         check_job(job_path, directory)
+
+
+def test_allowances_are_keyed_by_the_worker_index(workspace):
+    path = workspace.write_file("job.toml", DATA + "[influence]\nallowances = { 2 = 5.0 }")
+    assert check_job(path).manifest.job.influence.allowances == {2: 5.0}

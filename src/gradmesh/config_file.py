@@ -32,7 +32,7 @@ def convert_document(
     try:
         return msgspec.convert(document, config_type, str_keys=True)
     except msgspec.ValidationError as error:
-        problem, _, location = str(error).partition(" - at `$")
+        problem, _, location = str(error).replace("`key` in ", "").partition(" - at `$")
         key = location.strip(".`")
         expected = _find_type(inspect.type_info(config_type), document, key)
         raise InputError(f"{path}: {_explain_problem(problem, key, expected)}") from None

@@ -53,7 +53,7 @@ def test_a_seed_reproduces_a_simulation(workspace):
     reports = [workspace.run_json(*simulate, seed) for seed in (1, 1, 2)]
     assert reports[0] == reports[1] != reports[2]
     assert reports[0]["audit"]["passed"]
-    assert reports[0]["resets"][0]["cause"] == "lost_disk"
+    assert reports[0]["audit"]["findings"][0]["kind"] == "lost_commits"
 
 
 def test_a_failed_simulation_prints_its_replay_command(workspace):

@@ -12,21 +12,21 @@ def create_status(*states):
         WorkerSummary(index=index, round=index, state=state, site=f"[b]{index % 2}", loss=0.5)
         for index, state in enumerate(states)
     ]
-    return JobStatus(job_id="a", total_rounds=9, generation=0, audit="passed", workers=workers)
+    return JobStatus(job_id="a", total_rounds=9, quorum_size=2, audit="passed", workers=workers)
 
 
 def test_a_large_job_fits_the_terminal_with_its_problems_first(capsys):
     status = create_status(*["training"] * 999, "unreachable")
     status.workers[500].effective_weight = 0.4
-    status.workers[700].quarantine_reason = "false_statement"
+    status.workers[700].applied_weight = 0.5
     watch.print_overview(status, line_count=24)
     lines = [" ".join(line.split()) for line in capsys.readouterr().out.splitlines()]
     assert len(lines) == 23
-    assert lines[3] == "[b]0 498 0.50000 498 training, 1 limited, 1 quarantined"
+    assert lines[3] == "[b]0 498 0.50000 498 training, 1 limited, 1 underweighted"
     assert lines[7:10] == [
-        "500 [b]0 limited (weight 0.40) 500 0.50000",
-        "700 [b]0 quarantined (false_statement) 700 0.50000",
-        "999 [b]1 unreachable 999 0.50000",
+        "500 [b]0 limited (weight 0.40) 500 0.50000 -",
+        "700 [b]0 underweighted 700 0.50000 0.500",
+        "999 [b]1 unreachable 999 0.50000 -",
     ]
     assert lines[-1] == "and 985 more workers"
 

@@ -11,28 +11,27 @@ SCALING = 'faults = [{kind = "gradient_scale", workers = [0], scale = 10, start 
 
 
 def test_train_exports_the_honest_result_and_names_the_attacker(workspace):
-    workspace.create_weight_job([2] * WORKER_COUNT, rounds=700)
+    workspace.create_weight_job([2] * WORKER_COUNT, rounds=200)
     workspace.write_file("faults.toml", SCALING % 0.1)
 
     report = workspace.run_json(*TRAIN_WITH_FAULTS)
 
     assert report["result_worker"] == 1 and report["missing_workers"] == []
-    assert [(w["index"], w["is_quarantined"]) for w in report["restricted_workers"]] == [(0, True)]
-    assert report["restricted_workers"][0]["effective_weight"] == 1
+    assert [worker["index"] for worker in report["restricted_workers"]] == [0]
     attacker_weight, *weights = workspace.read_weights()
     assert 0.5 < attacker_weight * WORKER_COUNT < 1.5
     expected = (1 - attacker_weight) / (WORKER_COUNT - 1)
     np.testing.assert_allclose(weights, expected, atol=0.1 / WORKER_COUNT)
 
 
-def test_status_names_the_quarantined_worker_and_the_reason(workspace):
+def test_status_names_the_limited_worker(workspace):
     workspace.create_weight_job([2] * WORKER_COUNT, rounds=ENDLESS_ROUNDS)
     workspace.write_file("faults.toml", SCALING % (60 / ENDLESS_ROUNDS))
     process = workspace.start(*TRAIN_WITH_FAULTS)
 
-    wait_until(lambda: any(w.quarantine_reason for w in workspace.get_workers()), "a quarantine")
+    wait_until(lambda: any(w.effective_weight < 0.9 for w in workspace.get_workers()), "a clip")
 
-    assert "quarantined: worker 0 (excessive_outflow)" in workspace.run("status", "run")
+    assert "worker 0 has an effective weight of 0." in workspace.run("status", "run")
     process.terminate()
     process.wait()
 
@@ -56,25 +55,3 @@ def test_report_names_a_limited_worker_with_its_effective_weight(workspace):
     output = workspace.run("simulate", "job.toml")
 
     assert "limited: worker 0 has an effective weight of 0." in output
-    assert "quarantined" not in output
-
-
-def test_train_reports_a_hidden_outflow(workspace):
-    attack = 'kind = "gradient_bias", workers = [0], scale = 30, in_null_space = true, start = 0.1'
-    workspace.create_fraud_job(WORKER_COUNT, rounds=400)
-    workspace.write_file("faults.toml", f"faults = [{{{attack}}}]")
-    assert "hidden outflow: an unidentified worker" in workspace.run(*TRAIN_WITH_FAULTS)
-    assert workspace.run_json(*TRAIN_WITH_FAULTS)["min_correction_factor"] < 0.5
-
-
-def test_status_shows_a_hidden_outflow(workspace):
-    workspace.create_weight_job([2] * WORKER_COUNT, rounds=ENDLESS_ROUNDS)
-    workspace.write_file("faults.toml", 'faults = [{kind = "false_response", workers = [0]}]')
-    process = workspace.start(*TRAIN_WITH_FAULTS)
-
-    wait_until(lambda: any(worker.round for worker in workspace.get_workers()), "a round")
-    wait_until(lambda: "hidden outflow: " in workspace.run("status", "run"), "the alarm")
-
-    assert workspace.run_json("status", "run")["correction_factor"] < 1
-    process.terminate()
-    process.wait()

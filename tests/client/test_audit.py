@@ -6,62 +6,22 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.client import audit
-from gradmesh.client.cluster import Cluster
-from gradmesh.protocol import AuditVerdict, Finding, MemberStatus
-from gradmesh.provisioning.topology import create_topology
+from gradmesh.protocol import AuditVerdict, Finding, create_status
+from gradmesh.simulation.weight_test import create_topology
 from tests.monitoring.fixtures import create_manifest
-from tests.protocol.cluster import create_settings
+from tests.protocol.cluster import create_simulator, list_cores, run_to_position
 
 WORKER_COUNT = 5
 KIT = SimpleNamespace(manifest=create_manifest({"default": WORKER_COUNT}))
 
 
-def create_answer(index, verdict, quarantined_index):
-    members = [
-        MemberStatus(
-            *(member, "default", 100, "training", 0, 0.0),
-            quarantine_reason="excessive_outflow" if member == quarantined_index else None,
-        )
-        for member in range(WORKER_COUNT)
-    ]
-    status = SimpleNamespace(
-        index=index, audit=AuditVerdict(verdict, 1, 0, 0.0), members=members, findings=(), term=None
-    )
-    return SimpleNamespace(status=status)
-
-
-@pytest.mark.parametrize(
-    ("accuser_indexes", "expected"),
-    [((), "failed"), ((1, 2), "failed"), ((1, 2, 3), "passed")],
-)
-def test_failed_verdict_counts_unless_a_majority_has_quarantined_its_worker(
-    monkeypatch, tmp_path, accuser_indexes, expected
-):
-    answers = [
-        create_answer(index, "passed" if index else "failed", 0 if index in accuser_indexes else -1)
-        for index in range(WORKER_COUNT)
-    ]
-    cluster = SimpleNamespace(
-        run=None,
-        kit=KIT,
-        membership=SimpleNamespace(members=range(WORKER_COUNT)),
-        query_members=lambda: SimpleNamespace(answers=answers),
-    )
-    monkeypatch.setattr(audit, "open_cluster", lambda _: cluster)
-    assert audit.audit_job(tmp_path, wait_seconds=0).verdict == expected
-
-
 @pytest.fixture(scope="module")
 def statuses():
-    """The statuses of 20 workers in training, before and after a ledger error at one of them."""
-    cluster = Cluster(
-        create_scenario(settings=create_settings(400), topology=create_topology([20]))
-    )
-    cluster.run_until(0.25)
-    before = cluster.get_statuses()
-    cluster.workers[7].core._context.state.ledger.balance[0] += 1 << 20
-    cluster.run_until(0.4)
-    return SimpleNamespace(healthy=before, broken=cluster.get_statuses())
+    """The statuses of 20 workers in training, without and with an alarm."""
+    simulator = create_simulator(create_topology([20]))
+    run_to_position(simulator, 10)
+    healthy = {core.index: create_status(core) for core in list_cores(simulator)}
+    return SimpleNamespace(healthy=healthy, broken=set_verdict(healthy, healthy, "failed"))
 
 
 def audit_statuses(monkeypatch, statuses, sample_size=5):
@@ -80,7 +40,7 @@ def audit_statuses(monkeypatch, statuses, sample_size=5):
 
 
 def set_verdict(statuses, indexes, verdict, findings=()):
-    claim = AuditVerdict(verdict, 10**6, 0, 1.0)
+    claim = AuditVerdict(verdict, 10**6, 1.0)
     return statuses | {i: replace(statuses[i], audit=claim, findings=findings) for i in indexes}
 
 

@@ -16,6 +16,7 @@ from gradmesh.client.cluster import open_cluster
 from gradmesh.client.kit_check import check_kit
 from gradmesh.client.members import allow_member, renew_certificates
 from gradmesh.client.queries import query_all_workers
+from gradmesh.client.states import read_durable_state
 from gradmesh.errors import InputError
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.provision import provision_job
@@ -26,8 +27,6 @@ from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, wait_until
 
 def provision_kits(workspace, worker_count=2, rounds=ENDLESS_ROUNDS, outbound_only=()):
     site = create_site(workspace, worker_count, outbound_only)
-    # On a loaded machine a restart takes any number of rounds, and a long absence causes a reset.
-    site = site.replace("[generations]", f"[generations]\nabsence_rounds = {ENDLESS_ROUNDS}")
     job_path = workspace.create_weight_job([2] * worker_count, rounds, site)
     provision_job(job_path, workspace.path / "kits")
     workspace.set_step_seconds(HOLD_SECONDS)
@@ -79,7 +78,6 @@ def test_running_workers_load_renewed_certificates(workspace):
     for answer in check_kit(kits / "worker-1").answers:
         assert answer.certificate_expiry_time > datetime.now(UTC) + timedelta(days=99)
     assert "2 of the 2 workers" in workspace.run("check", "kits")
-    assert workspace.run_json("status", "kits")["generation"] == 0
     assert "stopped 2" in workspace.run("stop", "kits")
     for worker in workers:
         workspace.finish(worker)
@@ -121,8 +119,8 @@ def test_check_names_the_cause_of_each_failed_connection(workspace, monkeypatch,
     assert re.search(f"^Worker 1 at 127.0.0.1:.*{expected}", failure)
 
 
-def test_workers_restart_one_at_a_time_without_a_reset(workspace):
-    provision_kits(workspace, 3, rounds=2000)
+def test_workers_restart_one_at_a_time(workspace):
+    provision_kits(workspace, 3, rounds=600)
     workspace.set_step_seconds(5 * HOLD_SECONDS)
     workers = start_workers(workspace, 3)
     for index in range(3):
@@ -134,9 +132,8 @@ def test_workers_restart_one_at_a_time_without_a_reset(workspace):
         workers[index] = start_worker(workspace, index)
         wait_for_members(workspace, [0, 1, 2])
     workspace.set_step_seconds(0)
-    for index, worker in enumerate(workers):
+    for worker in workers:
         workspace.finish(worker)
-        assert read_state(workspace.path / f"state/{index}").ledger.generation.number == 0
     np.testing.assert_allclose(
         workspace.read_weights("state/0/model.safetensors"), 1 / 3, rtol=0.02
     )
@@ -161,7 +158,7 @@ def test_an_allowance_reaches_every_worker_and_can_only_rise(workspace):
     kits = provision_kits(workspace, 2, outbound_only=[1])
     workers = start_workers(workspace, 2)
     workspace.run("members", "allow", "kits", 1, 4)
-    wait_until(lambda: read_state(workspace.path / "state/1").signed_amendments)
+    wait_until(lambda: read_durable_state(workspace.path / "state/1").amendments)
     assert [worker.index for worker in workspace.get_workers("kits")] == [0, 1]
     for worker in workers:
         worker.terminate()

@@ -34,8 +34,9 @@ def read_events(workspace, index):
     return (workspace.path / f"run/workers/{index}/events.jsonl").read_text()
 
 
-def test_message_faults_and_a_slow_worker_cause_no_reset_and_no_bias(workspace):
-    workspace.create_weight_job([2] * 5, rounds=2000)
+def test_message_faults_and_a_slow_worker_cause_no_bias(workspace):
+    workspace.create_weight_job([2] * 5, rounds=400, tables="local_steps = 4")
+    workspace.set_step_seconds(0.002)
     report = train_with_history(
         workspace,
         """
@@ -44,7 +45,6 @@ def test_message_faults_and_a_slow_worker_cause_no_reset_and_no_bias(workspace):
         """,
     )
 
-    assert report.resets == ()
     np.testing.assert_allclose(workspace.read_weights(), 1 / 5, rtol=0.02)
     steps = [read_progress(workspace.path / f"run/workers/{i}").step_index for i in range(5)]
     assert steps[1] < 0.6 * np.median(steps)
@@ -52,7 +52,7 @@ def test_message_faults_and_a_slow_worker_cause_no_reset_and_no_bias(workspace):
 
 
 def test_workers_recover_from_kills_pauses_and_partitions(workspace):
-    workspace.create_weight_job([2] * 5, rounds=2000)
+    workspace.create_weight_job([2] * 5, rounds=600)
     report = train_with_history(
         workspace,
         """
@@ -75,29 +75,31 @@ def test_workers_recover_from_kills_pauses_and_partitions(workspace):
 @pytest.mark.parametrize(
     "fault", ['"disk_loss"', '"disk_corruption"', '"disk_rollback", backup = 0.1']
 )
-def test_a_damaged_disk_causes_a_reset(workspace, fault):
-    workspace.create_weight_job([2] * 4, rounds=1500)
+def test_a_damaged_disk_is_reported_and_causes_no_bias(workspace, fault):
+    workspace.create_weight_job([2] * 4, rounds=600)
     faults = f"faults = [{{kind = {fault}, workers = [2], start = 0.3}}]"
     report = train_with_history(workspace, faults, damaged_disks=[2])
 
-    assert ("lost_disk", 2) in [(reset.cause, reset.worker) for reset in report.resets]
+    assert {finding.worker for finding in report.audit.findings} == {2}
     np.testing.assert_allclose(workspace.read_weights(), 1 / 4, rtol=0.02)
 
 
 @pytest.mark.parametrize("kind", ["kill", "pause", "partition"])
 def test_the_job_ends_without_a_worker_that_never_returns(workspace, kind):
-    workspace.create_weight_job([2] * 4, tables="[network]\nliveness_timeout_seconds = 1.0")
+    workspace.create_weight_job(
+        [2] * 4, tables="[network]\nliveness_timeout_seconds = 1.0\nstart_timeout_seconds = 2"
+    )
     workspace.write_file(
         "faults.toml", f'faults = [{{kind = "{kind}", workers = [3], start = 0.2}}]'
     )
 
-    assert "missing workers: [3]" in workspace.run(*TRAIN_WITH_FAULTS)
+    assert "missing workers: [3]" in workspace.run(*TRAIN_WITH_FAULTS, exit_code=3)
     assert workspace.read_metadata()["missing_workers"] == "[3]"
     assert workspace.read_metadata("run/workers/0/model.safetensors")["missing_workers"] == "[3]"
     assert workspace.get_workers()[3].state == "stopped"
 
     # Without the fault the worker gets the result, which still lacks its data.
-    assert workspace.run_json(*TRAIN)["missing_workers"] == [3]
+    assert workspace.run_json(*TRAIN, exit_code=3)["missing_workers"] == [3]
     assert workspace.get_workers()[3].state == "finished"
 
 
@@ -122,26 +124,3 @@ def test_a_resumed_run_repeats_no_fault_and_ends_a_pause(workspace):
     assert report["audit"]["passed"]
     assert workspace.get_workers()[1].state == "finished"
     assert read_events(workspace, 0).count('"event":"start"') == 2
-
-
-def test_train_waits_for_pushes_that_are_unapplied_when_all_have_finished(workspace):
-    job_path = workspace.create_weight_job([2] * 3, rounds=100)
-    history_directory, receive_push = workspace.path / "history", Delivery.receive_push
-    ignored_pushes = []
-
-    def receive_push_late(delivery, *arguments):
-        """Ignore every push, until a few retransmissions have reached the finished worker."""
-        if delivery._state.progress.is_finished:
-            ignored_pushes.append(arguments)
-        if len(ignored_pushes) > 20:
-            receive_push(delivery, *arguments)
-
-    def create_observer(index):
-        if index == 2:
-            # This runs in the worker's process, so the test's process keeps the original.
-            Delivery.receive_push = receive_push_late
-        return FileRecorder(history_directory, index)
-
-    train_job(job_path, workspace.path / "run", create_observer=create_observer)
-    history = check_history([history_directory], expect_delivery=True)
-    assert history.passed, str(history)

@@ -38,20 +38,14 @@ class RoundWatcher:
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("allows_absences", [False, True])
-def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(
-    workspace, seed, allows_absences
-):
+def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(workspace, seed):
     rng, watcher = random.Random(seed), RoundWatcher(workspace)
     tables = "[network]\noutbound_only = [4]\n"
-    if not allows_absences:
-        # On a loaded machine, a restart may take most of this short job.
-        tables += f"[generations]\nabsence_rounds = {ENDLESS_ROUNDS}"
     workspace.create_weight_job([2] * 5, rounds=1500, tables=tables)
     workspace.set_step_seconds(0.001)
     launcher = workspace.start(*TRAIN, "--json")
     victims = rng.sample(["worker", "worker", "launcher", "everything", "everything"], 5)
-    # The last kill is in the consensus phase or after it.
+    # The last kill is at the final version.
     for victim, round_number in zip(
         victims, [*sorted(rng.sample(range(1, 1400), 4)), 1500], strict=True
     ):
@@ -74,8 +68,6 @@ def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(
 
     assert (report["audit"]["verdict"], report["audit"]["relative_error"]) == ("passed", 0)
     assert {(w.state, w.round) for w in watcher.check_workers()} == {("finished", 1500)}
-    causes = {reset["cause"] for reset in report["resets"]}
-    assert causes <= ({"absent"} if allows_absences else set())
     np.testing.assert_allclose(workspace.read_weights(), 1 / 5, rtol=0.002)
 
 
@@ -107,7 +99,7 @@ def test_status_never_goes_back_when_every_other_source_is_lost(workspace):
     before = workspace.wait_for_round(30)
     workspace.kill_everything()
     shutil.rmtree(workspace.path / "run/workers/1")
-    (workspace.path / "run/processes-2.table").unlink()
+    (workspace.path / "run/processes-3.table").unlink()
 
     worker = workspace.run_json("status", "run")["workers"][1]
     assert (worker["state"], worker["pid"]) == ("stopped", None)

@@ -32,7 +32,7 @@ def test_ctrl_c_stops_every_worker_and_the_same_command_resumes(workspace):
 
 
 def test_a_running_job_answers_status_audit_and_export(workspace):
-    workspace.create_fraud_job(rounds=ENDLESS_ROUNDS, tables="[generations]\naudit_rounds = 20")
+    workspace.create_fraud_job(rounds=ENDLESS_ROUNDS)
     launcher = workspace.start(*TRAIN)
     workers = workspace.wait_for_round(60)
 

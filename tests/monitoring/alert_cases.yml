@@ -8,7 +8,6 @@ tests:
       - {series: 'gradmesh_underweighted_members{job_id="a",site="east"}', values: 0x20 1x30}
       - {series: 'gradmesh_wait_reason{job_id="a",reason="quorum"}', values: 0x20 1x30}
       - {series: 'gradmesh_wait_reason{job_id="long-rounds",reason="gradients"}', values: 1x50}
-      - {series: 'gradmesh_quarantined_members{job_id="a",site="east"}', values: 0x20 1x30}
       - {series: 'gradmesh_members{job_id="a",site="east",state="unreachable",instance="0"}', values: 0x20 1x30}
       - {series: 'gradmesh_members{job_id="a",site="east",state="unreachable",instance="1"}', values: 0x20 1x30}
       - {series: 'gradmesh_members{job_id="a",site="east",state="unreachable",instance="cut-off"}', values: 9x50}
@@ -27,7 +26,6 @@ tests:
           - {labels: '{alertname="GradmeshWorkerLimited"}', value: 1}
           - {labels: '{alertname="GradmeshWorkerUnderweighted"}', value: 1}
           - {labels: '{alertname="GradmeshJobWaiting"}', value: 1}
-          - {labels: '{alertname="GradmeshWorkerQuarantined"}', value: 1}
           - {labels: '{alertname="GradmeshWorkerUnreachable"}', value: 1}
           - {labels: '{alertname="GradmeshClockStalled"}', value: 1}
           - {labels: '{alertname="GradmeshCertificateExpiring"}', value: 1}

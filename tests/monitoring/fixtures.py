@@ -4,6 +4,7 @@ from gradmesh.data.config import DataConfig
 from gradmesh.job import Job, SiteConfig
 from gradmesh.monitoring.history import History, Sample
 from gradmesh.protocol import AuditVerdict, MemberStatus, WorkerStatus
+from gradmesh.protocol.status import TermStatus
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.topology import create_topology
 from tests.training.problems import create_encoding
@@ -25,18 +26,30 @@ def create_manifest(site_sizes):
 
 
 def create_member(index, site="east", **fields):
-    defaults = {"round": 100, "state": "training", "generation": 0, "loss": 0.5}
+    defaults = {"round": 100, "state": "training", "loss": 0.5}
     return MemberStatus(index, site, **(defaults | fields))
 
 
 def create_status(members, index=0, verdict="passed"):
-    audit = AuditVerdict(verdict)
-    return WorkerStatus(index, "training", 100, 400, 0.5, (1,), 0, (), audit, (), (*members,), 98)
+    return WorkerStatus(
+        index=index,
+        state="training",
+        round=100,
+        step_index=400,
+        loss=0.5,
+        neighbors=(1,),
+        membership_version=0,
+        audit=AuditVerdict(verdict),
+        missing_workers=(),
+        members=(*members,),
+        clock=98,
+        term=TermStatus("0.1", 0),
+    )
 
 
 def create_sample(round_number, **fields):
-    defaults = {"site_losses": {"east": 0.5}, "disagreement": 0.1, "verdict": "passed"}
-    counts = {"unreachable_count": 0, "limited_count": 0, "quarantined_count": 0}
+    defaults = {"site_losses": {"east": 0.5}, "verdict": "passed"}
+    counts = {"unreachable_count": 0, "limited_count": 0, "underweighted_count": 0}
     return Sample(round=round_number, time=float(round_number), **(defaults | counts | fields))
 
 

@@ -16,7 +16,7 @@ from tests.monitoring.fixtures import create_history, create_member, create_samp
 
 
 def test_a_long_job_keeps_a_bounded_history_with_every_incident():
-    samples, incident = [], {"verdict": "failed", "unreachable_count": 7, "quarantined_count": 2}
+    samples, incident = [], {"verdict": "failed", "unreachable_count": 7, "underweighted_count": 2}
     for round_number in range(64, 2_000_000, 64):
         fields = incident if round_number == 640 else {}
         add_sample(samples, create_sample(round_number, **fields))
@@ -31,9 +31,8 @@ def test_merged_samples_have_the_means_of_their_observations():
     samples = []
     for round_number in range(1024):
         losses = {"east": float(round_number)}
-        add_sample(samples, create_sample(round_number, site_losses=losses, disagreement=None))
+        add_sample(samples, create_sample(round_number, site_losses=losses))
     assert [s.site_losses["east"] for s in samples] == pytest.approx(np.arange(1.5, 1024, 4))
-    assert {sample.disagreement for sample in samples} == {None}
 
 
 def test_a_thousand_workers_fit_in_a_quarter_of_a_megabyte():
@@ -83,7 +82,6 @@ def test_the_timeline_has_the_majority_view_and_any_alarm():
     majority = [create_sample(8, unreachable_count=1)]
     minority = [create_sample(11, unreachable_count=2, site_losses={"west": 0.9}, verdict="failed")]
     views = enumerate((majority, majority, minority))
-    [point] = merge_histories([create_history(members, samples, i) for i, samples in views])
-    assert (point.sample.unreachable_count, point.sample.verdict) == (1, "failed")
-    assert point.sample.site_losses == {"east": 0.5, "west": 0.9}
-    assert point.site_disagreements == {"east": 0.1, "west": 0.1}
+    [sample] = merge_histories([create_history(members, samples, i) for i, samples in views])
+    assert (sample.unreachable_count, sample.verdict) == (1, "failed")
+    assert sample.site_losses == {"east": 0.5, "west": 0.9}

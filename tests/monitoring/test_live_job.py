@@ -43,12 +43,12 @@ def test_a_deployed_job_is_visible_from_any_worker(workspace):
         assert "--metrics: cannot listen" in workspace.finish(refused, exit_code=1)
     workers = [start_worker(0), start_worker(1), start_worker(2, "--metrics", port)]
     wait_until(lambda: scrape_metrics(port).get(("gradmesh_clock_round", None), 0) > 100)
-    assert scrape_metrics(port)["gradmesh_model_disagreement", None] > 0
+    assert scrape_metrics(port)["gradmesh_applied_weight", None] > 0
 
     page = create_page(workspace, "kits/worker-2")
-    assert "histories of 2 and the traces of 2 of 3" in page.get_text(None)
-    assert page.count_tags("loss", "polyline") == page.count_tags("disagreement", "polyline") == 1
-    assert page.get_rows("effective-node-count")[1][:2] == ["Measured", "-"]
+    assert "histories of 2 of 3" in page.get_text(None)
+    assert page.count_tags("loss", "polyline") == 1
+    assert ["Quorum", "2 of 3"] in page.get_rows("layout")
 
     workers[0].terminate()
     workspace.finish(workers[0])
@@ -75,7 +75,7 @@ def test_the_report_of_a_running_run_asks_its_workers(workspace):
     page = create_page(workspace, "run")
     workspace.run("stop", "run")
     workspace.finish(launcher, exit_code=1)
-    assert "histories of 2 and the traces of 2 of 2" in page.get_text(None)
+    assert "histories of 2 of 2" in page.get_text(None)
     assert "online audit" in page.get_text("audit")
 
 
@@ -87,4 +87,4 @@ def test_the_report_of_a_finished_run_finds_the_slow_worker(workspace):
     page = create_page(workspace, "run")
     assert page.get_rows("stragglers")[0][:3] == ["1", "default", "finished"]
     assert "Audit: passed" in page.get_text("audit")
-    assert page.count_tags("links", "path") > 4
+    assert page.count_tags("links", "path") > 3

@@ -8,42 +8,33 @@ from gradmesh.client.html_report.collection import ReportSource
 from gradmesh.client.html_report.page import render_report, write_report
 from gradmesh.errors import InputError
 from gradmesh.protocol import AuditVerdict
-from gradmesh.simulation.faults.failures import Operation
 from tests.monitoring.fixtures import create_history, create_manifest, create_member, create_sample
 from tests.monitoring.pages import Page
 
 MARKUP = "</title></svg><script>alert(1)</script>\"' onload=x {{ 7*7 }} &amp; 東京"
 
 
-def encode_pulls(*peers):
-    return b"".join(EVENT_FORMAT.pack(Operation.PULL, peer, 0, 0.5) for peer in peers)
-
-
 def create_source(site="west", samples=None, verdict="passed"):
     members = [
         create_member(0),
         create_member(1, effective_weight=0.4),
-        create_member(2, site, state="quarantined", quarantine_reason="false_statement"),
+        create_member(2, site, state="unreachable"),
         create_member(3, site),
     ]
     if samples is None:
         samples = [create_sample(8 * n, site_losses={"east": 1 / n, site: 2 / n}) for n in (1, 2)]
     histories = [create_history(members, samples, i, {0: 1.0, 3: 0.31}) for i in (0, 3)]
     manifest, audit = create_manifest({"east": 2, site: 2}), AuditVerdict(verdict)
-    traces = {0: encode_pulls(1, 2), 3: encode_pulls(2)}
-    return ReportSource(manifest, members, convert_verdict(audit, set()), histories, traces)
+    return ReportSource(manifest, members, convert_verdict(audit, set()), histories)
 
 
 def test_the_page_names_stragglers_restricted_workers_and_a_failed_audit():
     page = Page(render_report(create_source(verdict="failed")))
     assert page.get_rows("stragglers") == [["3", "west", "training", "31%"]]
-    assert page.get_rows("restricted") == [
-        ["1", "east", "limited", "effective weight 0.40"],
-        ["2", "west", "quarantined", "false statement"],
-    ]
-    assert page.get_rows("sites")[2:] == [["east", "50%", "50%"], ["west", "0%", "100%"]]
+    assert page.get_rows("restricted") == [["1", "east", "0.40"]]
+    assert page.get_rows("sites") == [["east", "2", "0", "0.5"], ["west", "2", "1", "0.5"]]
     assert "raised an alarm" in page.get_text("audit")
-    assert page.count_tags("loss", "polyline") == page.count_tags("disagreement", "polyline") == 2
+    assert page.count_tags("loss", "polyline") == 2
 
 
 def test_an_earlier_alarm_is_shown_beside_a_passed_audit():
@@ -73,29 +64,18 @@ def test_the_page_requests_nothing():
 
 @pytest.mark.parametrize("value", [None, 0.0, math.nan, math.inf, 1e308, 5e-324])
 def test_missing_or_extreme_samples_give_a_page(value):
-    samples = (
-        [] if value is None else [create_sample(0, site_losses={"east": value}, disagreement=value)]
-    )
+    samples = [] if value is None else [create_sample(0, site_losses={"east": value})]
     page = Page(render_report(create_source(samples=samples)))
     assert len(page.get_rows("workers")) == 4
 
 
-@pytest.mark.parametrize(("is_logarithmic", "ys"), [(False, (2, 5, 8)), (True, (0.01, 0.1, 1))])
-def test_points_span_the_plot_area(is_logarithmic, ys):
-    chart = create_line_chart(
-        {"a": [*zip((0, 30, 60), ys, strict=True)]}, is_logarithmic=is_logarithmic
-    )
+def test_points_span_the_plot_area():
+    chart = create_line_chart({"a": [(0, 2), (30, 5), (60, 8)]})
     assert chart.lines["a"] == [
         (0, PLOT_HEIGHT),
         (PLOT_WIDTH / 2, PLOT_HEIGHT / 2),
         (PLOT_WIDTH, 0),
     ]
-
-
-def test_the_link_graph_has_only_the_latest_links_between_members():
-    usage = measure_link_usage({0: encode_pulls(1, *[2] * 9, 77)}, {0: "a", 1: "a", 2: "b"})
-    assert usage.latest_links == [(0, 2)]
-    assert usage.site_fractions == {("a", "a"): 0.1, ("a", "b"): 0.9}
 
 
 @pytest.mark.parametrize(("name", "message"), [("a.html", "not a run"), ("job.toml", "HTML")])

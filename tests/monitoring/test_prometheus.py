@@ -19,7 +19,7 @@ ROOT = Path(__file__).parents[2]
 
 def collect_samples(members, verdict="passed"):
     status, expiry = create_status(members, verdict=verdict), datetime.fromtimestamp(1e9, UTC)
-    metrics = create_metrics(MetricSource(create_manifest({"east": 1}), status, 0.25, expiry))
+    metrics = create_metrics(MetricSource(create_manifest({"east": 1}), status, expiry))
     samples = [sample for metric in metrics for sample in metric.samples]
     assert {sample.labels.pop("job_id") for sample in samples} == {"job-a"}
     names = {metric.samples[0].name if metric.samples else metric.name for metric in metrics}
@@ -30,14 +30,13 @@ def test_metrics_show_each_alert_condition():
     members = [
         create_member(0, effective_weight=0.5),
         create_member(1, "west", state="unreachable"),
-        create_member(2, "west", state="unreachable", quarantine_reason="false_statement"),
+        create_member(2, "west", state="unreachable"),
     ]
     expected = {
         ("gradmesh_audit_verdict", "failed"): 1,
         ("gradmesh_audit_verdict", "passed"): 0,
         ("gradmesh_limited_members", "east"): 1,
         ("gradmesh_limited_members", "west"): 0,
-        ("gradmesh_quarantined_members", "west"): 1,
         ("gradmesh_members", "west", "unreachable"): 2,
         ("gradmesh_members", "east", "unreachable"): 0,
         ("gradmesh_clock_round",): 98,

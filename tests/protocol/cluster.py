@@ -4,10 +4,9 @@ import msgspec
 import numpy as np
 
 from gradmesh.protocol import NetworkConfig, ProtocolSettings, TrackingConfig
-from gradmesh.provisioning.topology import create_topology
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.simulation.weight_test import create_tree_weight_test
+from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
 
 TOPOLOGIES = {
     "single": create_topology([1]),

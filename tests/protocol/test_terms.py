@@ -7,7 +7,7 @@ import pytest
 from gradmesh.protocol import Membership
 from gradmesh.protocol.exchange.trees import FAN_OUT, TreePlan
 from gradmesh.protocol.membership.roster import Roster
-from gradmesh.provisioning.topology import create_topology
+from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     TOPOLOGIES,
     assert_equal_weights,

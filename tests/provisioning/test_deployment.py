@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from gradmesh.client.members import add_member, remove_member
+from gradmesh.client.states import read_durable_state
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.provision import provision_job
@@ -21,7 +22,7 @@ from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
 def create_site(workspace, worker_count, outbound_only=()):
     addresses = workspace.reserve_addresses(worker_count - len(outbound_only))
     return (
-        f"[generations]\naudit_rounds = 20\n[network]\noutbound_only = {list(outbound_only)}\n"
+        f"[network]\noutbound_only = {list(outbound_only)}\n"
         f'[[sites]]\nname = "east"\nworkers = {worker_count}\naddresses = {json.dumps(addresses)}\n'
     )
 
@@ -91,8 +92,8 @@ def test_members_change_while_a_deployed_job_runs(workspace):
     wait_for_members(workspace, [0, 1, 2, 3])
 
     workspace.run("members", "add", "kits", "--address", *workspace.reserve_addresses(1))
-    states = [read_state(workspace.path / f"state/{index}") for index in range(4)]
-    assert any(len(state.signed_amendments) == 1 for state in states)
+    states = [read_durable_state(workspace.path / f"state/{index}") for index in range(4)]
+    assert any(len(state.amendments) == 1 for state in states)
     workspace.write_unit_shard("shards/4.csv", 4, 5)
     workers.append(start_worker(workspace, 4))
     wait_for_members(workspace, [0, 1, 2, 3, 4])
@@ -111,8 +112,8 @@ def test_members_change_while_a_deployed_job_runs(workspace):
     workspace.finish(workers[1])
 
     def is_revocation_everywhere():
-        states = [read_state(workspace.path / f"state/{index}") for index in (2, 3, 4)]
-        return all(len(state.signed_amendments) == 3 for state in states)
+        states = [read_durable_state(workspace.path / f"state/{index}") for index in (2, 3, 4)]
+        return all(len(state.amendments) == 3 for state in states)
 
     wait_until(is_revocation_everywhere)
     assert "revoked" in workspace.run("status", "kits/worker-1", exit_code=1)
@@ -159,7 +160,7 @@ def test_a_worker_refuses_a_foreign_state_directory_and_a_foreign_shard(workspac
     with pytest.raises(InputError, match=r"other\.csv.*column"):
         run_worker(load_kit(kits / "worker-0"), *paths, accept_new_data=True)
     assert not (workspace.path / "state/shard-identity.json").exists()
-    assert run_only_worker(workspace, kits).progress.is_finished
+    assert run_only_worker(workspace, kits).is_finished
     provision_job(workspace.path / "job.toml", workspace.path / "other-kits")
     with pytest.raises(InputError, match="belongs to job"):
         run_only_worker(workspace, workspace.path / "other-kits")
@@ -180,7 +181,7 @@ def test_a_failed_sync_stops_the_worker_before_it_publishes(workspace, kits, mon
     with pytest.raises(GradmeshError, match="cannot write or sync its log: Input/output error"):
         run_only_worker(workspace, kits)
     assert len(calls) == 10
-    assert run_only_worker(workspace, kits).progress.is_finished
+    assert run_only_worker(workspace, kits).is_finished
 
 
 def test_an_edited_manifest_or_a_foreign_amendment_is_refused(workspace, kits):

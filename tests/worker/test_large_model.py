@@ -7,13 +7,15 @@ from contextlib import suppress
 
 import pytest
 
+from gradmesh.audit.replay import audit_durable_states
+from gradmesh.client.states import read_durable_state
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.provisioning.topology import parse_address
 from gradmesh.storage.segments import FILE_NAMES
 from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
 
-# A share has one byte for each parameter.
-SHARE_BYTES = 40_000_000
+# A share has two bytes for each parameter.
+SHARE_BYTES = 80_000_000
 
 
 class CuttingProxy:
@@ -73,20 +75,22 @@ def test_a_push_of_40_million_parameters_is_applied_once_after_a_cut(workspace):
         for index, options in enumerate([("--listen", private_address), ()])
     ]
     try:
-        # The window is one push, so the cut one has been sent again and settled by then.
+        # One total is outstanding at a time, so the cut one has been applied by then.
         wait_until(lambda: proxy.uploaded_bytes > 3 * SHARE_BYTES, "three shares")
         for worker in reversed(workers):
             worker.terminate()
             workspace.finish(worker)
-        states = {index: read_state(workspace.path / f"state/{index}") for index in range(2)}
+        states = {
+            index: read_durable_state(workspace.path / f"state/{index}") for index in range(2)
+        }
     finally:
         proxy.close()
         shutil.rmtree(workspace.path / "state", ignore_errors=True)
 
     assert proxy.cut_count == 1
-    assert states[1].ledger.accounts.outbound[0].sequence >= 1
-    audit = audit_states(states, [0, 1])
-    assert (audit.passed, audit.relative_error, audit.generation) == (True, 0, 0)
+    assert states[0].version.get_step_index(1) > 0
+    audit = audit_durable_states(states, [0, 1])
+    assert (audit.passed, audit.relative_error) == (True, 0)
 
 
 def test_a_sparse_model_has_a_short_log_that_resumes_and_exports(workspace):
@@ -102,7 +106,7 @@ def test_a_sparse_model_has_a_short_log_that_resumes_and_exports(workspace):
 
     assert workspace.read_weights()[:3] == pytest.approx([0.5, 0.5, 0], abs=0.01)
     assert workspace.run_json("audit", "run")["relative_error"] == 0
-    # An unpacked checkpoint has 13 bytes for each of the 2**20 parameters.
+    # One unpacked model has this size.
     assert (
         sum((workspace.path / "run/workers/0" / name).stat().st_size for name in FILE_NAMES) < 2**22
     )

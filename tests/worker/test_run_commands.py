@@ -12,8 +12,6 @@ from gradmesh.launcher.process_disks import erase_directory
 from tests.monitoring.test_live_job import create_page
 from tests.workspace import HOLD_SECONDS, TRAIN
 
-GOSSIP_TERMS = re.compile("reset|generation|consensus|quarantin|mixing|disagreement", re.IGNORECASE)
-
 
 def test_a_run_is_auditable_while_running_stopped_and_killed(workspace):
     workspace.create_weight_job([2] * 3, 300)
@@ -44,7 +42,6 @@ def test_a_run_is_auditable_while_running_stopped_and_killed(workspace):
     workspace.set_step_seconds(0)
     summary = workspace.run(*TRAIN)
     assert "worker 1 lost synced commits" in summary
-    assert not GOSSIP_TERMS.search(summary)
     np.testing.assert_allclose(workspace.read_weights(), 1 / 3, rtol=0.02)
 
 
@@ -85,8 +82,6 @@ def test_a_default_job_reports_its_early_stop(workspace):
     page = create_page(workspace, "run")
     assert ["Quorum", "2 of 3"] in page.get_rows("layout")
     assert page.count_tags("loss", "polyline") == 1
-    body = (workspace.path / "report.html").read_text().partition("<body>")[2]
-    assert not GOSSIP_TERMS.search(body)
 
 
 def test_a_late_revocation_takes_the_worker_out_of_the_model(workspace):

@@ -4,16 +4,15 @@ import pytest
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.errors import InputError
 from gradmesh.job import Job, load_job
-from gradmesh.training.config import TrainingConfig
 from gradmesh.training.regularization import resolve_l2
 
 
-def load_text(directory, text, engine="trees"):
-    (directory / "job.toml").write_text(f'data.shards = "*"\ntracking.engine = "{engine}"\n{text}')
+def load_text(directory, text):
+    (directory / "job.toml").write_text(f'data.shards = "*"\n{text}')
     return load_job(directory / "job.toml")
 
 
-def test_stored_tree_job_has_explicit_values(tmp_path):
+def test_stored_job_has_explicit_values(tmp_path):
     job = msgspec.json.decode(msgspec.json.encode(load_text(tmp_path, "")), type=Job)
     assert (job.training.optimizer, job.tracking.share_bits) == ("soap", 16)
     assert job.training.learning_rate and job.training.validation_fraction
@@ -26,26 +25,20 @@ def test_explicit_rounds_run_in_full_on_all_rows(tmp_path):
     assert job.training.validation_fraction == job.create_protocol_settings().validation_rounds == 0
 
 
-def test_gossip_job_gets_no_tree_default(tmp_path):
-    assert load_text(tmp_path, "", "gossip").training == TrainingConfig()
-
-
 @pytest.mark.parametrize(
-    ("engine", "text"),
+    "text",
     [
-        ("trees", "training.refinement_rounds = 0"),
-        ("trees", "network.neighbor_count = 4"),
-        ("trees", "tracking.push_fraction = 0.5"),
-        ("trees", "generations.audit_rounds = 9"),
-        ("trees", "influence.quarantine_rounds = 9"),
-        ("trees", "training.validation_fraction = 0"),
-        ("gossip", "training.early_stopping = true"),
-        ("gossip", 'training.optimizer = "soap"'),
+        "training.refinement_rounds = 0",
+        "network.neighbor_count = 4",
+        "tracking.push_fraction = 0.5",
+        "generations.audit_rounds = 9",
+        "influence.quarantine_rounds = 9",
+        "training.validation_fraction = 0",
     ],
 )
-def test_key_without_effect_is_refused(tmp_path, engine, text):
+def test_key_without_effect_is_refused(tmp_path, text):
     with pytest.raises(InputError, match=text.split()[0]):
-        load_text(tmp_path, text, engine)
+        load_text(tmp_path, text)
 
 
 @pytest.mark.parametrize(
