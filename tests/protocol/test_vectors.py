@@ -42,8 +42,8 @@ def test_a_zero_step_changes_no_bit():
 
 def test_an_aggregator_accounts_for_what_it_keeps_by_rounding():
     pushes = [create_push(row) for row in np.random.default_rng(0).standard_normal((12, 100))]
-    merged = merge_pushes(pushes, 100, 16, 0.3)
-    exact, rounded = (compute_checksum(sum_shares(p, 100)[0]) for p in (pushes, [merged]))
+    merged = merge_pushes(pushes, {}, 100, 16, 0.3)
+    exact, rounded = (compute_checksum(sum_shares(p, {}, 100)[0]) for p in (pushes, [merged]))
     assert exact != rounded and exact == (rounded + merged.rounding_checksum) & MASK_64
 
 
@@ -51,7 +51,7 @@ def test_the_largest_gradients_of_the_largest_job_do_not_overflow():
     values = np.array([1, -1]) * (MAX_GRADIENT_VALUE - 1)
     push = create_push(values)
     for _ in range(3):
-        push = merge_pushes([push] * 16, 2, 16, 0.49)
+        push = merge_pushes([push] * 16, {}, 2, 16, 0.49)
     assert len(push.entries) == MAX_WORKER_COUNT
-    total = sum_shares([push], 2)[0][:2] / FIXED_POINT_SCALE
+    total = sum_shares([push], {}, 2)[0][:2] / FIXED_POINT_SCALE
     np.testing.assert_allclose(total, MAX_WORKER_COUNT * values, rtol=1e-4)

@@ -47,7 +47,8 @@ class AuditReport(Struct, frozen=True):
         findings: What workers published although their disks did not hold it, or no longer do.
         applied_weights: Each member's weight, as a fraction of what the objective gives it.
         underweighted_workers: Those whose applied weight is outside the tolerance. Only in the
-            final model, where it can no longer recover, do they count as missing too.
+            final model, where it can no longer recover, do absent ones count as missing too.
+        clipped_workers: Those that clipping has underweighted. They do not affect the verdict.
     """
 
     passed: bool
@@ -61,6 +62,7 @@ class AuditReport(Struct, frozen=True):
     findings: tuple[Finding, ...] = ()
     applied_weights: dict[int, float] = {}
     underweighted_workers: tuple[int, ...] = ()
+    clipped_workers: tuple[int, ...] = ()
 
 
 def describe_violations(findings: Collection[Finding]) -> list[str]:

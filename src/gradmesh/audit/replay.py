@@ -21,11 +21,12 @@ from gradmesh.protocol import (
     Push,
     RootInput,
     Verdict,
-    compute_applied_weights,
+    WeightSummary,
     compute_dither,
-    find_missing_workers,
+    is_conserved,
     merge_pushes,
     sum_shares,
+    summarize_weights,
 )
 
 
@@ -39,16 +40,16 @@ def audit_durable_states(
     findings: tuple[Finding, ...] = (),
 ) -> AuditReport:
     """A member without a state, or underweighted in the final model, makes it incomplete."""
-    missing, weights = set(member_indexes).difference(states), {}
+    missing, summary = set(member_indexes).difference(states), WeightSummary({})
     violations, relative_error = _describe_version_faults(states), None
     if (newest := select_newest_state(states.values())) and newest.version.id.number:
-        weights = compute_applied_weights(newest.version.state.tally, member_indexes)
+        summary = summarize_weights(newest.version.state.tally, member_indexes)
         if newest.final:
-            missing.update(find_missing_workers(newest.version.state.tally, member_indexes))
+            missing.update(summary.missing_workers)
     if inputs := [state.root_input for state in states.values() if state.root_input]:
         root_input = max(inputs, key=lambda root_input: root_input.parent)
         relative_error = _replay_input(root_input, states)
-        if relative_error or not root_input.is_conserved:
+        if relative_error or not is_conserved(root_input, root_input.sketch.checksum):
             number = root_input.parent.number + 1
             violations.append(f"the input of version {number} is not the sum of the logged pushes")
     verdict: Verdict = "failed" if violations else "incomplete" if missing else "passed"
@@ -60,8 +61,9 @@ def audit_durable_states(
         missing_workers=tuple(sorted(missing)),
         violations=tuple(violations),
         findings=findings,
-        applied_weights=weights,
-        underweighted_workers=list_underweighted_workers(weights),
+        applied_weights=summary.applied_weights,
+        underweighted_workers=list_underweighted_workers(summary.applied_weights),
+        clipped_workers=tuple(summary.clipped_workers),
     )
 
 
@@ -81,19 +83,23 @@ def _replay_input(root_input: RootInput, states: Mapping[int, DurableState]) -> 
         return None
     parameter_count = next(iter(states.values())).owner.parameter_count
     bits = max(MIN_SUM_BITS, *(push.share[0] if push.share else 0 for push in pushes.values()))
-    children = defaultdict(list)
-    for entry in root_input.entries:
-        children[None if entry.parent == entry.index else entry.parent].append(entry)
+    entries, children = root_input.entries, defaultdict(list)
+    for entry in entries[1:]:
+        children[entry.parent].append(entry)
+    clips = {(entries[c.start].index, c.stop - c.start): c.numerator for c in root_input.clips}
 
-    def collect_pushes(entry: Entry) -> list[Push]:
-        return [pushes[entry.index], *map(aggregate_subtree, children[entry.index])]
+    def collect_pushes(entry: Entry) -> tuple[list[Push], dict[int, int]]:
+        inputs = [pushes[entry.index], *map(aggregate_subtree, children[entry.index])]
+        keys = ((push.entries[0].index, len(push.entries)) for push in inputs)
+        return inputs, {key[0]: clips[key] for key in keys if key in clips}
 
     def aggregate_subtree(entry: Entry) -> Push:
+        if not children[entry.index]:
+            return pushes[entry.index]
         dither = compute_dither(entry.index, entry.version.number)
-        return merge_pushes(collect_pushes(entry), parameter_count, bits, dither)
+        return merge_pushes(*collect_pushes(entry), parameter_count, bits, dither)
 
-    top_pushes = [push for leader in children[None] for push in collect_pushes(leader)]
-    replayed = compute_sketch(sum_shares(top_pushes, parameter_count)[0])
+    replayed = compute_sketch(sum_shares(*collect_pushes(entries[0]), parameter_count).values)
     if replayed == root_input.sketch:
         return 0.0
     difference = (replayed + -root_input.sketch).convert_values()

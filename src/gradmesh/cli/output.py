@@ -139,6 +139,8 @@ def print_audit(report: "AuditReport") -> None:
     if weights := report.applied_weights.values():
         print(f"  applied weights: {min(weights):.3f} to {max(weights):.3f} of the objective's")
     print_underweighted(report.applied_weights, indent="  ")
+    if report.clipped_workers:
+        print(f"  clipped: workers {list(report.clipped_workers)}")
     if report.missing_workers:
         problem = "absent or with a wrong weight" if report.generation is None else "not covered"
         print(f"  {problem}: workers {list(report.missing_workers)}")
@@ -168,7 +170,8 @@ def print_quarantine(index: int, reason: str | None) -> None:
 def print_limit(index: int, effective_weight: float) -> None:
     print(
         f"limited: worker {index} has an effective weight of {effective_weight:.2f}, because its "
-        "gradient is far outside the others; if its data is valid, add it to influence.allowances"
+        "gradient, or a sum with it, was clipped; if its data is valid, add it to "
+        "influence.allowances"
     )
 
 
@@ -199,6 +202,8 @@ def _print_tree_outcome(report: "JobReport") -> None:
     if report.extension_rounds:
         print(f"repeated {report.extension_rounds} rounds, to restore the weight of late workers")
     print_missing_workers(report.missing_workers)
+    for worker in report.restricted_workers:
+        print_limit(worker.index, worker.effective_weight)
 
 
 def print_missing_workers(indexes: Sequence[int]) -> None:

@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 
 from gradmesh.audit.offline import AuditReport, audit_states, describe_violations
 from gradmesh.audit.replay import audit_durable_states
-from gradmesh.audit.weights import get_applied_weights, list_underweighted_workers
+from gradmesh.audit.weights import get_weight_summary, list_underweighted_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.queries import Answer, Query, query_all_workers
 from gradmesh.client.run_directory import RunDirectory
@@ -174,8 +174,12 @@ def add_applied_weights(
 ) -> JobAudit:
     if manifest.job.tracking.engine == "gossip":
         return report
-    weights = get_applied_weights(view) if view else {}
+    weights, _, clipped = get_weight_summary(view) if view else ({}, (), {})
     underweighted = list_underweighted_workers(weights)
     return replace(
-        report, generation=None, applied_weights=weights, underweighted_workers=underweighted
+        report,
+        generation=None,
+        applied_weights=weights,
+        underweighted_workers=underweighted,
+        clipped_workers=tuple(clipped),
     )

@@ -73,6 +73,7 @@ def save_worker_model(
     }
     if isinstance(progress, TrainedModel):
         fields["applied_weights"] = {i: round(w, 4) for i, w in progress.applied_weights.items()}
+        fields["clipped_workers"] = tuple(progress.clipped_workers)
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
     metadata["job_id"] = manifest.job_id
     save = save_onnx_model if is_onnx_path(path) else save_model

@@ -147,7 +147,9 @@ def create_tree_report(
         missing_workers=trained.missing_workers,
         resets=(),
         extension_rounds=progress.repeated_rounds,
-        restricted_workers=(),
+        restricted_workers=tuple(
+            RestrictedWorker(*item, False, None) for item in trained.clipped_workers.items()
+        ),
         min_correction_factor=1.0,
         stop_round=header.number if header.number < progress.position else None,
         best_round=progress.best_position if is_restored else None,

@@ -9,7 +9,7 @@ from gradmesh.client.states import is_state_directory, read_durable_state, read_
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.gossip.audit.applied_weights import AppliedWeights
 from gradmesh.gossip.runtime.traces import measure_traced_run
-from gradmesh.protocol import DurableState, compute_applied_weights
+from gradmesh.protocol import DurableState, summarize_weights
 from gradmesh.provisioning.kit import read_manifest, read_membership, read_row_counts
 
 
@@ -35,7 +35,7 @@ def _measure_tally(manifest_directory: Path, state: DurableState | None) -> Appl
     manifest, version = read_manifest(manifest_directory), state.version
     members = read_membership(manifest_directory, state.amendments).members
     row_counts = read_row_counts(manifest_directory, state.amendments)
-    applied = compute_applied_weights(version.state.tally, members)
+    applied = summarize_weights(version.state.tally, members).applied_weights
     weights = {i: w * manifest.compute_objective_weight(row_counts[i]) for i, w in applied.items()}
     round_count = version.header.number - version.header.is_proposal
     minibatch_count = round_count * manifest.job.training.min_local_steps

@@ -17,7 +17,7 @@ import msgspec
 from msgspec import Struct
 
 from gradmesh.audit.tree_layout import compute_quorum_size
-from gradmesh.audit.weights import get_applied_weights
+from gradmesh.audit.weights import get_weight_summary
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state, read_progress
@@ -28,10 +28,11 @@ from gradmesh.protocol import (
     MemberStatus,
     TermStatus,
     Verdict,
+    WeightSummary,
     WorkerStateName,
     WorkerStatus,
-    compute_applied_weights,
     get_quarantine_weight,
+    summarize_weights,
 )
 from gradmesh.storage.files import write_atomically
 
@@ -94,9 +95,10 @@ def get_job_status(path: Path) -> JobStatus:
         _add_local_processes(workers, cluster, cluster.run, has_view=view is not None)
     manifest = cluster.kit.manifest
     if has_trees := manifest.job.tracking.engine == "trees":
-        weights = get_applied_weights(view) if view else _read_applied_weights(cluster)
+        weights = get_weight_summary(view) if view else _read_weight_summary(cluster)
         for index, worker in workers.items():
-            worker.applied_weight = weights.get(index)
+            worker.applied_weight = weights.applied_weights.get(index)
+            worker.effective_weight = weights.clipped_workers.get(index, 1.0)
     # A kit may be read-only.
     with suppress(OSError):
         _merge_reported_rounds(workers, cluster.kit_directory, manifest.job_id)
@@ -125,12 +127,12 @@ def _rank_view(status: WorkerStatus) -> tuple[int, int, int]:
     return status.membership_version, status.audit.snapshot_index if has_quorum else 0, live_count
 
 
-def _read_applied_weights(cluster: Cluster) -> dict[int, float]:
+def _read_weight_summary(cluster: Cluster) -> WeightSummary:
     assert cluster.run is not None
     state = read_newest_state(cluster.run, cluster.membership.members)
     if state is None or not state.version.id.number:
-        return {}
-    return compute_applied_weights(state.version.state.tally, cluster.membership.members)
+        return WeightSummary({})
+    return summarize_weights(state.version.state.tally, cluster.membership.members)
 
 
 def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, WorkerSummary]:

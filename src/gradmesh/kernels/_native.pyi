@@ -16,6 +16,9 @@ def add_difference(
     support: _Flags,
     /,
 ) -> None: ...
+def add_scaled_share(
+    balance: FixedVector, share: Buffer, whole: int, numerator: int, denominator: int, /
+) -> tuple[int, int]: ...
 def add_share(
     balance: FixedVector, share: Buffer, whole: int, fraction: int, support: _Flags, /
 ) -> int: ...

@@ -69,6 +69,18 @@ def add_share(balance: FixedVector, share: Buffer, part: Part, support: Support 
     return _native.add_share(balance, share, *part, support.flags).bit_length()
 
 
+def add_scaled_share(
+    balance: FixedVector, share: Buffer, shift: int, numerator: int, denominator: int
+) -> tuple[int, int]:
+    """Add `share * 2**shift * numerator / denominator`, where `numerator < denominator < 2**18`.
+
+    Return the largest balance value's bit length, and the checksum of the rounding errors times
+    `denominator`.
+    """
+    bound, checksum = _native.add_scaled_share(balance, share, 1 << shift, numerator, denominator)
+    return bound.bit_length(), checksum
+
+
 def decode_share(share: Buffer, size: int) -> FixedVector:
     """Decode a share of `size` values. Raise ValueError if it is malformed or out of range.
 

@@ -3,21 +3,19 @@
 from gradmesh.protocol.actions import Compute, Log, Persist, QueueName, Send
 from gradmesh.protocol.core import TreeCore
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither
+from gradmesh.protocol.exchange.summing import is_conserved, merge_pushes, sum_shares
 from gradmesh.protocol.exchange.tally import (
     WEIGHT_TOLERANCE,
-    compute_applied_weights,
-    find_missing_workers,
 )
 from gradmesh.protocol.exchange.totals import (
     EncodedTotal,
     Entry,
     Push,
     RootInput,
-    merge_pushes,
-    sum_shares,
 )
 from gradmesh.protocol.exchange.trees import TreePlan
 from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.exchange.weights import WeightSummary, summarize_weights
 from gradmesh.protocol.imports import import_model
 from gradmesh.protocol.learning import (
     ExactStepOptimizer,
@@ -119,9 +117,9 @@ __all__ = [
     "Verdict",
     "Version",
     "WaitReason",
+    "WeightSummary",
     "WorkerStateName",
     "WorkerStatus",
-    "compute_applied_weights",
     "compute_dither",
     "compute_max_message_bytes",
     "create_mask",
@@ -129,11 +127,12 @@ __all__ = [
     "create_status",
     "decode_message",
     "encode_message",
-    "find_missing_workers",
     "get_quarantine_weight",
     "import_model",
+    "is_conserved",
     "list_term_members",
     "merge_pushes",
     "recover_state",
     "sum_shares",
+    "summarize_weights",
 ]

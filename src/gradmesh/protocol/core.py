@@ -287,8 +287,8 @@ class TreeCore:
         self._aggregator = Aggregator(
             self._inbox,
             self._stepper.signer,
-            len(version.state.model),
-            self.settings.tracking.share_bits,
+            self.control.election.roster,
+            self.settings,
             self._outbox.set_push,
         )
 

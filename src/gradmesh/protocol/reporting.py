@@ -4,11 +4,11 @@ import math
 
 from gradmesh.protocol.core import TreeCore
 from gradmesh.protocol.exchange.tally import (
-    compute_applied_weights,
     find_missing_workers,
     resize_tally,
 )
 from gradmesh.protocol.exchange.versions import Header
+from gradmesh.protocol.exchange.weights import summarize_weights
 from gradmesh.protocol.membership.roster import format_term, list_term_members
 from gradmesh.protocol.status import (
     AuditVerdict,
@@ -68,7 +68,7 @@ def _get_finite_loss(loss: float) -> float:
 def _list_members(core: TreeCore) -> tuple[MemberStatus, ...]:
     members, control = core.membership.members, core.control
     tally = resize_tally(core.relay.version.state.tally, core.membership.index_count)
-    weights = compute_applied_weights(tally, members)
+    weights, _, clipped = summarize_weights(tally, members)
     rows = tally[["presence", "round", "loss", "total_count"]].tolist()
     # Without a quorum, the latest version says nothing about who is reachable now.
     reachable_mask = control.find_reachable_workers() if control.wait_reason else None
@@ -91,6 +91,7 @@ def _list_members(core: TreeCore) -> tuple[MemberStatus, ...]:
                 loss=_get_finite_loss(loss),
                 commit_index=total_count,
                 applied_weight=weights.get(index),
+                effective_weight=clipped.get(index, 1.0),
             )
         )
     return tuple(statuses)

@@ -23,7 +23,7 @@ FindingKind = Literal["early_push", "early_receipt", "early_round", "lost_commit
 THROTTLE_REASON: Final = "excessive_outflow"
 # A worker is reported as limited if its effective weight is below this. A hotspot with a weight of
 # 0.9 has lowered the predicted fraud rate by 7%.
-LIMITED_WEIGHT = 0.96
+LIMITED_WEIGHT = 0.98
 
 
 def get_quarantine_weight(reason: AccusationReason | None) -> float:

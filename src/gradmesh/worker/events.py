@@ -39,4 +39,6 @@ class ChangeDetector:
 def describe_result(result: TrainedModel) -> Log:
     if missing := list(result.missing_workers):
         return Log("finished", f"the final model lacks data of workers {missing}", is_warning=True)
+    if clipped := list(result.clipped_workers):
+        return Log("finished", f"clipping lowered the weight of workers {clipped}", is_warning=True)
     return Log("finished", "every worker has its full weight in the final model")

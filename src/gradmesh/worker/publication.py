@@ -1,5 +1,7 @@
 """What a worker shows to its machine, and stores in a model file."""
 
+from collections.abc import Mapping
+
 from msgspec import Struct
 
 from gradmesh.arrays import FloatVector
@@ -7,9 +9,8 @@ from gradmesh.protocol import (
     FinalCertificate,
     Membership,
     Version,
-    compute_applied_weights,
-    find_missing_workers,
     list_term_members,
+    summarize_weights,
 )
 
 
@@ -28,7 +29,8 @@ class TrainedModel(Struct, frozen=True):
 
     Attributes:
         applied_weights: Each member's weight, as a fraction of what the objective gives it.
-        missing_workers: The members whose applied weight is outside the tolerance.
+        missing_workers: The workers whose weight is wrong through absence or removal.
+        clipped_workers: The fraction of its weight that each clipped member has retained.
     """
 
     model: FloatVector
@@ -36,6 +38,7 @@ class TrainedModel(Struct, frozen=True):
     is_finished: bool
     applied_weights: dict[int, float]
     missing_workers: tuple[int, ...]
+    clipped_workers: Mapping[int, float]
 
 
 def describe_version(
@@ -47,6 +50,5 @@ def describe_version(
         version.state.model,
         header.progress.position,
         final is not None,
-        compute_applied_weights(tally, members),
-        find_missing_workers(tally, members),
+        *summarize_weights(tally, members),
     )

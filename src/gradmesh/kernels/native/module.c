@@ -167,6 +167,19 @@ BIND(add_share, "IbnnS") {
     return PyLong_FromUnsignedLongLong(RUN_BLOCKS(add_share, vectors[0].size).used_bits);
 }
 
+TASK(add_scaled_share) {
+    Share share = create_share(vectors[1], vectors[0].size, (double[]){numbers[0], 0});
+    add_scaled_share(range, totals, vectors[0], share, numbers[1], numbers[2]);
+}
+
+BIND(add_scaled_share, "Ibnnn") {
+    REQUIRE(numbers[1] >= 0 && numbers[1] + 1 <= numbers[2] && numbers[2] < 0x1p18);
+    if (!check_share(vectors[1], vectors[0].size)) return NULL;
+    Totals totals = RUN_BLOCKS(add_scaled_share, vectors[0].size);
+    unsigned long long used_bits = totals.used_bits, checksum = totals.checksum;
+    return Py_BuildValue("KK", used_bits, checksum);
+}
+
 TASK(encode_share) {
     uint8_t *share = (uint8_t *)vectors[0].data;
     encode_share(range, share, vectors[1], vectors[2], numbers[0], numbers[1], numbers[2]);
@@ -526,6 +539,7 @@ BIND(split_rows, "FFFfi") {
 
 static PyMethodDef methods[] = {
     METHOD(add_difference),
+    METHOD(add_scaled_share),
     METHOD(add_share),
     METHOD(add_sketches),
     METHOD(add_to_table),

@@ -132,6 +132,31 @@ KERNEL void add_share(Range blocks, Totals *totals, Vector balance, Share share)
     FOR_EACH_LANE(i) totals->used_bits |= used_bits[i];
 }
 
+/* Add `numerator / denominator` of each value, rounded toward zero. The checksum is that of the
+ * rounding errors times `denominator`. Only their low 32 bits count, so it hides no larger error. */
+KERNEL void add_scaled_share(
+    Range blocks, Totals *totals, Vector balance, Share share, uint64_t numerator,
+    uint64_t denominator
+) {
+    uint64_t used_bits[BLOCK_SIZE] = {0}, weighted_sums[BLOCK_SIZE] = {0};
+    double factor = (double)numerator / (double)denominator;
+    FOR_EACH_INDEX(block, blocks) {
+        uint64_t values[BLOCK_SIZE], multiplier = get_block_multiplier(block);
+        UnalignedInt64 *fixed = get_fixed_block(balance, block);
+        prefetch_block(balance, block + DENSE_LOOKAHEAD);
+        decode_block(values, share, block);
+        FOR_EACH_LANE(i) {
+            uint64_t scaled = (int64_t)((double)(int64_t)values[i] * factor);
+            int64_t sum = (int64_t)(scaled + fixed[i]);
+            fixed[i] = sum;
+            used_bits[i] |= sum ^ (sum >> 63);
+            weighted_sums[i] += multiplier * (int32_t)(numerator * values[i] - denominator * scaled);
+        }
+    }
+    FOR_EACH_LANE(i) totals->used_bits |= used_bits[i];
+    FOR_EACH_LANE(i) totals->checksum += get_lane_multiplier(i) * weighted_sums[i];
+}
+
 /* Sketch `share`, or `fixed` if `share.data` is NULL. Count the blocks that are out of range. */
 KERNEL void compute_sketch(
     Range blocks, Totals *totals, int projection_size, Share share, Vector fixed

@@ -13,8 +13,11 @@ from msgspec.structs import replace
 
 from gradmesh.protocol.actions import Compute
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither
-from gradmesh.protocol.exchange.totals import Push, merge_pushes
+from gradmesh.protocol.exchange.summing import compute_numerators, merge_pushes
+from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.versions import Version, VersionId
+from gradmesh.protocol.membership.roster import Roster
+from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, sign_struct
 
 # A round's deadline is this multiple of the time that its pushes typically take.
@@ -140,14 +143,14 @@ class Aggregator:
         self,
         inbox: Inbox,
         signer: Signer,
-        parameter_count: int,
-        share_bits: int,
+        roster: Roster,
+        settings: ProtocolSettings,
         send_push: Callable[[Push], None],
     ) -> None:
         self._inbox = inbox
         self._signer = signer
-        self._parameter_count = parameter_count
-        self._bits = max(MIN_SUM_BITS, share_bits)
+        self._roster = roster
+        self._settings = settings
         self._send_push = send_push
         self._sent_content: object = None
         self._sent_coverage: object = None
@@ -174,9 +177,15 @@ class Aggregator:
             self._send_push(pushes[0])
             return None
         self._is_summing = True
-        dither = compute_dither(inbox.index, pushes[0].entries[0].version.number)
-        run = partial(merge_pushes, pushes, self._parameter_count, self._bits, dither)
+        run = partial(self._compute_sum, pushes, inbox.version)
         return Compute("vectors", run, self._finish_sum)
+
+    def _compute_sum(self, pushes: list[Push], version: Version) -> Push:
+        own, settings = pushes[0].entries[0], self._settings
+        numerators = compute_numerators(pushes, version, self._roster, settings)
+        bits = max(MIN_SUM_BITS, settings.tracking.share_bits)
+        dither = compute_dither(own.index, own.version.number)
+        return merge_pushes(pushes, numerators, len(version.state.model), bits, dither)
 
     def _finish_sum(self, push: Push, _: float) -> None:
         self._is_summing = False

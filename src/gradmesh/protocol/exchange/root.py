@@ -119,7 +119,7 @@ class Root:
             pushes,
             entries,
             connected_mask,
-            self._roster.mask,
+            self._roster,
             progress,
             # A restarted worker needs two versions of one term to catch up.
             next_term if is_last and self._closed_count > 1 else None,

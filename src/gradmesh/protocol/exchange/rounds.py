@@ -6,6 +6,7 @@ from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.tally import Tally
 from gradmesh.protocol.exchange.totals import Entry, Push, Total
 from gradmesh.protocol.exchange.versions import Progress, Version
+from gradmesh.protocol.membership.roster import Roster
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,9 +24,13 @@ class ClosedRound:
     pushes: list[Push]
     entries: dict[int, Entry]
     connected_mask: int
-    member_mask: int
+    roster: Roster
     progress: Progress
     next_term: int | None
+
+    @property
+    def member_mask(self) -> int:
+        return self.roster.mask
 
     @property
     def totals(self) -> dict[int, Total]:

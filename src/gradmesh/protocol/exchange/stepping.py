@@ -20,7 +20,11 @@ from gradmesh.protocol.exchange.blocks import (
 )
 from gradmesh.protocol.exchange.positions import may_hand_over, plan_round
 from gradmesh.protocol.exchange.rounds import ClosedRound
-from gradmesh.protocol.exchange.summing import audit_input, compute_mean_gradient
+from gradmesh.protocol.exchange.summing import (
+    audit_input,
+    compute_mean_gradient,
+    encode_clip_factors,
+)
 from gradmesh.protocol.exchange.tally import (
     CONTRIBUTION_TYPE,
     Presence,
@@ -74,7 +78,9 @@ class Stepper:
     ) -> tuple[Delta, RootInput]:
         """With `target`, the step leads there, and all earlier contributions lose their weight."""
         parent = closed.parent
-        gradient, root_input = compute_mean_gradient(closed.pushes, parent)
+        gradient, root_input = compute_mean_gradient(
+            closed.pushes, parent, closed.roster, self.settings
+        )
         step, exact_step = self._compute_step(parent, gradient, position, target)
         discount = schedule.compute_discount(
             self.settings, self.optimizer.get_rate_factor(position)
@@ -85,6 +91,7 @@ class Stepper:
             discount=discount if target is None else 1.0,
             step=step,
             exact_step=exact_step,
+            clip_factors=encode_clip_factors(root_input, closed.row_count),
         )
         return delta, root_input
 

@@ -1,26 +1,156 @@
-"""The root's sum: from the pushes of a closed round to the mean gradient, and its audit."""
+"""How a parent clips and sums pushes, and how that sum is audited.
 
-from gradmesh.arrays import FloatVector
-from gradmesh.kernels.shares import convert_balance
-from gradmesh.kernels.sketches import compute_sketch
-from gradmesh.protocol.exchange.totals import Push, RootInput, sum_rounding_checksums, sum_shares
+For every push, and for the root's input: the checksum of the vector, plus `rounding_checksum`,
+equals the sum of the checksums that the workers signed, each times the factors in `clips`.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from itertools import accumulate
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradmesh.arrays import FixedVector, FloatVector
+from gradmesh.buffers import allocate_array
+from gradmesh.kernels.hashing import MASK_64
+from gradmesh.kernels.shares import Part, add_scaled_share, add_share, convert_balance, encode_share
+from gradmesh.kernels.sketches import compute_checksum, compute_sketch
+from gradmesh.protocol.defense.clipping import ClipInput, compute_clip_factors
+from gradmesh.protocol.exchange.blocks import compute_padded_size
+from gradmesh.protocol.exchange.totals import (
+    CLIP_DENOMINATOR,
+    MAX_ENCODED_BITS,
+    Clip,
+    Push,
+    RootInput,
+)
 from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.membership.roster import Roster
+from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, has_valid_signature
 
+_INVERSE_DENOMINATOR = pow(CLIP_DENOMINATOR, -1, MASK_64 + 1)
 
-def compute_mean_gradient(pushes: list[Push], parent: Version) -> tuple[FloatVector, RootInput]:
+# The numerator of each push that a parent clips, by the index of its sender.
+Numerators = Mapping[int, int]
+
+
+class ShareSum(NamedTuple):
+    """`bit_length` is that of the largest value. `rounding_checksum` includes the inputs'."""
+
+    values: FixedVector
+    bit_length: int
+    rounding_checksum: int
+
+
+def compute_numerators(
+    pushes: Sequence[Push], version: Version, roster: Roster, settings: ProtocolSettings
+) -> Numerators:
+    inputs = {push.entries[0].index: create_clip_input(push) for push in pushes if push.share}
+    factors = compute_clip_factors(list(inputs.values()), version, roster, settings)
+    pairs = zip(inputs, factors, strict=True)
+    return {sender: int(factor * CLIP_DENOMINATOR) for sender, factor in pairs if factor < 1}
+
+
+def create_clip_input(push: Push) -> ClipInput:
+    assert push.share is not None
+    weights = {entry.index: entry.total.weight for entry in push.entries if entry.total}
+    return ClipInput(push.share, push.shift, weights, compute_cumulative_factors(push))
+
+
+def compute_cumulative_factors(summed: Push | RootInput) -> dict[int, float]:
+    """Return the factor that each total has in the sum, by worker index."""
+    factors = np.ones(len(summed.entries))
+    for clip in summed.clips:
+        factors[clip.start : clip.stop] *= clip.numerator / CLIP_DENOMINATOR
+    pairs = zip(summed.entries, factors.tolist(), strict=True)
+    return {entry.index: factor for entry, factor in pairs if entry.total}
+
+
+def encode_clip_factors(root_input: RootInput, row_count: int) -> bytes:
+    """Return the value of `Delta.clip_factors`."""
+    if not root_input.clips:
+        return b""
+    factors = compute_cumulative_factors(root_input)
+    rows: NDArray[np.float32] = np.ones(row_count, "<f4")
+    rows[list(factors)] = list(factors.values())
+    return rows.tobytes()
+
+
+def list_clips(pushes: Sequence[Push], numerators: Numerators) -> tuple[Clip, ...]:
+    """Return the clips of the sum of `pushes`, which has their entries in this order."""
+    clips = []
+    for push, stop in zip(pushes, accumulate(len(push.entries) for push in pushes), strict=True):
+        start = stop - len(push.entries)
+        clips += [Clip(start + old.start, start + old.stop, old.numerator) for old in push.clips]
+        if (sender := push.entries[0].index) in numerators:
+            clips.append(Clip(start, stop, numerators[sender]))
+    return tuple(clips)
+
+
+def sum_shares(pushes: Sequence[Push], numerators: Numerators, parameter_count: int) -> ShareSum:
+    values = allocate_array(compute_padded_size(parameter_count), np.dtype(np.int64))
+    values.fill(0)
+    bit_length = rounding_checksum = 0
+    for push in pushes:
+        share, checksum = push.share, push.rounding_checksum
+        numerator = numerators.get(push.entries[0].index)
+        if share and numerator is not None:
+            fraction = numerator, CLIP_DENOMINATOR
+            bit_length, error_checksum = add_scaled_share(values, share, push.shift, *fraction)
+            checksum = (numerator * checksum + error_checksum) * _INVERSE_DENOMINATOR
+        elif share:
+            bit_length = add_share(values, share, Part(1 << push.shift))
+        rounding_checksum += checksum
+    return ShareSum(values, bit_length, rounding_checksum & MASK_64)
+
+
+def merge_pushes(
+    pushes: Sequence[Push], numerators: Numerators, parameter_count: int, bits: int, dither: float
+) -> Push:
+    """Return one push with the entries of all. A single unclipped vector is passed on unchanged."""
+    entries = tuple(entry for push in pushes for entry in push.entries)
+    clips = list_clips(pushes, numerators)
+    first, *others = [push for push in pushes if push.share] or pushes[:1]
+    if not others and not numerators:
+        checksum = sum(push.rounding_checksum for push in pushes)
+        return Push(entries, first.share, first.shift, checksum & MASK_64, clips)
+    tracker, bit_length, checksum = sum_shares(pushes, numerators, parameter_count)
+    shift = max(0, bit_length - MAX_ENCODED_BITS)
+    zeros = np.zeros(len(tracker), np.float32)
+    share = encode_share(zeros, bits, tracker, 2.0**-shift, dither=dither)
+    add_share(tracker, share, Part(-(1 << shift)))
+    return Push(entries, share, shift, (checksum + compute_checksum(tracker)) & MASK_64, clips)
+
+
+def compute_mean_gradient(
+    pushes: Sequence[Push], parent: Version, roster: Roster, settings: ProtocolSettings
+) -> tuple[FloatVector, RootInput]:
+    """The divisor includes what was withheld, so that a clip raises no other worker's weight."""
     entries = tuple({entry.index: entry for push in pushes for entry in push.entries}.values())
-    tracker, _ = sum_shares(pushes, len(parent.state.model))
-    root_input = RootInput(
-        parent.id, entries, compute_sketch(tracker), sum_rounding_checksums(pushes)
-    )
+    numerators = compute_numerators(pushes, parent, roster, settings)
+    tracker, _, rounding_checksum = sum_shares(pushes, numerators, len(parent.state.model))
+    sketch, clips = compute_sketch(tracker), list_clips(pushes, numerators)
     gradient = convert_balance(tracker, parent.state.model)
-    gradient /= sum(entry.total.weight for entry in entries if entry.total)
-    return gradient, root_input
+    gradient /= math.fsum(entry.total.weight for entry in entries if entry.total)
+    return gradient, RootInput(parent.id, entries, sketch, rounding_checksum, clips)
+
+
+def is_conserved(summed: Push | RootInput, checksum: int) -> bool:
+    """Return whether a vector with `checksum` satisfies this module's invariant."""
+    signed = [entry.total.checksum if entry.total else 0 for entry in summed.entries]
+    expected = np.array(signed, np.uint64)
+    for clip in summed.clips:
+        expected[clip.start : clip.stop] *= np.uint64(
+            clip.numerator * _INVERSE_DENOMINATOR & MASK_64
+        )
+    return (checksum + summed.rounding_checksum) & MASK_64 == int(expected.sum())
 
 
 def audit_input(root_input: RootInput, signer: Signer) -> bool:
     """Check the tracker sum, and the signature of one entry, which that sum selects."""
-    entries = root_input.entries
-    entry = entries[(root_input.sketch.checksum + root_input.parent.number) % len(entries)]
-    return root_input.is_conserved and has_valid_signature(signer, entry.index, entry)
+    entries, checksum = root_input.entries, root_input.sketch.checksum
+    entry = entries[(checksum + root_input.parent.number) % len(entries)]
+    return is_conserved(root_input, checksum) and has_valid_signature(signer, entry.index, entry)

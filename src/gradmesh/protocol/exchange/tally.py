@@ -35,6 +35,7 @@ CONTRIBUTION_TYPE = np.dtype(
 TALLY_TYPE = np.dtype(
     [
         ("weight", "<f8"),  # The discounted sum of its shares of the rounds.
+        ("withheld_weight", "<f8"),  # The part of `weight` that clipping has removed.
         ("step_index", "<i8"),
         ("total_count", "<i8"),  # The different totals that have been applied.
         ("round", "<i4"),  # A committed round that it had synced at its latest contribution.
@@ -54,12 +55,17 @@ def resize_tally(tally: Tally, row_count: int) -> Tally:
     return np.frombuffer(bytearray(tally.data).ljust(row_count * tally.itemsize, b"\0"), TALLY_TYPE)
 
 
-def add_contributions(tally: Tally, contributions: NDArray[np.void], discount: float) -> Tally:
+def add_contributions(
+    tally: Tally, contributions: NDArray[np.void], discount: float, clip_factors: bytes = b""
+) -> Tally:
     tally, presence = resize_tally(tally, len(contributions)), contributions["presence"]
     is_contributing = presence == Presence.CONTRIBUTING.value
     has_reported = presence >= Presence.EMPTY.value
     share = discount / max(1, int(np.count_nonzero(is_contributing)))
     tally["weight"] = tally["weight"] * (1 - discount) + is_contributing * share
+    tally["withheld_weight"] *= 1 - discount
+    if clip_factors:
+        tally["withheld_weight"] += (1 - np.frombuffer(clip_factors, "<f4").astype(float)) * share
     tally["step_index"] += contributions["step_count"]
     tally["total_count"] += contributions["step_count"] > 0
     tally["presence"] = presence
@@ -80,6 +86,7 @@ def restore_tally(tally: Tally, best_tally: Tally) -> Tally:
     was_omitted = np.isnan(best_tally["validation_loss"]) & ~np.isnan(tally["validation_loss"])
     recovery_rounds = np.maximum(best_tally["recovery_rounds"], RECOVERY_ROUNDS * was_omitted)
     tally["weight"], tally["recovery_rounds"] = best_tally["weight"], recovery_rounds
+    tally["withheld_weight"] = best_tally["withheld_weight"]
     return tally
 
 

@@ -113,6 +113,7 @@ class Delta(Struct, frozen=True, array_like=True):
         discount: The fraction of the applied weights that `contributions` replace.
         step: A share, which is subtracted from the model.
         exact_step: The values of the step that are not in the share.
+        clip_factors: Each worker's factor in the sum, as float32. Empty if none was clipped.
     """
 
     validation_losses: bytes = b""
@@ -122,6 +123,7 @@ class Delta(Struct, frozen=True, array_like=True):
     discount: Annotated[float, Meta(ge=0, le=1)] = 0.0
     step: Buffer | None = None
     exact_step: bytes = b""
+    clip_factors: bytes = b""
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
@@ -195,7 +197,8 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
         state, best = replace(best, tally=restore_tally(state.tally, best.tally)), None
     if delta.contributions:
         rows = np.frombuffer(delta.contributions, CONTRIBUTION_TYPE)
-        state = replace(state, tally=add_contributions(state.tally, rows, delta.discount))
+        tally = add_contributions(state.tally, rows, delta.discount, delta.clip_factors)
+        state = replace(state, tally=tally)
     if delta.step is not None:
         check_share(delta.step, len(state.model), (16, 64))
         model = subtract_share(state.model, delta.step)

@@ -2,6 +2,7 @@
 
 from gradmesh.verification.history.fingerprints import Fingerprint
 from gradmesh.verification.history.formats import (
+    Clip,
     Entry,
     Fields,
     FinalCertificate,
@@ -18,6 +19,7 @@ class VersionSummary(Fields, frozen=True):
     header: Header
     model_digest: bytes | None
     step_digest: bytes | None
+    clip_factors: bytes = b""
 
 
 class Write(Fields, frozen=True, tag=0):
@@ -47,6 +49,7 @@ class PushSent(Fields, frozen=True, tag=3):
     entries: tuple[Entry, ...]
     vector: Fingerprint
     rounding_checksum: int
+    clips: tuple[Clip, ...] = ()
 
 
 class VersionSent(Fields, frozen=True, tag=4):

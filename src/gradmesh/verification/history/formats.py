@@ -8,6 +8,7 @@ from msgspec.msgpack import Decoder
 
 # The term, the number, and a tag from the signature.
 VersionId = tuple[int, int, int]
+CLIP_DENOMINATOR = 65537
 
 
 class Fields(Struct, frozen=True, array_like=True, gc=False):
@@ -37,11 +38,18 @@ class Entry(Fields, frozen=True):
     parent: int
 
 
+class Clip(Fields, frozen=True):
+    start: int
+    stop: int
+    numerator: int
+
+
 class Push(Fields, frozen=True):
     entries: tuple[Entry, ...]
     share: memoryview | None
     shift: int
     rounding_checksum: int
+    clips: tuple[Clip, ...]
 
 
 class Sketch(Fields, frozen=True):
@@ -53,6 +61,7 @@ class RootInput(Fields, frozen=True):
     entries: tuple[Entry, ...]
     sketch: Sketch
     rounding_checksum: int
+    clips: tuple[Clip, ...]
 
 
 class Progress(Fields, frozen=True):
@@ -84,6 +93,8 @@ class Delta(Fields, frozen=True):
     contributions: Raw
     discount: float
     step: memoryview | None
+    exact_step: Raw
+    clip_factors: bytes
 
 
 class Snapshot(Fields, frozen=True):

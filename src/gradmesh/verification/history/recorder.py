@@ -53,7 +53,9 @@ class Recorder(Observer):
         message = decode_message(bytes(payload))
         if push := message.push:
             vector = fingerprint_share(push.share, push.shift)
-            self._add_new_event(PushSent(peer, push.entries, vector, push.rounding_checksum))
+            self._add_new_event(
+                PushSent(peer, push.entries, vector, push.rounding_checksum, push.clips)
+            )
         if message.version:
             self._add_new_event(VersionSent(_summarize_version(message.version)))
         if int.from_bytes(message.state.finished) >> self._index & 1:
@@ -113,8 +115,12 @@ class History:
 
 def _summarize_version(version: EncodedVersion) -> VersionSummary:
     model_digest = _compute_digest(version.snapshots[0].model) if version.snapshots else None
-    step = version.delta.step if version.delta else None
-    return VersionSummary(version.header, model_digest, _compute_digest(step) if step else None)
+    step, factors = (
+        (version.delta.step, version.delta.clip_factors) if version.delta else (b"", b"")
+    )
+    return VersionSummary(
+        version.header, model_digest, _compute_digest(step) if step else None, factors
+    )
 
 
 def _compute_digest(data: Buffer) -> bytes:

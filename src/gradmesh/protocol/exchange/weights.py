@@ -1,0 +1,39 @@
+"""The weights that users see. The schedule repairs only those before clipping."""
+
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from gradmesh.protocol.exchange.tally import (
+    WEIGHT_TOLERANCE,
+    Tally,
+    compute_applied_weights,
+    find_missing_workers,
+)
+
+
+class WeightSummary(NamedTuple):
+    """Every worker whose applied weight is outside the tolerance is missing, clipped, or both.
+
+    Attributes:
+        applied_weights: Those of the members with rows, after clipping, relative to the largest.
+        missing_workers: Those whose weight is wrong through absence or removal.
+        clipped_workers: The fraction of its weight that each clipped member has retained.
+    """
+
+    applied_weights: dict[int, float]
+    missing_workers: tuple[int, ...] = ()
+    clipped_workers: Mapping[int, float] = {}
+
+
+def summarize_weights(tally: Tally, member_indexes: Collection[int]) -> WeightSummary:
+    net_tally = tally.copy()
+    net_tally["weight"] -= tally["withheld_weight"]
+    weights = compute_applied_weights(net_tally, member_indexes)
+    missing = find_missing_workers(tally, member_indexes)
+    unclipped = compute_applied_weights(tally, member_indexes)
+    # A short absence and a slight clip can exceed the tolerance only together.
+    retained = {
+        i: w / unclipped[i] if i in missing else w for i, w in weights.items() if unclipped[i]
+    }
+    clipped = {i: fraction for i, fraction in retained.items() if fraction < 1 - WEIGHT_TOLERANCE}
+    return WeightSummary(weights, missing, clipped)

@@ -1,0 +1,103 @@
+"""Clipping shows in the applied weights, and every audit accounts for it."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.kernels.hashing import MASK_64
+from gradmesh.kernels.shares import add_scaled_share, decode_share
+from gradmesh.kernels.sketches import compute_checksum
+from gradmesh.protocol import create_status
+from gradmesh.protocol.exchange import aggregator, stepping, summing
+from gradmesh.protocol.exchange.blocks import encode_vector
+from gradmesh.protocol.exchange.totals import CLIP_DENOMINATOR
+from gradmesh.simulation.weight_test import create_tree_weight_test
+from gradmesh.verification.fuzz.cases import FuzzCase
+from gradmesh.verification.fuzz.trial import Trial
+from gradmesh.verification.history import check_history
+from tests.protocol.cluster import create_settings, get_final_header, list_cores
+from tests.verification.test_planted_bugs import CHAIN, wrap_function
+
+# Worker 2 aggregates workers 3 and 4, so it scales its own total, and the root scales its sum.
+FACTORS = {2: 0.8, 4: 0.5}
+EXPECTED_WEIGHTS = [1, 1, 0.64, 0.8, 0.4]
+
+
+@pytest.fixture(autouse=True)
+def use_fixed_factors(monkeypatch):
+    def list_factors(inputs, *_):
+        return [FACTORS.get(next(iter(item.weights)), 1.0) for item in inputs]
+
+    monkeypatch.setattr(summing, "compute_clip_factors", list_factors)
+
+
+def run_trial(rounds=40):
+    trial = Trial(FuzzCase(create_tree_weight_test(create_settings(rounds), CHAIN), ()))
+    trial.run_until_finished()
+    return trial.simulator, {rule for rule, _ in check_history(trial.history).violations}
+
+
+@pytest.mark.parametrize("bits", [4, 8, 16, 64])
+@pytest.mark.parametrize(("scale", "shift"), [(1e-9, 0), (1, 0), (3e4, 10)])
+@pytest.mark.parametrize("numerator", [0, 1, 40_000, CLIP_DENOMINATOR - 1])
+def test_a_scaled_share_has_the_scaled_checksum(bits, scale, shift, numerator):
+    share = encode_vector(scale * np.random.default_rng(0).standard_normal(640), bits, 0.0)
+    values, total = decode_share(share, 640) << shift, np.zeros(640, np.int64)
+    bit_length, error = add_scaled_share(total, share, shift, numerator, CLIP_DENOMINATOR)
+    np.testing.assert_array_equal(total, (values * (numerator / CLIP_DENOMINATOR)).astype(np.int64))
+    assert bit_length == int(np.maximum(total, ~total).max()).bit_length()
+    expected = numerator * compute_checksum(values)
+    assert (CLIP_DENOMINATOR * compute_checksum(total) + error - expected) & MASK_64 == 0
+
+
+def test_the_reported_weights_are_those_in_the_model():
+    simulator, rules = run_trial(300)
+    audit, model = simulator.audit(), simulator.get_final_models()[0]
+    np.testing.assert_allclose(model / model.max(), EXPECTED_WEIGHTS, atol=0.005)
+    np.testing.assert_allclose(list(audit.applied_weights.values()), EXPECTED_WEIGHTS, atol=0.005)
+    assert (rules, audit.verdict, audit.relative_error) == (set(), "passed", 0)
+    assert (audit.clipped_workers, audit.missing_workers) == ((2, 3, 4), ())
+    assert get_final_header(simulator).progress.repeated_rounds == 0
+    members = create_status(list_cores(simulator)[0]).members
+    assert [member.index for member in members if member.is_limited] == [2, 3, 4]
+
+
+def halve_numerators(original, pushes, numerators, *arguments):
+    return original(pushes, {i: n // 2 for i, n in numerators.items()}, *arguments)
+
+
+def omit_numerators(original, pushes, _, *arguments):
+    return original(pushes, {}, *arguments)
+
+
+@pytest.mark.parametrize("is_root", [False, True])
+@pytest.mark.parametrize("name", ["sum_shares", "list_clips"])
+@pytest.mark.parametrize("bug", [halve_numerators, omit_numerators])
+def test_a_factor_that_is_not_the_reported_one(monkeypatch, is_root, name, bug):
+    def call_with_bug(original, pushes, *arguments):
+        has_bug = is_root == (pushes[0].entries[0].index != 2)
+        return bug(original, pushes, *arguments) if has_bug else original(pushes, *arguments)
+
+    with monkeypatch.context() as patch:
+        wrap_function(patch, summing, name, call_with_bug)
+        simulator, rules = run_trial()
+    audit = simulator.audit()
+    assert "conservation" in rules
+    assert "online audit" in audit.violations[0] and audit.relative_error > 0
+
+
+def test_a_clip_that_is_declared_as_rounding(monkeypatch):
+    def hide_clips(original, pushes, *arguments):
+        push = original(pushes, *arguments)
+        checksum = sum(entry.total.checksum for entry in push.entries if entry.total)
+        checksum -= compute_checksum(summing.sum_shares([push], {}, 5).values)
+        return replace(push, clips=(), rounding_checksum=checksum & MASK_64)
+
+    wrap_function(monkeypatch, aggregator, "merge_pushes", hide_clips)
+    simulator, rules = run_trial()
+    assert "conservation" in rules and simulator.audit().verdict == "failed"
+
+
+def test_a_factor_that_the_tally_omits(monkeypatch):
+    monkeypatch.setattr(stepping, "encode_clip_factors", lambda *_: b"")
+    assert run_trial()[1] == {"clip_factors"}
