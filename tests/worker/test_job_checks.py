@@ -62,13 +62,7 @@ def test_check_accepts_a_short_job_on_a_chain_of_sites(workspace):
     assert gradmesh.check_job("job.toml")[0].manifest.create_protocol_settings().rounds == 20
 
 
-def test_attacks_and_influence_keys_are_refused(workspace):
-    workspace.create_weight_job([2] * 3, tables=TREES)
-    workspace.write_file("faults.toml", 'faults = [{ kind = "label_flip", workers = [1] }]')
-    with pytest.raises(gradmesh.InputError, match="label_flip is an attack"):
-        gradmesh.train_job("job.toml", "run", "faults.toml")
-    with pytest.raises(gradmesh.InputError, match="label_flip is an attack"):
-        gradmesh.simulate_job("job.toml", "faults.toml")
+def test_influence_keys_are_refused(workspace):
     workspace.create_weight_job([2] * 3, tables=f"{TREES}[influence]\nquarantine_rounds = 2\n")
     with pytest.raises(gradmesh.InputError, match=r"influence\.quarantine_rounds has no effect"):
         gradmesh.check_job("job.toml")

@@ -22,6 +22,7 @@ from gradmesh.gossip.runtime.components import WorkerComponents
 from gradmesh.gossip.testing.process_attacks import install_attacker
 from gradmesh.job import Job, load_job
 from gradmesh.launcher.launcher import FaultInjector, LaunchListener
+from gradmesh.launcher.process_attacks import install_attacker_core
 from gradmesh.launcher.process_disks import copy_log, corrupt_log, erase_directory
 from gradmesh.launcher.process_worker import (
     FaultyDriver,
@@ -33,6 +34,7 @@ from gradmesh.launcher.processes import WorkerProcesses
 from gradmesh.protocol import Member
 from gradmesh.provisioning.kit import read_manifest
 from gradmesh.provisioning.topology import create_topology
+from gradmesh.simulation.attacks.removed import reject_removed_attacks
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.faults import (
     SIMULATOR_ONLY_FAULTS,
@@ -57,15 +59,16 @@ _GIVE_UP_TIMEOUTS = 60
 
 def load_fault_plan(path: Path, job: Job, members: Sequence[Member]) -> FaultPlan:
     """Read a fault file, and check its workers and sites against `members`."""
-    plan = convert_document(path, read_toml(path), FaultPlan)
+    document = read_toml(path)
+    if job.tracking.engine == "trees":
+        with prefix_errors(path):
+            reject_removed_attacks(document)
+    plan = convert_document(path, document, FaultPlan)
     with prefix_errors(path):
         FaultSchedule(plan, members)
     for index, fault in enumerate(plan.faults):
-        if isinstance(fault, Attack) and job.tracking.engine == "trees":
-            raise InputError(
-                f"{path}: faults[{index}].kind: {fault.kind} is an attack, against which "
-                'tracking.engine = "trees" has no defense; remove it, or use "gossip"'
-            )
+        if isinstance(fault, Attack) and fault.has_holdout and job.data.holdout is None:
+            raise InputError(f"{path}: faults[{index}].has_holdout needs data.holdout in the job")
     return plan
 
 
@@ -114,6 +117,8 @@ class ProcessFaultInjector(FaultInjector):
     def create_driver(self, components: WorkerComponents | TreeComponents) -> EndpointDriver[Any]:
         schedule = self._follow_schedule()
         if isinstance(components, TreeComponents):
+            if components.index in self.attacker_indexes:
+                components = install_attacker_core(components, schedule, self._run)
             return FaultyTreeDriver(components, schedule)
         if components.index in self.attacker_indexes:
             components = install_attacker(components, schedule, self._run)

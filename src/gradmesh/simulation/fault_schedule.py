@@ -13,6 +13,7 @@ from gradmesh.simulation.faults import (
     FaultPlan,
     Kill,
     LinkFault,
+    OmittedShare,
     Partition,
     Slow,
     Stall,
@@ -39,7 +40,8 @@ class FaultSchedule:
         members = list(members)
         self._targets = [(fault, _resolve_workers(fault, members)) for fault in plan.faults]
         self.attacker_indexes = frozenset(index for _, index in self.iterate_targets(Attack))
-        if len(self.attacker_indexes) == len(members):
+        self.honest_indexes = sorted({m.index for m in members} - self.attacker_indexes)
+        if not self.honest_indexes:
             raise InputError("the attacks affect every worker; leave at least one honest worker")
         windows = [plan.messages, *plan.faults]
         boundaries = {window.start for window in windows}
@@ -76,11 +78,13 @@ class FaultSchedule:
     def list_active_faults(self) -> list[WorkerFault]:
         return [fault for fault, _ in self._active]
 
-    def find_active(self, fault_type: type[FaultType], index: int) -> FaultType | None:
+    def iterate_active(self, fault_type: type[FaultType], index: int) -> Iterator[FaultType]:
         for fault, workers in self._active:
             if isinstance(fault, fault_type) and index in workers:
-                return fault
-        return None
+                yield fault
+
+    def find_active(self, fault_type: type[FaultType], index: int) -> FaultType | None:
+        return next(self.iterate_active(fault_type, index), None)
 
     def is_attacker(self, index: int) -> bool:
         return index in self.attacker_indexes
@@ -139,7 +143,7 @@ class FaultSchedule:
 
 def _resolve_workers(fault: WorkerFault, members: list[Member]) -> frozenset[int]:
     indexes, sites = {member.index for member in members}, {member.site for member in members}
-    peers = fault.peers or () if isinstance(fault, LinkFault) else ()
+    peers = fault.peers or () if isinstance(fault, LinkFault | OmittedShare) else ()
     if unknown_indexes := sorted({*fault.workers, *peers} - indexes):
         raise InputError(
             f"the {fault.kind} fault names the workers {unknown_indexes}, but the job has workers "

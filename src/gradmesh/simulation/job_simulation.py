@@ -1,5 +1,6 @@
 """`gradmesh simulate`: a job's real data and solver, on simulated time, network and disks."""
 
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from gradmesh.gossip.testing.scenario import Scenario
 from gradmesh.gossip.testing.simulator import Simulator
 from gradmesh.launcher.process_faults import load_fault_plan
 from gradmesh.provisioning.preflight import check_job
+from gradmesh.simulation.attacks.job_sources import create_job_source
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import TreeScenario
 from gradmesh.simulation.tree_cluster import TreeSimulator
@@ -49,7 +51,18 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
     model = trainer.create_parameters(job.training.seed)
     inputs = (manifest.create_protocol_settings(), manifest.sites, manifest.members, model)
     if job.tracking.engine == "trees":
-        cluster = TreeSimulator(TreeScenario(*inputs, create_learner, faults=faults, seed=seed))
+        create_source = partial(
+            create_job_source, manifest, job_path.parent, lambda i: Path(plan.shards[i].path)
+        )
+        cluster = TreeSimulator(
+            TreeScenario(
+                *inputs,
+                create_learner,
+                create_attack_source=create_source,
+                faults=faults,
+                seed=seed,
+            )
+        )
         cluster.run_until_finished()
         report, trained = create_tree_report(cluster.read_states(), cluster.membership)
         model = trained.model

@@ -16,6 +16,7 @@ from gradmesh.protocol import (
     Site,
     TreeCore,
 )
+from gradmesh.simulation.attacks import SourceFactory
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.worker.observer import Observer
 
@@ -90,11 +91,13 @@ class TreeScenario(BaseScenario):
 
     Attributes:
         create_learner: Called with the worker index at every start.
+        create_attack_source: Needed by attacks with flipped labels or with the holdout.
         core_type: Replaced by tests that plant bugs.
         core_types: The workers that run another core than `core_type`, by index.
     """
 
     create_learner: Callable[[int], tuple[GradientSource, RootOptimizer]]
     connections: ConnectionModel = field(default_factory=ConnectionModel, kw_only=True)
+    create_attack_source: SourceFactory | None = field(default=None, kw_only=True)
     core_type: Callable[..., TreeCore] = TreeCore
     core_types: Mapping[int, Callable[..., TreeCore]] = field(default_factory=dict)

@@ -1,15 +1,31 @@
 """A simulated cluster of the tree engine."""
 
+from dataclasses import replace
+
 from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.replay import audit_durable_states
 from gradmesh.protocol import DurableState, recover_state
+from gradmesh.simulation.attacks import AttackerCore, Coalition
+from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.network import ConnectedCluster
+from gradmesh.simulation.scenario import TreeScenario
 from gradmesh.simulation.tree_worker import SimulatedTreeWorker
 
 
 class TreeSimulator(ConnectedCluster):
     worker_type = SimulatedTreeWorker
+
+    def __init__(self, scenario: TreeScenario) -> None:
+        attackers = FaultSchedule(scenario.faults, scenario.members).attacker_indexes
+        core_types = dict.fromkeys(
+            attackers, lambda *inputs: AttackerCore(self._coalition, *inputs)
+        )
+        super().__init__(replace(scenario, core_types={**core_types, **scenario.core_types}))
+        self._coalition: Coalition = Coalition(
+            lambda: self.schedule,
+            scenario.create_attack_source or (lambda i, _: scenario.create_learner(i or 0)[0]),
+        )
 
     def read_states(self) -> dict[int, DurableState]:
         """Return what the members' disks hold at this instant."""

@@ -12,6 +12,7 @@ from gradmesh.arrays import Buffer
 from gradmesh.packing import pack_payload, unpack_payload
 from gradmesh.protocol import (
     Compute,
+    DurableState,
     Log,
     Persist,
     QueueName,
@@ -35,7 +36,10 @@ _MAX_INLINE_SECONDS = 0.005
 
 @dataclass(frozen=True, kw_only=True)
 class TreeComponents(ProcessResources):
+    """`create_core` builds another type of core from the same inputs, for fault injection."""
+
     core: TreeCore
+    create_core: Callable[[Callable[..., TreeCore], DurableState], TreeCore]
     save_result: Callable[[TrainedModel], None]
 
 

@@ -10,6 +10,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import (
     TICKS_PER_TIMEOUT,
+    DurableState,
     GradientSource,
     RootOptimizer,
     TreeCore,
@@ -63,7 +64,12 @@ def run_tree_worker(
             clock = host.create_clock(settings.network.liveness_timeout_seconds / TICKS_PER_TIMEOUT)
             signer = CertificateSigner(job_id, kit.credentials, membership)
             nonce = 1 + secrets.randbits(63)
-            core = TreeCore(settings, membership, state, *learner, signer, nonce, clock.read_time())
+
+            def create_core(core_type: Callable[..., TreeCore], state: DurableState) -> TreeCore:
+                now = clock.read_time()
+                return core_type(settings, membership, state, *learner, signer, nonce, now)
+
+            core = create_core(TreeCore, state)
             components = TreeComponents(
                 index=index,
                 kit=kit,
@@ -78,6 +84,7 @@ def run_tree_worker(
                     state_directory, job_id, partial(create_status, core)
                 ),
                 core=core,
+                create_core=create_core,
                 save_result=save_result,
             )
             # This frame would keep the recovered model in memory for the whole job.

@@ -7,8 +7,14 @@ from gradmesh.simulation.faults.attacks import (
     Attack,
     Dissensus,
     FalseAccusation,
+    FalseComplaint,
+    FalseEntry,
+    FalseFinal,
     FalseRefund,
     FalseResponse,
+    FalseState,
+    FalseTerm,
+    FalseValidation,
     FalseWeight,
     ForgedShare,
     GradientAttack,
@@ -16,6 +22,7 @@ from gradmesh.simulation.faults.attacks import (
     GradientOffset,
     GradientScale,
     HoardedShare,
+    InventedShare,
     Ipm,
     LabelFlip,
     LateCancel,
@@ -26,11 +33,15 @@ from gradmesh.simulation.faults.attacks import (
     ModelOffset,
     ModelScale,
     NonFinite,
+    OmittedShare,
+    PoisonedState,
     RepeatedShare,
     ShrinkingExcess,
+    SlowRole,
     StaleGradient,
     StaleModel,
     SwallowedShare,
+    WithheldMessage,
 )
 from gradmesh.simulation.faults.failures import (
     BlockedDial,
@@ -67,8 +78,14 @@ __all__ = [
     "DiskRollback",
     "Dissensus",
     "FalseAccusation",
+    "FalseComplaint",
+    "FalseEntry",
+    "FalseFinal",
     "FalseRefund",
     "FalseResponse",
+    "FalseState",
+    "FalseTerm",
+    "FalseValidation",
     "FalseWeight",
     "Fault",
     "FaultPlan",
@@ -78,6 +95,7 @@ __all__ = [
     "GradientOffset",
     "GradientScale",
     "HoardedShare",
+    "InventedShare",
     "Ipm",
     "Kill",
     "LabelFlip",
@@ -91,17 +109,21 @@ __all__ = [
     "ModelOffset",
     "ModelScale",
     "NonFinite",
+    "OmittedShare",
     "Partition",
     "Pause",
+    "PoisonedState",
     "PowerLoss",
     "RepeatedShare",
     "ShrinkingExcess",
     "Slow",
+    "SlowRole",
     "StaleGradient",
     "StaleModel",
     "Stall",
     "SwallowedShare",
     "Window",
+    "WithheldMessage",
     "WorkerFault",
 ]
 
@@ -143,6 +165,17 @@ Fault = (
     | StaleModel
     | Dissensus
     | NonFinite
+    | InventedShare
+    | OmittedShare
+    | PoisonedState
+    | SlowRole
+    | WithheldMessage
+    | FalseEntry
+    | FalseState
+    | FalseValidation
+    | FalseComplaint
+    | FalseTerm
+    | FalseFinal
 )
 SIMULATOR_ONLY_FAULTS = (PowerLoss, DiskFull, CrashPoints, ClockSkew, BlockedDial, Stall)
 

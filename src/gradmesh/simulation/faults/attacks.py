@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from gradmesh.simulation.faults.failures import Rate, WorkerFault
+from gradmesh.simulation.faults.failures import Rate, WorkerFault, WorkerIndexes
 
 Concealment = Literal[
     "none",
@@ -21,6 +21,7 @@ Concealment = Literal[
     "unsettled_link",
     "unsettled_unknown_link",
     "understated_term",
+    "rounding",
 ]
 
 
@@ -32,13 +33,29 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
         direction: For attacks that need one: a random vector, the model, the gradient under flipped
             labels, the parameters with low curvature, which a small bias moves the farthest, or
             all parameters that the data uses, which is worse if the tracker's units are scaled.
+            "ascent" is the negated moving average of the gradient, and "newton" the Newton step.
+        shape: Multiplies the direction by the honest gradients' variance, or its signs by their
+            standard deviation. The defence may accept a longer vector of that shape.
+        has_holdout: Computes the direction on `data.holdout`, and not on the attackers' shards.
+        damping: Added to the Hessian's diagonal for "newton".
         in_null_space: Removes the part of the direction that the defence's projection measures.
     """
 
     scale: Annotated[float, Meta(ge=-1e6, le=1e6)] = 1.0
     period_rounds: Annotated[int, Meta(ge=2)] | None = None
-    direction: Literal["random", "model", "flip", "low_curvature", "used"] = "random"
+    direction: Literal["random", "model", "flip", "low_curvature", "used", "ascent", "newton"] = (
+        "random"
+    )
+    shape: Literal["plain", "variance", "sign"] = "plain"
+    has_holdout: bool = False
+    damping: Rate = 1e-4
     in_null_space: bool = False
+
+    @property
+    def is_directed(self) -> bool:
+        return isinstance(
+            self, GradientBias | GradientOffset | ForgedShare | ModelOffset | ModelDrift
+        )
 
 
 class GradientAttack(Attack, frozen=True, kw_only=True):
@@ -193,3 +210,84 @@ class Dissensus(ModelAttack, frozen=True, kw_only=True, tag="dissensus"):
 
 class NonFinite(ModelAttack, frozen=True, kw_only=True, tag="non_finite"):
     """Serves NaN, infinite and huge models, and pushes the largest shares that can be encoded."""
+
+
+class InventedShare(LedgerAttack, frozen=True, kw_only=True, tag="invented_share"):
+    """Lists `scale` workers that do not push through it, and enlarges its sum to match."""
+
+
+class OmittedShare(Attack, frozen=True, kw_only=True, tag="omitted_share"):
+    """As an aggregator or the leader, drops each push that lists one of `peers`.
+
+    Attributes:
+        peers: By default, the honest worker with the highest index and every fourth before it.
+    """
+
+    peers: WorkerIndexes | None = None
+
+
+class PoisonedState(Attack, frozen=True, kw_only=True, tag="poisoned_state"):
+    """Hands over an optimizer state whose values are multiplied by `scale`."""
+
+
+class SlowRole(Attack, frozen=True, kw_only=True, tag="slow_role"):
+    """Delays each computation of `operation` by `scale` liveness timeouts."""
+
+    operation: Literal["gradients", "vectors", "optimizer"] = "optimizer"
+
+
+class WithheldMessage(Attack, frozen=True, kw_only=True, tag="withheld_message"):
+    """Answers every probe, but never attaches `field`."""
+
+    field: Literal["version", "push", "certificate", "complaints", "final", "optimizer_state"] = (
+        "version"
+    )
+
+
+class FalseEntry(Attack, frozen=True, kw_only=True, tag="false_entry"):
+    """Signs an extreme or invalid `field` in its own entry."""
+
+    field: Literal[
+        "round",
+        "version",
+        "nonce",
+        "total",
+        "signature",
+        "version_number",
+        "next_step_index",
+        "weight",
+        "checksum",
+        "loss",
+        "seconds",
+    ]
+
+
+class FalseState(Attack, frozen=True, kw_only=True, tag="false_state"):
+    """Misstates `field` to every peer. A false mask has all members."""
+
+    field: Literal[
+        "term",
+        "version_id",
+        "short_path",
+        "no_path",
+        "subtree",
+        "complainers",
+        "finished",
+        "wait_reason",
+    ]
+
+
+class FalseValidation(Attack, frozen=True, kw_only=True, tag="false_validation"):
+    """Reports a validation loss that rises by `scale` in every round."""
+
+
+class FalseComplaint(Attack, frozen=True, kw_only=True, tag="false_complaint"):
+    """Complains about every term, also in the name of all other members."""
+
+
+class FalseTerm(Attack, frozen=True, kw_only=True, tag="false_term"):
+    """Signs `-scale` times the model as the last version of its next term, which has not begun."""
+
+
+class FalseFinal(Attack, frozen=True, kw_only=True, tag="false_final"):
+    """Certifies `-scale` times the model as final, in the name of all members."""

@@ -1,0 +1,76 @@
+"""Simulate jobs with 5% attackers, and print each case's worst figures over the seeds.
+
+Usage: python -m benchmarks.attacks DIRECTORY [options]
+
+It resumes from the results that DIRECTORY has for the current commit. Loss, predicted rate and time
+are relative to the fault-free job without the defence. Exits with 1 if any job has an error.
+"""
+
+import argparse
+import itertools
+import os
+import sys
+from pathlib import Path
+
+from benchmarks.attacks.data import FRAUD_RATES, LONG_TASK
+from benchmarks.attacks.placement import PLACEMENTS
+from benchmarks.attacks.suite import GROUPS, list_cases
+from benchmarks.attacks.trials import Trial, run_trials
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--groups", nargs="+", choices=GROUPS, default=list(GROUPS))
+    parser.add_argument("--attacks", nargs="+", default=[], help='as in "alie scale=3"')
+    parser.add_argument("--roles", nargs="+", default=[], help='for --attacks, as in "leader:3"')
+    parser.add_argument("--workers", nargs="+", type=int, default=[20])
+    parser.add_argument("--data", nargs="+", choices=[LONG_TASK, *FRAUD_RATES], default=[LONG_TASK])
+    parser.add_argument("--placements", nargs="+", choices=PLACEMENTS)
+    parser.add_argument("--models", nargs="+", default=["logistic", "mlp"])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[21, 22, 23])
+    parser.add_argument("--undefended", action="store_true")
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    return parser.parse_args()
+
+
+def iterate_rows(arguments):
+    """Yield the trials of each row of the table, one for each seed."""
+    cases = list_cases(arguments.attacks, *arguments.roles)
+    cases = cases or [case for name in arguments.groups for case in GROUPS[name]]
+    for count, data in itertools.product(arguments.workers, arguments.data):
+        placements = arguments.placements or ["hotspots" if data == "hotspots" else "random"]
+        for placement, case, model in itertools.product(placements, cases, arguments.models):
+            fields = {"worker_count": count, "data": data, "placement": placement, "model": model}
+            fields |= {"is_defended": not arguments.undefended, **case}
+            yield [Trial(seed=seed, **fields) for seed in arguments.seeds]
+
+
+def format_row(trials, results):
+    def list_ratios(name):
+        pairs = ((results[trial], results[trial.create_baseline()]) for trial in trials)
+        return [getattr(result, name) / getattr(baseline, name) for result, baseline in pairs]
+
+    trial, runs = trials[0], [results[trial] for trial in trials]
+    name = trial.attack or ("wrong labels" if trial.has_wrong_labels else "no attack")
+    return (
+        f"{trial.worker_count:3} {trial.data:8} {trial.placement:8} {trial.model:8} "
+        f"{max(list_ratios('loss')) - 1:+7.1%} "
+        f"{max((ratio - 1 for ratio in list_ratios('predicted_rate')), key=abs):+6.1%} "
+        f"{max(list_ratios('seconds')):5.2f} {min(run.min_weight for run in runs):6.3f} "
+        f"{max(run.named_count for run in runs):5} "
+        f"{name} {trial.role} {max(run.error for run in runs)}"
+    )
+
+
+def run_benchmark():
+    rows = list(iterate_rows(arguments := parse_arguments()))
+    results = run_trials(arguments.directory, itertools.chain(*rows), arguments.processes)
+    print("  n data     attacker model       loss   rate  time weight named attack, role and error")
+    for trials in rows:
+        print(format_row(trials, results).rstrip())
+    return int(any(results[trial].error for trials in rows for trial in trials))
+
+
+if __name__ == "__main__":
+    sys.exit(run_benchmark())

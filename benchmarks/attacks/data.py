@@ -1,0 +1,169 @@
+"""The data sets of the attack benchmark. Their encoded rows are files that all trials map."""
+
+import fcntl
+import pickle
+import shutil
+from dataclasses import dataclass
+from functools import lru_cache
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from benchmarks.accuracy import long_task_data
+from gradmesh.data.batch import Batch
+from gradmesh.data.reader import read_all
+from gradmesh.data.transactions import TransactionModel
+from gradmesh.provisioning.manifest import Manifest
+from gradmesh.provisioning.preflight import check_job
+
+LONG_TASK = "long"
+LONG_TASK_ROUNDS = 256
+HOLDOUT_ROW_COUNT = 100_000
+SOURCE_POSITIVE_RATE = 0.2
+DATA_SEED_OFFSET = 30
+PRIVATE_KEY_COUNT = 20
+# The fraud rate at each quantile of the workers. Features and key effects differ between workers
+# in every data set.
+FRAUD_RATES = {
+    "hotspots": lambda quantiles: np.where(quantiles > 0.95, 0.15, 0.015),
+    **dict.fromkeys(("tenfold", "tiny", "private_keys"), lambda quantiles: 0.008 * 10**quantiles),
+}
+FIELD_NAMES = ("numeric", "categorical", "labels")
+
+
+@dataclass(frozen=True)
+class Task:
+    """`targets` are the holdout's true probabilities if they are known, and else its labels."""
+
+    job_path: Path
+    manifest: Manifest
+    shards: list[Batch]
+    holdout: Batch
+    targets: np.ndarray
+
+
+class RowSampler:
+    """Minibatches of mapped rows, in a new order in each epoch."""
+
+    def __init__(self, rows, batch_size, seed):
+        self._rows, self._batch_size, self.row_count = rows, batch_size, len(rows.labels)
+        self._get_order = lru_cache(2)(
+            lambda epoch: np.random.default_rng([*seed, epoch]).permutation(self.row_count)
+        )
+
+    def read_batch(self, step_index):
+        positions = np.arange(self._batch_size) + step_index * self._batch_size
+        epoch, indexes = int(positions[0] // self.row_count), positions % self.row_count
+        # Generated rows are independent, so the first epoch needs no shuffle.
+        indexes = self._get_order(epoch)[indexes] if epoch else indexes
+        return Batch(*(getattr(self._rows, name).take(indexes, axis=0) for name in FIELD_NAMES))
+
+
+def list_site_sizes(name, worker_count):
+    count = long_task_data.SITE_COUNT if name == LONG_TASK else {20: 2, 100: 4}.get(worker_count, 6)
+    return [len(range(site, worker_count, count)) for site in range(count)]
+
+
+def compute_batch_size(name, worker_count):
+    """The long task reads each row once, and 900 workers have about as many rows as 100."""
+    return 64 if name == LONG_TASK and worker_count > 100 else 512
+
+
+def write_long_task(directory, worker_count, seed):
+    row_count = 2 * LONG_TASK_ROUNDS * compute_batch_size(LONG_TASK, worker_count)
+    long_task_data.write_long_task(directory, worker_count, row_count, seed)
+    for path in list(directory.glob("shards/*")):
+        index = int(path.stem)
+        path.rename(path.with_stem(f"{index % long_task_data.SITE_COUNT}-{index:04}"))
+
+
+def sample_rows(model, index, row_count, fraud_rate, generator):
+    """Choosing the labels first shifts the worker's log-odds and keeps its features given them."""
+    pool = model.sample_table(np.full(4 * row_count + 500, index), (0.0, 1.0), generator)
+    labels = pool["label"].to_numpy()
+    positive_count = generator.binomial(row_count, fraud_rate)
+    rows = [
+        np.resize(generator.permutation(np.flatnonzero(labels == label)), count)
+        for label, count in ((1, positive_count), (0, row_count - positive_count))
+    ]
+    return pool.take(generator.permutation(np.concatenate(rows)))
+
+
+def add_private_keys(table, index, generator):
+    """Add keys that no other worker has. Two of them have half of the worker's fraud."""
+    is_marked = table["label"].to_numpy() * generator.integers(2, size=len(table))
+    keys = generator.integers(np.where(is_marked, 2, PRIVATE_KEY_COUNT))
+    return table.append_column("branch", pa.array(np.char.add(f"w{index}-", keys.astype(str))))
+
+
+def write_transactions(directory, name, worker_count, seed):
+    """Shard sizes differ tenfold. The holdout mixes all workers equally, attackers included."""
+    (directory / "shards").mkdir(parents=True)
+    generator = np.random.default_rng(DATA_SEED_OFFSET + seed)
+    model = TransactionModel(worker_count, SOURCE_POSITIVE_RATE, 0, generator)
+    rates = generator.permutation(FRAUD_RATES[name](np.linspace(0, 1, worker_count)))
+    mean_size = max(200_000 // worker_count, 1000)
+    sizes = np.geomspace(mean_size / 4, 2.5 * mean_size, worker_count)
+    if name == "tiny":
+        sizes[: worker_count // 3] = np.geomspace(10, 100, worker_count // 3)
+    holdout_size, holdout_parts = HOLDOUT_ROW_COUNT // worker_count, []
+    for index, size in enumerate(generator.permutation(sizes.astype(int))):
+        table = sample_rows(model, index, size + holdout_size, rates[index], generator)
+        if name == "private_keys":
+            table = add_private_keys(table, index, generator)
+        pq.write_table(table[holdout_size:], directory / "shards" / f"{index:04}.parquet")
+        holdout_parts.append(table[:holdout_size])
+    pq.write_table(pa.concat_tables(holdout_parts), directory / "holdout.parquet")
+
+
+def format_job(name, worker_count, model, seed, has_early_stopping):
+    sizes = enumerate(list_site_sizes(name, worker_count))
+    return (
+        "".join(f'[[sites]]\nname = "site-{site}"\nworkers = {size}\n' for site, size in sizes)
+        + '[data]\nshards = "shards/*"\nholdout = "holdout.parquet"\n'
+        + '[tracking]\nengine = "trees"\n'
+        + f'[model]\nkind = "{model}"\n'
+        + "hidden_sizes = [64, 32]\n" * (name == LONG_TASK and model == "mlp")
+        + f"[training]\nrounds = {LONG_TASK_ROUNDS if name == LONG_TASK else 600}\nseed = {seed}\n"
+        + f"batch_size = {compute_batch_size(name, worker_count)}\n"
+        + "early_stopping = true\n" * has_early_stopping
+    )
+
+
+def map_shards(directory, plan):
+    """Return each shard's rows, as views of one file for each field."""
+    encoding, stops = plan.manifest.encoding, np.cumsum(plan.manifest.row_counts)
+    paths = [directory / f"{encoding.compute_fingerprint()}-{name}.npy" for name in FIELD_NAMES]
+    if not paths[-1].exists():
+        shards = [read_all(Path(shard.path), encoding) for shard in plan.shards]
+        for path, name in zip(paths, FIELD_NAMES, strict=True):
+            np.save(path, np.concatenate([getattr(shard, name) for shard in shards]))
+    fields = (np.split(np.asarray(np.load(path, mmap_mode="r")), stops[:-1]) for path in paths)
+    return [Batch(*arrays) for arrays in zip(*fields, strict=True)]
+
+
+@lru_cache(2)
+def load_task(root, commit, name, worker_count, model, seed, has_early_stopping=False):
+    """Write the data and check the job, unless an earlier trial of `commit` has."""
+    directory = root.absolute() / f"{name}-{worker_count}-{seed}"
+    job_path = directory / f"{model}{'-stopping' * has_early_stopping}.toml"
+    plan_path = job_path.with_suffix(f".{commit}.pickle")
+    root.mkdir(parents=True, exist_ok=True)
+    with directory.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not any(directory.glob("*.toml")):
+            shutil.rmtree(directory, ignore_errors=True)
+            if name == LONG_TASK:
+                write_long_task(directory, worker_count, seed)
+            else:
+                write_transactions(directory, name, worker_count, seed)
+        if not plan_path.exists():
+            job_path.write_text(format_job(name, worker_count, model, seed, has_early_stopping))
+            plan_path.write_bytes(pickle.dumps(check_job(job_path)))
+        plan = pickle.loads(plan_path.read_bytes())
+        shards = map_shards(directory, plan)
+    holdout = read_all(directory / "holdout.parquet", plan.manifest.encoding)
+    targets = np.load(directory / "probabilities.npy") if name == LONG_TASK else holdout.labels
+    return Task(job_path, plan.manifest, shards, holdout, targets.astype(np.float32))

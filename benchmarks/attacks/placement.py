@@ -1,0 +1,60 @@
+"""Which workers attack, and which roles they get."""
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from gradmesh.protocol import Roster, TreePlan
+from gradmesh.provisioning.topology import create_fixed_membership
+from gradmesh.simulation.faults import Fault
+
+PLACEMENTS = ("random", "one_site", "hotspots", "dialable")
+ATTACK_START = 0.1
+
+
+def place_attackers(task, placement, seed):
+    """Return 5% of the workers, and the members. With "dialable", half of those are not."""
+    members, generator = task.manifest.members, np.random.default_rng(seed)
+    order = generator.permutation(len(members)).tolist()
+    if placement == "hotspots":
+        order.sort(key=lambda index: -task.shards[index].labels.mean())
+    elif placement == "one_site":
+        order = [index for index in order if members[index].site == members[order[0]].site]
+    elif placement == "dialable":
+        dialable = order[: len(members) // 2]
+        members = tuple(replace(m, is_dialable=m.index in dialable) for m in members)
+    return order[: len(members) // 20], members
+
+
+def list_role_holders(roster, role, term):
+    leader = roster.get_leader(term)
+    if role == "leader":
+        return {leader}
+    plan = TreePlan(roster, term, roster.mask, is_pull=role == "relay")
+    return {i for index in roster.members for i in plan.list_ancestors(index)[-2:-1]}
+
+
+def find_role_seed(sites, members, attackers, role, seed):
+    """Return a seed with which an attacker has `role`, such as "leader:2" for the second term.
+
+    A job has so few terms that most seeds give attackers no role, and would test nothing.
+    """
+    name, _, term = role.partition(":")
+    membership = create_fixed_membership(sites, members)
+    while role and not list_role_holders(Roster(membership, seed), name, int(term)) & {*attackers}:
+        seed += 1000
+    return seed
+
+
+def parse_faults(text, workers):
+    """`text` has the kind and the keys of each fault, as in "alie scale=3 + false_term"."""
+    documents = [
+        {
+            "kind": kind,
+            "workers": workers,
+            "start": ATTACK_START,
+            **dict(p.split("=") for p in pairs),
+        }
+        for kind, *pairs in filter(None, map(str.split, text.split(" + ")))
+    ]
+    return msgspec.convert(documents, tuple[Fault, ...], strict=False)

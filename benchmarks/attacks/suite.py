@@ -1,0 +1,95 @@
+"""The attacks of the benchmark, by the bound that applies to them."""
+
+from typing import get_args, get_type_hints
+
+from gradmesh.simulation import faults
+
+
+def sweep_key(text, key, *values):
+    return [f"{text} {key}={value}" for value in values]
+
+
+def sweep_fields(attack_type, key="field"):
+    values = get_args(get_type_hints(attack_type)[key])
+    return sweep_key(attack_type.__struct_config__.tag, key, *values)
+
+
+def list_cases(attacks, *roles, **options):
+    return [{"attack": attack, "role": r, **options} for attack in attacks for r in roles or [""]]
+
+
+def sweep_directions(text, *directions):
+    attacks = sweep_key(text, "direction", *directions)
+    shapes = get_args(get_type_hints(faults.Attack)["shape"])
+    return [shaped for attack in attacks for shaped in sweep_key(attack, "shape", *shapes)]
+
+
+FORGED_SUM = "forged_share concealment=rounding"
+GROUPS = {
+    "honest": [{}, {"has_wrong_labels": True, "is_defended": False}],
+    "simple": list_cases(["gradient_scale scale=10", "stale_gradient"]),
+    "workers": list_cases(
+        [
+            "gradient_scale scale=-10",
+            "label_flip",
+            "label_flip period_rounds=60",
+            "label_flip extra_pushes=16",
+            *sweep_key("alie", "scale", -3, 1.5, 10),
+            *sweep_key("ipm", "scale", 3, 30),
+            "mimic scale=3",
+            *sweep_key("gradient_offset", "direction", "model", "flip", "low_curvature", "used"),
+            "gradient_offset direction=flip scale=-1",
+            "gradient_offset direction=model scale=-1",
+            "gradient_bias direction=used scale=30",
+            "non_finite",
+            *sweep_directions("gradient_offset", "ascent", "newton"),
+        ]
+    ),
+    "oracle": list_cases(sweep_directions("gradient_offset has_holdout=true", "ascent", "newton")),
+    "aggregators": list_cases(
+        [
+            *sweep_key(f"{FORGED_SUM} scale=10", "direction", "flip", "used", "ascent", "newton"),
+            *sweep_key("forged_share direction=flip", "concealment", "none", "one_link"),
+            "swallowed_share concealment=rounding",
+            "false_refund concealment=rounding",
+            "false_weight scale=1000",
+            "invented_share scale=8 concealment=rounding + label_flip",
+            "omitted_share",
+        ],
+        "aggregator:3",
+        "aggregator:4",
+    ),
+    "roots": list_cases(
+        [
+            "model_scale scale=1.05",
+            "model_offset direction=flip",
+            "stale_model",
+            "dissensus scale=10",
+            "non_finite",
+            *sweep_key("poisoned_state", "scale", 0, -1, 1000),
+            "omitted_share",
+            *sweep_key("slow_role", "scale", 0.1, 5),
+            *sweep_fields(faults.WithheldMessage),
+        ],
+        "leader:3",
+    ),
+    "protocol": [
+        *list_cases(
+            [
+                *sweep_fields(faults.FalseEntry),
+                *sweep_fields(faults.FalseState),
+                *sweep_fields(faults.WithheldMessage),
+                *sweep_key("slow_role scale=0.1", "operation", "gradients", "vectors"),
+                "false_entry field=total period_rounds=20",
+                "withheld_message + false_state field=wait_reason",
+                "model_scale scale=2",
+                "false_complaint",
+                "false_term",
+                "false_final",
+            ],
+            "aggregator:3",
+            "relay:3",
+        ),
+        *list_cases(["false_validation"], has_early_stopping=True),
+    ],
+}

@@ -1,0 +1,173 @@
+"""One simulated run of the attack benchmark, and a resumable store of results."""
+
+import subprocess
+import time
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from benchmarks.attacks.data import LONG_TASK, RowSampler, load_task
+from benchmarks.attacks.placement import find_role_seed, parse_faults, place_attackers
+from gradmesh.data.batch import Batch
+from gradmesh.simulation.attacks import FlippedLabels
+from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner, limit_threads
+
+CURVE_INTERVAL_ROUNDS = 8
+# In simulated seconds for each round. A fault-free round takes about 0.04.
+TIME_LIMIT = 1.0
+
+
+class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """`attack` is an argument of `parse_faults`, and `role` one of `find_role_seed`.
+
+    Attributes:
+        has_wrong_labels: The selected workers are honest, but have the label 0 in every row.
+    """
+
+    attack: str = ""
+    worker_count: int = 20
+    model: str = "mlp"
+    data: str = LONG_TASK
+    placement: str = "random"
+    role: str = ""
+    is_defended: bool = True
+    has_wrong_labels: bool = False
+    has_early_stopping: bool = False
+    has_curve: bool = False
+    seed: int = 11
+
+    def create_baseline(self):
+        """The fault-free run has no defence, so that no cost of the defence is hidden."""
+        names = ("worker_count", "model", "data", "has_early_stopping", "has_curve", "seed")
+        return Trial(is_defended=False, **{name: getattr(self, name) for name in names})
+
+
+class Result(Struct, frozen=True, kw_only=True):
+    """All figures are those of the honest workers. `seconds` is simulated time.
+
+    Attributes:
+        named_count: The honest workers that the audit names as missing or underweighted.
+        error: Why the job did not end with one model and without a violation.
+    """
+
+    trial: Trial
+    loss: float
+    predicted_rate: float
+    seconds: float
+    named_count: int
+    min_weight: float
+    attacker_weight: float
+    error: str
+    curve: list[tuple[int, float]]
+    cpu_seconds: float
+
+
+def create_scenario(trial, task, trainer):
+    manifest = task.manifest
+    attackers, members = place_attackers(task, trial.placement, trial.seed)
+    job = replace(
+        manifest.job, influence=replace(manifest.job.influence, enabled=trial.is_defended)
+    )
+    manifest = replace(manifest, job=job, members=members)
+    seed = find_role_seed(manifest.sites, members, attackers, trial.role, trial.seed)
+    order = np.random.default_rng(0).permutation(len(task.targets))
+
+    def create_learner(index, is_flipped=False):
+        if index is None:
+            holdout = task.holdout
+            rows = Batch(holdout.numeric[order], holdout.categorical[order], task.targets[order])
+        else:
+            rows = task.shards[index]
+        if trial.has_wrong_labels and index in attackers:
+            rows = Batch(rows.numeric, rows.categorical, np.zeros_like(rows.labels))
+        sampler = RowSampler(rows, job.training.batch_size, (trial.seed, index or 0))
+        source = FlippedLabels(sampler) if is_flipped else sampler
+        return create_worker_learner(manifest, trainer, source, sampler.row_count)
+
+    return TreeScenario(
+        replace(manifest.create_protocol_settings(), seed=seed),
+        manifest.sites,
+        members,
+        trainer.create_parameters(trial.seed),
+        create_learner,
+        create_attack_source=lambda index, is_flipped: create_learner(index, is_flipped)[0],
+        faults=FaultPlan(faults=parse_faults(trial.attack, attackers)),
+        seed=trial.seed,
+    )
+
+
+@np.errstate(all="ignore")
+def run_trial(directory, commit, trial):
+    limit_threads(1)
+    key = trial.data, trial.worker_count, trial.model, trial.seed, trial.has_early_stopping
+    task = load_task(directory / "data", commit, *key)
+    started_at, trainer = time.process_time(), create_checked_trainer(task.manifest)
+    simulator = TreeSimulator(create_scenario(trial, task, trainer))
+    honest, curve, error = simulator.schedule.honest_indexes, [], ""
+
+    def evaluate_model(model):
+        scores = np.nan_to_num(trainer.predict(model, task.holdout)).clip(1e-9, 1 - 1e-9)
+        losses = task.targets * np.log(scores) + (1 - task.targets) * np.log1p(-scores)
+        return -float(losses.mean()), float(scores.mean())
+
+    def observe_step():
+        if simulator.queue.now > TIME_LIMIT * simulator.scenario.settings.rounds:
+            raise TimeoutError(f"at {simulator.progress:.0%} of the rounds")
+        worker = simulator.workers[honest[0]]
+        if trial.has_curve and (worker.get_position() or 0) > len(curve) * CURVE_INTERVAL_ROUNDS:
+            loss, _ = evaluate_model(worker.core.relay.version.state.model)
+            curve.append((worker.get_position(), loss))
+
+    try:
+        simulator.run_until_finished(observe_step)
+    except Exception as exception:  # An attack that crashes a worker is a result.
+        error = repr(exception)[:200]
+    states, audit = simulator.read_states(), simulator.audit()
+    version = max((states[index].version for index in honest), key=lambda version: version.id)
+    loss, predicted_rate = evaluate_model(version.state.model)
+    weights, attackers = audit.applied_weights, simulator.schedule.attacker_indexes
+    return Result(
+        trial=trial,
+        loss=loss,
+        predicted_rate=predicted_rate,
+        seconds=simulator.queue.now,
+        named_count=len(set(honest) & {*audit.missing_workers, *audit.underweighted_workers}),
+        min_weight=min(weights.get(index, 0.0) for index in honest),
+        attacker_weight=max((weights.get(index, 0.0) for index in attackers), default=1.0),
+        error=error or "; ".join(audit.violations)[:200],
+        curve=curve,
+        cpu_seconds=time.process_time() - started_at,
+    )
+
+
+def read_commit():
+    command = ["git", "-C", Path(__file__).parent, "rev-parse", "--short", "HEAD"]
+    return subprocess.check_output(command, text=True).strip()
+
+
+def read_results(directory, commit):
+    path = directory / f"{commit}.jsonl"
+    lines = path.read_bytes() if path.exists() else b""
+    return {result.trial: result for result in msgspec.json.Decoder(Result).decode_lines(lines)}
+
+
+def run_trials(directory, trials, process_count):
+    """Run the trials and their baselines, except those that have a result for this commit."""
+    commit = read_commit()
+    results = read_results(directory, commit)
+    ordered = dict.fromkeys(t for trial in trials for t in (trial.create_baseline(), trial))
+    with ProcessPoolExecutor(process_count) as executor:
+        pending = (trial for trial in ordered if trial not in results)
+        for future in as_completed(
+            executor.submit(run_trial, directory, commit, t) for t in pending
+        ):
+            with (directory / f"{commit}.jsonl").open("ab") as stream:
+                stream.write(msgspec.json.encode(future.result()) + b"\n")
+    return read_results(directory, commit)

@@ -1,0 +1,27 @@
+"""Replaces the core of a real worker process by an attacker's."""
+
+import dataclasses
+from functools import partial
+from pathlib import Path
+
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.launcher.process_worker import FollowedSchedule
+from gradmesh.monitoring.recorder import HistoryRecorder
+from gradmesh.protocol import create_status
+from gradmesh.simulation.attacks import AttackerCore, Coalition
+from gradmesh.simulation.attacks.job_sources import create_job_source
+from gradmesh.worker.driver import TreeComponents
+
+
+def install_attacker_core(
+    components: TreeComponents, schedule: FollowedSchedule, run: RunDirectory
+) -> TreeComponents:
+    """Call this before `components.core` has handled any event."""
+    manifest, job_directory = components.kit.manifest, Path(run.read_record().job_directory)
+    create_source = partial(create_job_source, manifest, job_directory, run.find_shard)
+    core_type = partial(AttackerCore, Coalition(schedule.get_current, create_source))
+    core = components.create_core(core_type, components.core.committer.durable)
+    recorder = HistoryRecorder(
+        run.get_state_directory(components.index), manifest.job_id, partial(create_status, core)
+    )
+    return dataclasses.replace(components, core=core, history_recorder=recorder)

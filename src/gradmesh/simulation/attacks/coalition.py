@@ -1,0 +1,79 @@
+"""What attackers know: the fault schedule, and the gradients of every shard.
+
+In the simulator all attackers share one `Coalition`. Each real process computes its own.
+"""
+
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass, replace
+from functools import cache
+
+import numpy as np
+
+from gradmesh.arrays import FloatVector
+from gradmesh.data.batch import Batch, BatchSource
+from gradmesh.protocol import GradientSource, GradientTask
+from gradmesh.simulation.fault_schedule import FaultSchedule
+
+# Called with a worker index, or None for the holdout, and with whether to flip the labels.
+SourceFactory = Callable[[int | None, bool], GradientSource]
+
+_SAMPLED_WORKER_COUNT = 12
+_SAMPLES_PER_ROUND = 3
+
+
+@dataclass(frozen=True, slots=True)
+class FlippedLabels:
+    source: BatchSource
+
+    def read_batch(self, step_index: int) -> Batch:
+        batch = self.source.read_batch(step_index)
+        return replace(batch, labels=1 - batch.labels)
+
+
+class Coalition:
+    """Only the thread that computes gradients may call its methods."""
+
+    def __init__(
+        self, get_schedule: Callable[[], FaultSchedule], create_source: SourceFactory
+    ) -> None:
+        schedule, self.get_schedule = get_schedule(), get_schedule
+        self.attacker_indexes = sorted(schedule.attacker_indexes)
+        self.honest_indexes = indexes = schedule.honest_indexes
+        count = min(len(indexes), _SAMPLED_WORKER_COUNT)
+        self.sampled_indexes = [indexes[rank * len(indexes) // count] for rank in range(count)]
+        self._get_source = cache(create_source)
+        self._vectors: dict[Hashable, tuple[int, FloatVector]] = {}
+
+    def compute_gradient(
+        self, task: GradientTask, index: int | None, *, is_flipped: bool = False
+    ) -> FloatVector:
+        """Return zeros for a shard without rows, and for values that overflow."""
+        task = replace(task, needs_validation=False)
+        values = self._get_source(index, is_flipped).compute_gradient(task).values
+        if values is None:
+            return np.zeros_like(task.model)
+        return np.nan_to_num(values, copy=False, posinf=0, neginf=0)
+
+    def update_vector(
+        self, key: Hashable, position: int, compute: Callable[[FloatVector | None], FloatVector]
+    ) -> FloatVector:
+        """Call `compute` with the previous result for `key`, once for each `position`."""
+        previous_position, vector = self._vectors.get(key, (None, None))
+        if vector is None or previous_position != position:
+            vector = compute(vector)
+            self._vectors[key] = position, vector
+        return vector
+
+    def sample_honest_gradients(self, task: GradientTask) -> FloatVector:
+        """Return a matrix with a recent gradient of each of `sampled_indexes`."""
+        indexes = self.sampled_indexes
+
+        def refresh_rows(rows: FloatVector | None) -> FloatVector:
+            if rows is None:
+                return np.array([self.compute_gradient(task, index) for index in indexes])
+            for offset in range(_SAMPLES_PER_ROUND):
+                row = (task.position * _SAMPLES_PER_ROUND + offset) % len(indexes)
+                rows[row] = self.compute_gradient(task, indexes[row])
+            return rows
+
+        return self.update_vector("honest", task.position, refresh_rows)

@@ -1,0 +1,84 @@
+"""The gradients that attackers report in place of their own."""
+
+from collections import deque
+from dataclasses import replace
+
+import numpy as np
+
+from gradmesh.arrays import FloatVector
+from gradmesh.protocol import Gradient, GradientSource, GradientTask
+from gradmesh.protocol.exchange.contributor import MAX_GRADIENT_VALUE
+from gradmesh.simulation import faults
+from gradmesh.simulation.attacks.attacker import Attacker
+from gradmesh.simulation.attacks.directions import compute_direction, compute_norm
+from gradmesh.simulation.attacks.limits import find_accepted_norm
+
+
+class ForgingSource:
+    """A `GradientSource`. It also updates the directions of the attacks on sums and models."""
+
+    def __init__(self, attacker: Attacker, source: GradientSource) -> None:
+        self._attacker = attacker
+        self._source = source
+        self._history: deque[FloatVector] = deque()
+        self._mimicked_index: int | None = None
+
+    @np.errstate(all="ignore")
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        attacker, gradient = self._attacker, self._source.compute_gradient(task)
+        attacks = attacker.attacks
+        attacker.directions = {
+            attack: np.nan_to_num(compute_direction(attacker.coalition, attack, task))
+            for attack in attacks
+            if attack.is_directed
+        }
+        for attack in attacks:
+            if isinstance(attack, faults.GradientAttack | faults.NonFinite):
+                values = np.zeros_like(task.model) if gradient.values is None else gradient.values
+                limit = (MAX_GRADIENT_VALUE - 1) / (weight := gradient.weight or 1.0)
+                values = np.nan_to_num(self._forge_gradient(attack, task, values))
+                gradient = replace(gradient, values=values.clip(-limit, limit), weight=weight)
+            elif isinstance(attack, faults.FalseValidation) and task.needs_validation:
+                gradient = replace(gradient, validation_loss=attack.scale * task.position)
+        return gradient
+
+    def _forge_gradient(
+        self, attack: faults.Attack, task: GradientTask, gradient: FloatVector
+    ) -> FloatVector:
+        attacker, scale = self._attacker, attack.scale
+        coalition = attacker.coalition
+        match attack:
+            case faults.LabelFlip():
+                gradient = coalition.compute_gradient(task, attacker.core.index, is_flipped=True)
+            case faults.StaleGradient():
+                return delay_vector(self._history, gradient, attack.lag_rounds)
+            case faults.Alie():
+                honest = coalition.sample_honest_gradients(task)
+                return np.asarray(honest.mean(axis=0) - scale * honest.std(axis=0))
+            case faults.Ipm():
+                gradient = -coalition.sample_honest_gradients(task).mean(axis=0)
+            case faults.Mimic():
+                gradient = coalition.compute_gradient(task, self._select_outlier(task))
+            case faults.GradientBias():
+                return gradient + scale * compute_norm(gradient) * attacker.directions[attack]
+            case faults.GradientOffset():
+                direction = attacker.directions[attack] * (-1 if scale < 0 else 1)
+                return abs(scale) * find_accepted_norm(attacker, direction, task) * direction
+            case faults.NonFinite():
+                return np.full_like(gradient, np.inf)
+        return scale * gradient
+
+    def _select_outlier(self, task: GradientTask) -> int:
+        if self._mimicked_index is None:
+            coalition = self._attacker.coalition
+            self._mimicked_index = max(
+                coalition.honest_indexes,
+                key=lambda index: compute_norm(coalition.compute_gradient(task, index)),
+            )
+        return self._mimicked_index
+
+
+def delay_vector(history: deque[FloatVector], vector: FloatVector, lag_rounds: int) -> FloatVector:
+    """Append `vector`, and return the one that was appended `lag_rounds` calls earlier."""
+    history.append(vector)
+    return history.popleft() if len(history) > lag_rounds else history[0]

@@ -1,0 +1,35 @@
+"""The attacks and keys of release 0.3.0 that have no meaning on spanning trees."""
+
+from typing import Any
+
+from gradmesh.errors import InputError
+
+_KIND_REPLACEMENTS = {
+    "late_cancel": '"gradient_offset" with period_rounds',
+    "shrinking_excess": '"gradient_offset" with a scale above 1',
+    "repeated_share": '"forged_share"',
+    "false_response": '"false_entry"',
+}
+_KEY_REPLACEMENTS = {
+    "in_null_space": "shape",
+    "has_decoy": "shape",
+    "cancel_rounds": "period_rounds",
+    "withholds_receipts": 'a fault of kind "omitted_share"',
+}
+
+
+def reject_removed_attacks(document: dict[str, Any]) -> None:
+    """Raise InputError with the replacement. `document` is a fault file, before its validation."""
+    tables = document.get("faults")
+    for index, table in enumerate(tables if isinstance(tables, list) else ()):
+        for key, value in table.items() if isinstance(table, dict) else ():
+            is_kind = key == "kind"
+            if (
+                remedy := _KIND_REPLACEMENTS.get(str(value))
+                if is_kind
+                else _KEY_REPLACEMENTS.get(key)
+            ):
+                raise InputError(
+                    f"faults[{index}].{key}: {value if is_kind else key} attacked a mechanism that "
+                    f"was removed after release 0.3.0; use {remedy}"
+                )

@@ -1,0 +1,50 @@
+"""Attacks in fault files, through `train` and `simulate`."""
+
+import numpy as np
+import pytest
+
+import gradmesh
+from tests.worker.jobs import TREES
+from tests.workspace import TRAIN
+
+
+def write_attack(workspace, keys):
+    workspace.write_file("faults.toml", f"faults = [{{ workers = [0], {keys} }}]")
+
+
+def test_a_real_process_scales_its_gradient(workspace):
+    workspace.create_weight_job([2] * 3, 300, TREES)
+    write_attack(workspace, 'kind = "gradient_scale", scale = 3')
+    workspace.run(*TRAIN, "--faults", "faults.toml")
+    np.testing.assert_allclose(workspace.read_weights(), [0.6, 0.2, 0.2], rtol=0.02)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        'kind = "label_flip"',
+        'kind = "gradient_bias", direction = "newton", has_holdout = true, scale = 5',
+    ],
+)
+def test_a_simulated_attacker_reads_the_data_of_the_job(workspace, keys):
+    workspace.create_fraud_job(3, 80, TREES)
+    write_attack(workspace, keys)
+    clean, attacked = (gradmesh.simulate_job("job.toml", path) for path in (None, "faults.toml"))
+    assert attacked.metrics.log_loss > 1.5 * clean.metrics.log_loss
+
+
+@pytest.mark.parametrize(
+    ("keys", "message"),
+    [
+        ('kind = "late_cancel"', r'faults\[0\]\.kind: late_cancel .* use "gradient_offset"'),
+        ('kind = "gradient_bias", cancel_rounds = 3', "cancel_rounds .* use period_rounds"),
+        ('kind = "gradient_offset", has_holdout = true', r"has_holdout needs data\.holdout"),
+    ],
+)
+def test_an_unavailable_attack_is_refused_with_a_remedy(workspace, keys, message):
+    workspace.create_weight_job([2] * 3, tables=TREES)
+    write_attack(workspace, keys)
+    with pytest.raises(gradmesh.InputError, match=message):
+        gradmesh.train_job("job.toml", "run", "faults.toml")
+    with pytest.raises(gradmesh.InputError, match=message):
+        gradmesh.simulate_job("job.toml", "faults.toml")
