@@ -15,7 +15,9 @@ from pathlib import Path
 from benchmarks.attacks.data import FRAUD_RATES, LONG_TASK
 from benchmarks.attacks.placement import PLACEMENTS
 from benchmarks.attacks.suite import GROUPS, list_cases
-from benchmarks.attacks.trials import Trial, run_trials
+from benchmarks.attacks.trials import WEIGHT_TEST, Trial, run_trials
+
+DATA_NAMES = (LONG_TASK, WEIGHT_TEST, *FRAUD_RATES)
 
 
 def parse_arguments():
@@ -25,7 +27,7 @@ def parse_arguments():
     parser.add_argument("--attacks", nargs="+", default=[], help='as in "alie scale=3"')
     parser.add_argument("--roles", nargs="+", default=[], help='for --attacks, as in "leader:3"')
     parser.add_argument("--workers", nargs="+", type=int, default=[20])
-    parser.add_argument("--data", nargs="+", choices=[LONG_TASK, *FRAUD_RATES], default=[LONG_TASK])
+    parser.add_argument("--data", nargs="+", choices=DATA_NAMES, default=[LONG_TASK])
     parser.add_argument("--placements", nargs="+", choices=PLACEMENTS)
     parser.add_argument("--models", nargs="+", default=["logistic", "mlp"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[21, 22, 23])
@@ -40,7 +42,8 @@ def iterate_rows(arguments):
     cases = cases or [case for name in arguments.groups for case in GROUPS[name]]
     for count, data in itertools.product(arguments.workers, arguments.data):
         placements = arguments.placements or ["hotspots" if data == "hotspots" else "random"]
-        for placement, case, model in itertools.product(placements, cases, arguments.models):
+        models = ["mean"] if data == WEIGHT_TEST else arguments.models
+        for placement, case, model in itertools.product(placements, cases, models):
             fields = {"worker_count": count, "data": data, "placement": placement, "model": model}
             fields |= {"is_defended": not arguments.undefended, **case}
             yield [Trial(seed=seed, **fields) for seed in arguments.seeds]

@@ -5,19 +5,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.protocol import Roster, TreePlan
-from gradmesh.provisioning.topology import create_fixed_membership
 from gradmesh.simulation.faults import Fault
 
 PLACEMENTS = ("random", "one_site", "hotspots", "dialable")
 ATTACK_START = 0.1
 
 
-def place_attackers(task, placement, seed):
+def place_attackers(members, placement, seed, shards=()):
     """Return 5% of the workers, and the members. With "dialable", half of those are not."""
-    members, generator = task.manifest.members, np.random.default_rng(seed)
+    generator = np.random.default_rng(seed)
     order = generator.permutation(len(members)).tolist()
     if placement == "hotspots":
-        order.sort(key=lambda index: -task.shards[index].labels.mean())
+        order.sort(key=lambda index: -shards[index].labels.mean())
     elif placement == "one_site":
         order = [index for index in order if members[index].site == members[order[0]].site]
     elif placement == "dialable":
@@ -34,13 +33,12 @@ def list_role_holders(roster, role, term):
     return {i for index in roster.members for i in plan.list_ancestors(index)[-2:-1]}
 
 
-def find_role_seed(sites, members, attackers, role, seed):
+def find_role_seed(membership, attackers, role, seed):
     """Return a seed with which an attacker has `role`, such as "leader:2" for the second term.
 
     A job has so few terms that most seeds give attackers no role, and would test nothing.
     """
     name, _, term = role.partition(":")
-    membership = create_fixed_membership(sites, members)
     while role and not list_role_holders(Roster(membership, seed), name, int(term)) & {*attackers}:
         seed += 1000
     return seed

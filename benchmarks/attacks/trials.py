@@ -1,5 +1,6 @@
 """One simulated run of the attack benchmark, and a resumable store of results."""
 
+import dataclasses
 import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
@@ -10,18 +11,27 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from benchmarks.attacks.data import LONG_TASK, RowSampler, load_task
+from benchmarks.attacks.data import (
+    LONG_TASK,
+    LONG_TASK_ROUNDS,
+    RowSampler,
+    list_site_sizes,
+    load_task,
+)
 from benchmarks.attacks.placement import find_role_seed, parse_faults, place_attackers
 from gradmesh.data.batch import Batch
+from gradmesh.protocol import InfluenceConfig, ProtocolSettings
 from gradmesh.simulation.attacks import FlippedLabels
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import TreeScenario
 from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
 from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner, limit_threads
 
+WEIGHT_TEST = "weights"
 CURVE_INTERVAL_ROUNDS = 8
 # In simulated seconds for each round. A fault-free round takes about 0.04.
-TIME_LIMIT = 1.0
+TIME_LIMIT = 0.5
 
 
 class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -69,53 +79,72 @@ class Result(Struct, frozen=True, kw_only=True):
     cpu_seconds: float
 
 
-def create_scenario(trial, task, trainer):
-    manifest = task.manifest
-    attackers, members = place_attackers(task, trial.placement, trial.seed)
-    job = replace(
-        manifest.job, influence=replace(manifest.job.influence, enabled=trial.is_defended)
-    )
-    manifest = replace(manifest, job=job, members=members)
-    seed = find_role_seed(manifest.sites, members, attackers, trial.role, trial.seed)
+def create_weight_test(trial):
+    """Return the scenario, the attackers, and a function for a model's loss and predicted rate.
+
+    Those are 1 plus the largest error of an honest worker's weight, and the sum of these weights.
+    """
+    sites, members = create_topology(list_site_sizes(WEIGHT_TEST, trial.worker_count))
+    attackers, members = place_attackers(members, trial.placement, trial.seed)
+    settings = ProtocolSettings(rounds=LONG_TASK_ROUNDS, local_steps=2)
+
+    def evaluate_model(model):
+        weights = np.delete(np.nan_to_num(model), attackers).astype(float) + 1e-12
+        return 1 + float(np.abs(weights / weights.mean() - 1).max()), float(weights.sum())
+
+    return create_tree_weight_test(settings, (sites, members)), attackers, evaluate_model
+
+
+def create_fraud_job(trial, task):
+    manifest, holdout, trainer = task.manifest, task.holdout, create_checked_trainer(task.manifest)
+    attackers, members = place_attackers(manifest.members, trial.placement, trial.seed, task.shards)
     order = np.random.default_rng(0).permutation(len(task.targets))
 
     def create_learner(index, is_flipped=False):
         if index is None:
-            holdout = task.holdout
             rows = Batch(holdout.numeric[order], holdout.categorical[order], task.targets[order])
         else:
             rows = task.shards[index]
         if trial.has_wrong_labels and index in attackers:
             rows = Batch(rows.numeric, rows.categorical, np.zeros_like(rows.labels))
-        sampler = RowSampler(rows, job.training.batch_size, (trial.seed, index or 0))
+        sampler = RowSampler(rows, manifest.job.training.batch_size, (trial.seed, index or 0))
         source = FlippedLabels(sampler) if is_flipped else sampler
         return create_worker_learner(manifest, trainer, source, sampler.row_count)
 
-    return TreeScenario(
-        replace(manifest.create_protocol_settings(), seed=seed),
+    def evaluate_model(model):
+        scores = np.nan_to_num(trainer.predict(model, holdout)).clip(1e-9, 1 - 1e-9)
+        losses = task.targets * np.log(scores) + (1 - task.targets) * np.log1p(-scores)
+        return -float(losses.mean()), float(scores.mean())
+
+    scenario = TreeScenario(
+        manifest.create_protocol_settings(),
         manifest.sites,
         members,
         trainer.create_parameters(trial.seed),
         create_learner,
         create_attack_source=lambda index, is_flipped: create_learner(index, is_flipped)[0],
-        faults=FaultPlan(faults=parse_faults(trial.attack, attackers)),
-        seed=trial.seed,
     )
+    return scenario, attackers, evaluate_model
 
 
 @np.errstate(all="ignore")
 def run_trial(directory, commit, trial):
     limit_threads(1)
-    key = trial.data, trial.worker_count, trial.model, trial.seed, trial.has_early_stopping
-    task = load_task(directory / "data", commit, *key)
-    started_at, trainer = time.process_time(), create_checked_trainer(task.manifest)
-    simulator = TreeSimulator(create_scenario(trial, task, trainer))
+    if trial.data == WEIGHT_TEST:
+        scenario, attackers, evaluate_model = create_weight_test(trial)
+    else:
+        key = trial.data, trial.worker_count, trial.model, trial.seed, trial.has_early_stopping
+        task = load_task(directory / "data", commit, *key)
+        scenario, attackers, evaluate_model = create_fraud_job(trial, task)
+    settings = replace(
+        scenario.settings,
+        influence=InfluenceConfig(enabled=trial.is_defended),
+        seed=find_role_seed(scenario.create_membership(), attackers, trial.role, trial.seed),
+    )
+    plan, started_at = FaultPlan(faults=parse_faults(trial.attack, attackers)), time.process_time()
+    scenario = dataclasses.replace(scenario, settings=settings, faults=plan, seed=trial.seed)
+    simulator = TreeSimulator(scenario)
     honest, curve, error = simulator.schedule.honest_indexes, [], ""
-
-    def evaluate_model(model):
-        scores = np.nan_to_num(trainer.predict(model, task.holdout)).clip(1e-9, 1 - 1e-9)
-        losses = task.targets * np.log(scores) + (1 - task.targets) * np.log1p(-scores)
-        return -float(losses.mean()), float(scores.mean())
 
     def observe_step():
         if simulator.queue.now > TIME_LIMIT * simulator.scenario.settings.rounds:

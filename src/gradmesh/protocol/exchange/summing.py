@@ -140,13 +140,17 @@ def compute_mean_gradient(
 
 def is_conserved(summed: Push | RootInput, checksum: int) -> bool:
     """Return whether a vector with `checksum` satisfies this module's invariant."""
+    return (checksum + summed.rounding_checksum) & MASK_64 == sum_signed_checksums(summed)
+
+
+def sum_signed_checksums(summed: Push | RootInput) -> int:
     signed = [entry.total.checksum if entry.total else 0 for entry in summed.entries]
     expected = np.array(signed, np.uint64)
     for clip in summed.clips:
         expected[clip.start : clip.stop] *= np.uint64(
             clip.numerator * _INVERSE_DENOMINATOR & MASK_64
         )
-    return (checksum + summed.rounding_checksum) & MASK_64 == int(expected.sum())
+    return int(expected.sum())
 
 
 def audit_input(root_input: RootInput, signer: Signer) -> bool:

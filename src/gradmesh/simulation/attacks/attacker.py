@@ -4,6 +4,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import TypeVar
 
+import numpy as np
+
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol import Signer, TreeCore
 from gradmesh.simulation import faults
@@ -19,6 +21,7 @@ class Attacker:
     Attributes:
         attacks: Those in force.
         directions: The unit vector of each directed attack, as of the latest gradient.
+        throttle: Falls after each version that clips the attacker, and else rises toward 1.
     """
 
     core: TreeCore
@@ -26,14 +29,19 @@ class Attacker:
     coalition: Coalition
     attacks: tuple[faults.Attack, ...] = ()
     directions: dict[faults.Attack, FloatVector] = field(default_factory=dict)
+    throttle: float = 1e-3
+    _version_number: int = 0
 
     def update_attacks(self) -> None:
-        position = self.core.relay.version.header.progress.position
+        version, index = self.core.relay.version, self.core.index
+        if version.delta and version.id.number != self._version_number:
+            factors = np.frombuffer(version.delta.clip_factors, "<f4")
+            is_clipped = index < len(factors) and factors[index] < 1
+            self.throttle = min(1.0, self.throttle * (0.8 if is_clipped else 1.1))
+        self._version_number, position = version.id.number, version.header.progress.position
         self.attacks = tuple(
             attack
-            for attack in self.coalition.get_schedule().iterate_active(
-                faults.Attack, self.core.index
-            )
+            for attack in self.coalition.get_schedule().iterate_active(faults.Attack, index)
             if 2 * (position % (period := attack.period_rounds or 1)) < period
         )
 

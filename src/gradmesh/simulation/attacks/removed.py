@@ -16,6 +16,20 @@ _KEY_REPLACEMENTS = {
     "cancel_rounds": "period_rounds",
     "withholds_receipts": 'a fault of kind "omitted_share"',
 }
+_CONCEALMENTS = (
+    "all_links",
+    "colluder",
+    "unknown_link",
+    "incomplete",
+    "silence",
+    "no_statement",
+    "disputed_link",
+    "disputed_links",
+    "disputed_colluder",
+    "unsettled_link",
+    "unsettled_unknown_link",
+    "understated_term",
+)
 
 
 def reject_removed_attacks(document: dict[str, Any]) -> None:
@@ -23,13 +37,14 @@ def reject_removed_attacks(document: dict[str, Any]) -> None:
     tables = document.get("faults")
     for index, table in enumerate(tables if isinstance(tables, list) else ()):
         for key, value in table.items() if isinstance(table, dict) else ():
-            is_kind = key == "kind"
-            if (
-                remedy := _KIND_REPLACEMENTS.get(str(value))
-                if is_kind
-                else _KEY_REPLACEMENTS.get(key)
-            ):
+            if replacement := _find_replacement(key, str(value)):
                 raise InputError(
-                    f"faults[{index}].{key}: {value if is_kind else key} attacked a mechanism that "
-                    f"was removed after release 0.3.0; use {remedy}"
+                    f"faults[{index}]: {key} = {value} attacked a mechanism that was removed after "
+                    f"release 0.3.0; use {replacement}"
                 )
+
+
+def _find_replacement(key: str, value: str) -> str | None:
+    if key == "concealment" and value in _CONCEALMENTS:
+        return 'concealment = "rounding" or "one_link"'
+    return _KIND_REPLACEMENTS.get(value) if key == "kind" else _KEY_REPLACEMENTS.get(key)

@@ -1,6 +1,7 @@
 """The pushes that an attacker sends in place of its true sum and entry."""
 
 import math
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -8,14 +9,17 @@ from msgspec.structs import replace
 from gradmesh.arrays import FloatVector
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import convert_balance
-from gradmesh.kernels.sketches import compute_checksum, sketch_share
+from gradmesh.kernels.sketches import compute_checksum
 from gradmesh.protocol import Entry, Push, sum_shares
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, encode_vector
+from gradmesh.protocol.exchange.summing import sum_signed_checksums
+from gradmesh.protocol.exchange.totals import CLIP_DENOMINATOR, Clip
 from gradmesh.protocol.signatures import sign_struct
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
 from gradmesh.simulation.attacks.directions import compute_norm
 
+_FALSE_CLIP_FACTOR = 0.01
 _FALSE_TOTAL_FIELDS = {
     "version_number": 2**61,
     "next_step_index": 2**32 - 1,
@@ -28,9 +32,9 @@ _FALSE_TOTAL_FIELDS = {
 
 def forge_push(attacker: Attacker, push: Push, parent: int) -> Push:
     """Return the push for `parent`, which need not be the attacker's true one."""
-    for attack in attacker.iterate_attacks(faults.LedgerAttack):
-        if push.share is not None and push.entries[0].total:
-            push = _forge_sum(attacker, attack, push)
+    for attack in attacker.attacks if push.share and push.entries[0].total else ():
+        if (forged := _forge_sum(attacker, attack, push)) is not push:
+            push = _conceal_forgery(forged, attack, len(attacker.core.relay.version.state.model))
     entry = replace(push.entries[0], parent=parent)
     fields = [attack.field for attack in attacker.iterate_attacks(faults.FalseEntry)]
     for field in fields:
@@ -55,56 +59,60 @@ def _forge_entry(entry: Entry, field: str) -> Entry:
     return entry
 
 
-def _forge_sum(attacker: Attacker, attack: faults.LedgerAttack, push: Push) -> Push:
+def _forge_sum(attacker: Attacker, attack: faults.Attack, push: Push) -> Push:
     core, (own, *others) = attacker.core, push.entries
     assert own.total is not None
-    model = core.relay.version.state.model
-    vector = _decode_sum(push, model)
+    decode_sum = partial(_decode_sum, core.relay.version.state.model)
+    own_push = Push((own,), core.committer.pending.totals[-1].share)
     match attack:
         case faults.ForgedShare() if (direction := attacker.directions.get(attack)) is not None:
-            vector = vector + attack.scale * compute_norm(vector) * direction
-        case faults.SwallowedShare():
-            own_share = core.committer.pending.totals[-1].share
-            vector = _decode_sum(replace(push, share=own_share, shift=0), model)
-            vector *= 1 + (attack.scale - 1) * bool(others)
+            scale = attack.scale * (attacker.throttle if attack.is_throttled else 1)
+            vector = decode_sum(push)
+            return _replace_vector(push, vector + scale * compute_norm(vector) * direction)
+        case faults.SwallowedShare() if others:
+            return _replace_vector(push, attack.scale * decode_sum(own_push))
+        case faults.HoardedShare(push_factor=factor) if others:
+            vector = factor * decode_sum(push) + (1 - factor) * decode_sum(own_push)
+            return _add_clip(_replace_vector(push, vector), 1, len(push.entries), factor)
+        case faults.FalseAccusation() if others:
+            return _add_clip(push, 1, len(push.entries), _FALSE_CLIP_FACTOR)
+        case faults.GradientAttack(hides_gradient=True):
+            return _add_clip(push, 0, 1, _FALSE_CLIP_FACTOR)
         case faults.FalseRefund():
-            return _replace_entries(push, (own,), attack)
+            return replace(push, entries=(own,), clips=())
         case faults.FalseWeight():
             total = replace(own.total, weight=max(0.0, own.total.weight + attack.scale))
-            return _replace_entries(push, (replace(own, total=total), *others), attack)
+            return replace(push, entries=(replace(own, total=total), *others))
         case faults.InventedShare():
             absent = core.control.election.roster.members.keys() - {e.index for e in push.entries}
             indexes = sorted(absent - {own.parent})[: math.ceil(attack.scale)]
-            invented = [replace(own, index=index, parent=own.index) for index in indexes]
-            vector *= 1 + len(invented) / len(push.entries)
-            push = _replace_entries(push, (*push.entries, *invented), attack)
-    return _replace_vector(push, vector, attack)
+            entries = (own, *others, *(replace(own, index=i, parent=own.index) for i in indexes))
+            vector = decode_sum(push) * len(entries) / len(push.entries)
+            return _replace_vector(replace(push, entries=entries), vector)
+    return push
 
 
-def _decode_sum(push: Push, model: FloatVector) -> FloatVector:
-    return convert_balance(sum_shares([push], len(model))[0], model)
+def _decode_sum(model: FloatVector, push: Push) -> FloatVector:
+    return convert_balance(sum_shares([push], {}, len(model)).values, model)
 
 
-def _replace_vector(push: Push, vector: FloatVector, attack: faults.LedgerAttack) -> Push:
-    values, _ = sum_shares([push], len(vector))
-    share = encode_vector(np.nan_to_num(vector), MIN_SUM_BITS, 0.0)
-    excess = sketch_share(share, len(values)).checksum - compute_checksum(values)
-    return _conceal_excess(replace(push, share=share, shift=0), excess, attack)
+def _replace_vector(push: Push, vector: FloatVector) -> Push:
+    return replace(push, share=encode_vector(np.nan_to_num(vector), MIN_SUM_BITS, 0.0), shift=0)
 
 
-def _replace_entries(push: Push, entries: tuple[Entry, ...], attack: faults.LedgerAttack) -> Push:
-    old, new = (
-        sum(e.total.checksum for e in group if e.total) for group in (push.entries, entries)
-    )
-    return _conceal_excess(replace(push, entries=entries), old - new, attack)
+def _add_clip(push: Push, start: int, stop: int, factor: float) -> Push:
+    clip = Clip(start, stop, int(factor * (CLIP_DENOMINATOR - 1)))
+    return replace(push, clips=(*push.clips, clip))
 
 
-def _conceal_excess(push: Push, excess: int, attack: faults.LedgerAttack) -> Push:
-    """`excess` is the checksum of the vector, less the one that the rest of `push` declares."""
-    if attack.concealment == "rounding":
+def _conceal_forgery(push: Push, attack: faults.Attack, parameter_count: int) -> Push:
+    """Make the checksums of `push` add up again."""
+    concealment = attack.concealment if isinstance(attack, faults.LedgerAttack) else "rounding"
+    summed = sum_shares([push], {}, parameter_count)
+    excess = compute_checksum(summed.values) + push.rounding_checksum - sum_signed_checksums(push)
+    if concealment == "rounding":
         return replace(push, rounding_checksum=(push.rounding_checksum - excess) & MASK_64)
-    entries = list(push.entries)
-    if attack.concealment == "one_link" and (total := entries[-1].total):
-        total = replace(total, checksum=(total.checksum + excess) & MASK_64)
-        entries[-1] = replace(entries[-1], total=total)
-    return replace(push, entries=tuple(entries))
+    *entries, last = push.entries
+    if concealment == "one_link" and (total := last.total):
+        last = replace(last, total=replace(total, checksum=(total.checksum + excess) & MASK_64))
+    return replace(push, entries=(*entries, last))
