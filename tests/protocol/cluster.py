@@ -15,7 +15,7 @@ TOPOLOGIES = {
     "flat": create_topology([6]),
     "outbound_only": create_topology([6], outbound_only=[0, 1, 2, 3, 4]),
     "two_levels": create_topology([30]),
-    "six_sites": create_topology([4] * 6),
+    "six_sites": create_topology([5] * 6),
     "one_way": create_topology([8, 8], {0: [0], 1: [0, 1]}),
     "chain": create_topology([4, 4, 4, 4], {0: [0], 1: [0, 1], 2: [1, 2], 3: [2]}),
     "ring": create_topology([5, 5, 5], {0: [1], 1: [2], 2: [0]}),

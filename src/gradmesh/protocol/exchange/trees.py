@@ -1,13 +1,16 @@
 """The planned spanning trees of a term. A child can always dial its parent.
 
-Each site is a heap whose head connects to the leader, or to the next site on the way there. So a
+Each site is a tree whose head connects to the leader, or to the next site on the way there. So a
 site sends one sum and receives one version in a round. The plan is only a preference: any worker
 accepts any child, so workers may disagree about who is present.
 """
 
+import itertools
+
 from gradmesh.protocol.membership.roster import Roster
 
-FAN_OUT = 12
+# A parent clips each child by the median of its group, which is noisy in a small group.
+FAN_OUT = 24
 
 
 class TreePlan:
@@ -37,7 +40,7 @@ class TreePlan:
         parents, leaves = self._order_site(site)
         rank = (parents + leaves).index(index)
         if parents and rank and roster.membership.can_dial(index, parents[0]):
-            return parents[(rank - 1) // FAN_OUT % len(parents)]
+            return parents[_find_parent_rank(rank, len(parents + leaves)) % len(parents)]
         if reaches_leader and rank == 0:
             return self._leader
         next_site = self._next_sites[site]
@@ -69,3 +72,14 @@ class TreePlan:
                     next_sites[site.name] = target
                     targets.append(site.name)
         return next_sites
+
+
+def _find_parent_rank(rank: int, worker_count: int) -> int:
+    """The tree has as few levels as `FAN_OUT` allows, and groups of about equal size."""
+    level_count = next(count for count in itertools.count(1) if FAN_OUT**count >= worker_count - 1)
+    group_size: int = round((worker_count - 1) ** (1 / level_count))
+    first_rank, parent_count = 0, 1
+    for _ in range(level_count - 1):
+        if rank >= first_rank + parent_count * (1 + group_size):
+            first_rank, parent_count = first_rank + parent_count, parent_count * group_size
+    return first_rank + rank % parent_count
