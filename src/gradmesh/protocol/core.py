@@ -14,6 +14,7 @@ from gradmesh.protocol.defense.clipping import is_defended
 from gradmesh.protocol.exchange.acceptance import check_push
 from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
 from gradmesh.protocol.exchange.contributor import Contributor
+from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.root import Root, RootResult
 from gradmesh.protocol.exchange.stepping import Stepper
@@ -209,6 +210,7 @@ class TreeCore:
         while self._follow_term(now):
             self.control.poll(self.root, now)
         self._inbox.keep_children(self.control.router.children)
+        self._inbox.pacer.depth = len(self.control.router.push.path or ())
         if not self.control.is_leading:
             self._end_leadership()
 
@@ -283,7 +285,9 @@ class TreeCore:
         version = self.relay.version
         # A round includes grace periods, so without a limit they could grow from term to term.
         max_seconds = version.header.compute_seconds + self.settings.network.link_timeout_seconds
-        self._inbox = Inbox(self.index, version, min(self._round_seconds, max_seconds), now)
+        is_bounded = is_defended(self.settings, self.control.election.roster)
+        pacer = Pacer(version, min(self._round_seconds, max_seconds), now, is_bounded=is_bounded)
+        self._inbox = Inbox(self.index, version, pacer)
         self._aggregator = Aggregator(
             self._inbox,
             self._stepper.signer,
@@ -344,7 +348,9 @@ class TreeCore:
             durations = self._round_durations
             durations.append(now - self._inbox.started_at)
             self._round_seconds = sorted(durations)[len(durations) // 4]
-        self._inbox.start_round(version, now, is_inherited=version.id.term < self._term)
+        is_inherited = version.id.term < self._term
+        self._inbox.pacer.start_round(version, self._round_seconds, now, is_inherited=is_inherited)
+        self._inbox.start_round(version)
         self._untrusted_since = math.inf
         self._add_action(self.admission.handle_version(version))
         self.control.handle_version(self._round_seconds, now)

@@ -2,8 +2,6 @@
 
 import dataclasses
 import math
-import statistics
-from collections import deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import partial
@@ -13,6 +11,7 @@ from msgspec.structs import replace
 
 from gradmesh.protocol.actions import Compute
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither
+from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.summing import compute_numerators, merge_pushes
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.versions import Version, VersionId
@@ -20,12 +19,8 @@ from gradmesh.protocol.membership.roster import Roster
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, sign_struct
 
-# A round's deadline is this multiple of the time that its pushes typically take.
-GRACE_FACTOR = 1.5
 # A push stays in the sum for this many rounds after its own, unless a newer one replaces it.
 _HOLD_ROUNDS = 3
-_DELAY_SAMPLE_COUNT = 9
-_MAX_TIMED_ROUNDS = 64
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,36 +39,27 @@ class Inbox:
     Attributes:
         newest_id: The newest version that any push has named.
         change_count: Rises whenever a push arrives or a child leaves.
-        started_at: When this worker got `version`.
-        grace_seconds: How long after that a round waits for missing pushes. Late pushes count in
-            it, so a child that is always distant is waited for, and a single delay is not.
     """
 
-    def __init__(self, index: int, version: Version, round_seconds: float, now: float) -> None:
+    def __init__(self, index: int, version: Version, pacer: Pacer) -> None:
         self.index = index
         self.version = version
         self.newest_id = version.id
         self.change_count = 0
-        self.started_at = now
-        self.grace_seconds = GRACE_FACTOR * round_seconds
+        self.pacer = pacer
         self._held: dict[int, _HeldPush] = {}
-        self._start_times = {version.id: now}
-        self._delays = deque([round_seconds], _DELAY_SAMPLE_COUNT)
-        self._max_delay = 0.0
+
+    @property
+    def started_at(self) -> float:
+        """When this worker got `version`."""
+        return self.pacer.started_at
 
     def expect_all_workers(self) -> None:
         """A term's first round has no earlier pushes to use, so wait as long as those last."""
-        self.grace_seconds *= _HOLD_ROUNDS
+        self.pacer.grace_seconds *= _HOLD_ROUNDS
 
-    def start_round(self, version: Version, now: float, *, is_inherited: bool) -> None:
-        """An inherited version does not end a round of this term, so it gives no delay."""
-        if not is_inherited:
-            self._delays.append(self._max_delay)
-            self.grace_seconds = GRACE_FACTOR * statistics.median_low(self._delays)
-        self.version, self.started_at, self._max_delay = version, now, 0.0
-        self._start_times[version.id] = now
-        if len(self._start_times) > _MAX_TIMED_ROUNDS:
-            del self._start_times[next(iter(self._start_times))]
+    def start_round(self, version: Version) -> None:
+        self.version = version
         previous, self._held = self._held, {}
         for sender, held in previous.items():
             self._hold_push(sender, held)
@@ -81,6 +67,7 @@ class Inbox:
     def keep_children(self, children: Collection[int]) -> None:
         for child in [i for i in self._held if i != self.index and i not in children]:
             del self._held[child]
+            self.pacer.forget_sender(child)
             self.change_count += 1
 
     def add_push(self, push: Push, now: float) -> None:
@@ -92,7 +79,8 @@ class Inbox:
         sender, newest_id = push.entries[0].index, max(masks)
         previous = self._held.pop(sender, None)
         if previous is None or newest_id != previous.newest_id:
-            self._max_delay = max(self._max_delay, now - self._start_times.get(newest_id, now))
+            self.pacer.record_delay(newest_id, now)
+        self.pacer.record_arrival(push, masks.get(self.version.id, 0).bit_count(), now)
         self._hold_push(sender, _HeldPush(push, mask, masks, newest_id))
         self.newest_id = max(self.newest_id, newest_id)
         self.change_count += 1
@@ -155,6 +143,7 @@ class Aggregator:
         self._sent_content: object = None
         self._sent_coverage: object = None
         self._sent_at = -math.inf
+        self._sent_number = inbox.version.id.number
         self._is_summing = False
         self.deadline = math.inf
 
@@ -167,18 +156,20 @@ class Aggregator:
         if not pushes:
             return None
         coverage = (parent, inbox.version.id, reported_mask, pushes[0].entries[0].total)
-        deadline = max(inbox.started_at, self._sent_at) + inbox.grace_seconds
+        deadline = self._compute_grace_end()
         if now < deadline and (subtree_mask & ~reported_mask or coverage == self._sent_coverage):
             self.deadline = deadline
             return None
         self._sent_content, self._sent_coverage, self._sent_at = content, coverage, now
+        self._sent_number = inbox.version.id.number
         pushes = sign_own_push(pushes, parent, self._signer)
         if len(pushes) == 1:
             self._send_push(pushes[0])
             return None
         self._is_summing = True
         run = partial(self._compute_sum, pushes, inbox.version)
-        return Compute("vectors", run, self._finish_sum)
+        held_seconds = max(0.0, now - inbox.pacer.find_median_arrival())
+        return Compute("vectors", run, partial(self._finish_sum, held_seconds))
 
     def _compute_sum(self, pushes: list[Push], version: Version) -> Push:
         own, settings = pushes[0].entries[0], self._settings
@@ -187,6 +178,15 @@ class Aggregator:
         dither = compute_dither(own.index, own.version.number)
         return merge_pushes(pushes, numerators, len(version.state.model), bits, dither)
 
-    def _finish_sum(self, push: Push, _: float) -> None:
+    def _compute_grace_end(self) -> float:
+        """Each version restarts the wait, so it also ends once a round has passed without a sum."""
+        pacer = self._inbox.pacer
+        if self._inbox.version.id.number > self._sent_number + 1:
+            return -math.inf
+        end = max(pacer.started_at, self._sent_at) + pacer.grace_seconds
+        latest_end = pacer.compute_latest_end()
+        return min(end, latest_end) if self._sent_at < latest_end else end
+
+    def _finish_sum(self, held_seconds: float, push: Push, _: float) -> None:
         self._is_summing = False
-        self._send_push(push)
+        self._send_push(replace(push, held_seconds=held_seconds))

@@ -90,6 +90,7 @@ class Push(Struct, frozen=True, array_like=True):
         rounding_checksum: The checksum of what aggregators kept by rounding.
         clips: Those of all aggregators so far. The product of an entry's is its factor in the sum.
         sequence: Counts the pushes of the sender's process.
+        held_seconds: How long the sender waited after half of its subtree had reported.
     """
 
     entries: Annotated[tuple[Entry, ...], Meta(min_length=1)]
@@ -98,6 +99,7 @@ class Push(Struct, frozen=True, array_like=True):
     rounding_checksum: Unsigned = 0
     clips: tuple[Clip, ...] = ()
     sequence: Count = 0
+    held_seconds: Quantity = 0.0
 
 
 class RootInput(Struct, frozen=True, array_like=True):

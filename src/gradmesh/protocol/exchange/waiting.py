@@ -5,7 +5,8 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from gradmesh.protocol.exchange.aggregator import GRACE_FACTOR, Inbox
+from gradmesh.protocol.exchange.aggregator import Inbox
+from gradmesh.protocol.exchange.pacing import GRACE_FACTOR
 from gradmesh.protocol.exchange.schedule import compute_remaining_budget, lacks_worker
 from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
 from gradmesh.protocol.exchange.totals import Entry
@@ -96,4 +97,5 @@ class RoundTimer:
         inbox, timeout = self._inbox, self._settings.network.liveness_timeout_seconds
         seconds = min(self._ready_at - inbox.started_at, version.header.compute_seconds + timeout)
         late_end = self._ready_at + (GRACE_FACTOR - 1) * seconds
-        return max(inbox.started_at + inbox.grace_seconds, late_end)
+        end = max(inbox.started_at + inbox.pacer.grace_seconds, late_end)
+        return max(self._ready_at, min(end, inbox.pacer.compute_latest_end()))
