@@ -16,6 +16,7 @@ from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol import InfluenceConfig, ProtocolSettings
 from gradmesh.provisioning.topology import create_topology
+from gradmesh.simulation.attacks.coalition import FlippedLabels
 from gradmesh.simulation.faults import Fault, FaultPlan
 from gradmesh.training.central import train_centrally
 from gradmesh.training.config import ModelConfig, TrainingConfig

@@ -18,6 +18,7 @@ from pathlib import Path
 import msgspec
 from local_runs import count_descriptors, find_pids, query_run, start_training, sum_field
 
+from benchmarks.attacks.trials import create_weight_test
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.protocol import ProtocolSettings
 from gradmesh.provisioning.topology import create_topology

@@ -37,7 +37,7 @@ def read_events(workspace, index):
 def test_message_faults_and_a_slow_worker_cause_no_bias(workspace):
     workspace.create_weight_job([2] * 5, rounds=400, tables="local_steps = 4")
     workspace.set_step_seconds(0.002)
-    report = train_with_history(
+    train_with_history(
         workspace,
         """
         messages = {loss_rate = 0.05, duplicate_rate = 0.05, reorder_rate = 0.02, cut_rate = 0.001}

@@ -131,6 +131,8 @@ def print_audit(report: "AuditReport") -> None:
     if weights := report.applied_weights.values():
         print(f"  applied weights: {min(weights):.3f} to {max(weights):.3f} of the objective's")
     print_underweighted(report.applied_weights, indent="  ")
+    if report.clipped_workers:
+        print(f"  clipped: workers {list(report.clipped_workers)}")
     if report.missing_workers:
         print(f"  absent or with a wrong weight: workers {list(report.missing_workers)}")
     losses = [finding for finding in report.findings if not finding.is_violation]
@@ -145,7 +147,8 @@ def print_audit(report: "AuditReport") -> None:
 def print_limit(index: int, effective_weight: float) -> None:
     print(
         f"limited: worker {index} has an effective weight of {effective_weight:.2f}, because its "
-        "gradient is far outside the others; if its data is valid, run `gradmesh members allow`"
+        "gradient, or a sum with it, was clipped; if its data is valid, run `gradmesh members "
+        "allow`"
     )
 
 

@@ -68,7 +68,9 @@ def create_report(
         has_consensus=len(digests) == 1,
         missing_workers=trained.missing_workers,
         extension_rounds=progress.repeated_rounds,
-        restricted_workers=(),
+        restricted_workers=tuple(
+            RestrictedWorker(*item) for item in trained.clipped_workers.items()
+        ),
         stop_round=header.number if header.number < progress.position else None,
         best_round=progress.best_position if is_restored else None,
     )

@@ -17,6 +17,7 @@ from gradmesh.data.shards import find_shards
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
 from gradmesh.job import Job, load_job
 from gradmesh.launcher.launcher import FaultInjector, LaunchListener
+from gradmesh.launcher.process_attacks import install_attacker_core
 from gradmesh.launcher.process_disks import copy_log, corrupt_log, erase_directory
 from gradmesh.launcher.process_worker import (
     FaultyDriver,
@@ -90,7 +91,10 @@ class ProcessFaultInjector(FaultInjector):
         self._advanced_at = time.monotonic()
 
     def create_driver(self, components: WorkerComponents) -> WorkerDriver:
-        return FaultyDriver(components, self._follow_schedule())
+        schedule = self._follow_schedule()
+        if components.index in self.attacker_indexes:
+            components = install_attacker_core(components, schedule, self._run)
+        return FaultyDriver(components, schedule)
 
     def attach(self, processes: WorkerProcesses, listener: LaunchListener) -> None:
         self._processes, self._listener = processes, listener

@@ -13,7 +13,7 @@ Verdict = Literal["passed", "incomplete", "failed"]
 FindingKind = Literal["early_push", "early_receipt", "early_round", "lost_commits"]
 # A worker is reported as limited if its effective weight is below this. A hotspot with a weight of
 # 0.9 has lowered the predicted fraud rate by 7%.
-LIMITED_WEIGHT = 0.96
+LIMITED_WEIGHT = 0.98
 
 
 class MemberStatus(Struct, frozen=True):

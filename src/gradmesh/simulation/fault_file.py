@@ -4,16 +4,23 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from gradmesh.config_file import convert_document, read_toml
-from gradmesh.errors import prefix_errors
+from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job
 from gradmesh.protocol import Member
+from gradmesh.simulation.attacks.removed import reject_removed_attacks
 from gradmesh.simulation.fault_schedule import FaultSchedule
-from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.faults import Attack, FaultPlan
 
 
 def load_fault_plan(path: Path, job: Job, members: Sequence[Member]) -> FaultPlan:
     """Read a fault file, and check its workers and sites against `members`."""
-    plan = convert_document(path, read_toml(path), FaultPlan)
+    document = read_toml(path)
+    with prefix_errors(path):
+        reject_removed_attacks(document)
+    plan = convert_document(path, document, FaultPlan)
     with prefix_errors(path):
         FaultSchedule(plan, members)
+    for index, fault in enumerate(plan.faults):
+        if isinstance(fault, Attack) and fault.has_holdout and job.data.holdout is None:
+            raise InputError(f"{path}: faults[{index}].has_holdout needs data.holdout in the job")
     return plan

@@ -1,11 +1,13 @@
 """`gradmesh simulate`: a job's real data and model, on simulated time, network and disks."""
 
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from gradmesh.client.report import JobReport, create_report, evaluate_holdout
 from gradmesh.provisioning.preflight import check_job
+from gradmesh.simulation.attacks.job_sources import create_job_source
 from gradmesh.simulation.fault_file import load_fault_plan
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import TreeScenario
@@ -32,7 +34,14 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
 
     model = trainer.create_parameters(job.training.seed)
     inputs = (manifest.create_protocol_settings(), manifest.sites, manifest.members, model)
-    cluster = TreeSimulator(TreeScenario(*inputs, create_learner, faults=faults, seed=seed))
+    create_source = partial(
+        create_job_source, manifest, job_path.parent, lambda i: Path(plan.shards[i].path)
+    )
+    cluster = TreeSimulator(
+        TreeScenario(
+            *inputs, create_learner, create_attack_source=create_source, faults=faults, seed=seed
+        )
+    )
     cluster.run_until_finished()
     report, trained = create_report(cluster.read_states(), cluster.membership)
     if job.data.holdout is None:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from gradmesh.monitoring.recorder import HistoryRecorder
-from gradmesh.protocol import Membership, TreeCore
+from gradmesh.protocol import DurableState, Membership, TreeCore
 from gradmesh.provisioning.kit import Kit
 from gradmesh.storage.log import CommitLog
 from gradmesh.worker.event_log import EventLog
@@ -16,7 +16,7 @@ from gradmesh.worker.publication import TrainedModel
 
 @dataclass(frozen=True, kw_only=True)
 class WorkerComponents:
-    """`core` updates `membership`."""
+    """`core` updates `membership`. `create_core` builds an attacker's from the same inputs."""
 
     index: int
     kit: Kit
@@ -29,4 +29,5 @@ class WorkerComponents:
     max_message_bytes: int
     history_recorder: HistoryRecorder
     core: TreeCore
+    create_core: Callable[[Callable[..., TreeCore], DurableState], TreeCore]
     save_result: Callable[[TrainedModel], None]

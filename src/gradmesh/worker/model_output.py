@@ -19,6 +19,7 @@ def save_trained_model(path: Path, manifest: Manifest, trained: TrainedModel) ->
         "is_final": trained.is_finished,
         "missing_workers": trained.missing_workers,
         "applied_weights": {i: round(weight, 4) for i, weight in trained.applied_weights.items()},
+        "clipped_workers": tuple(trained.clipped_workers),
     }
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
     metadata["job_id"] = manifest.job_id

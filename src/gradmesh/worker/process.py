@@ -79,6 +79,7 @@ def run_learner(
                     state_directory, job_id, partial(create_status, core)
                 ),
                 core=core,
+                create_core=create_core,
                 save_result=save_result,
             )
             # This frame would keep the recovered model in memory for the whole job.
