@@ -12,7 +12,7 @@ def write_attack(workspace, keys):
 
 
 def test_a_real_process_scales_its_gradient(workspace):
-    workspace.create_weight_job([2] * 3, 300, TREES)
+    workspace.create_weight_job([2] * 3, 300)
     write_attack(workspace, 'kind = "gradient_scale", scale = 3')
     workspace.run(*TRAIN, "--faults", "faults.toml")
     np.testing.assert_allclose(workspace.read_weights(), [0.6, 0.2, 0.2], rtol=0.02)
@@ -26,7 +26,7 @@ def test_a_real_process_scales_its_gradient(workspace):
     ],
 )
 def test_a_simulated_attacker_reads_the_data_of_the_job(workspace, keys):
-    workspace.create_fraud_job(3, 80, TREES)
+    workspace.create_fraud_job(3, 80)
     write_attack(workspace, keys)
     clean, attacked = (gradmesh.simulate_job("job.toml", path) for path in (None, "faults.toml"))
     assert attacked.metrics.log_loss > 1.5 * clean.metrics.log_loss
@@ -41,7 +41,7 @@ def test_a_simulated_attacker_reads_the_data_of_the_job(workspace, keys):
     ],
 )
 def test_an_unavailable_attack_is_refused_with_a_remedy(workspace, keys, message):
-    workspace.create_weight_job([2] * 3, tables=TREES)
+    workspace.create_weight_job([2] * 3)
     write_attack(workspace, keys)
     with pytest.raises(gradmesh.InputError, match=message):
         gradmesh.train_job("job.toml", "run", "faults.toml")

@@ -10,6 +10,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import (
     TICKS_PER_TIMEOUT,
+    DurableState,
     GradientSource,
     RootOptimizer,
     TreeCore,
@@ -64,7 +65,12 @@ def run_learner(
             clock = host.create_clock(settings.network.liveness_timeout_seconds / TICKS_PER_TIMEOUT)
             signer = CertificateSigner(job_id, kit.credentials, membership)
             nonce = 1 + secrets.randbits(63)
-            core = TreeCore(settings, membership, state, *learner, signer, nonce, clock.read_time())
+
+            def create_core(core_type: Callable[..., TreeCore], state: DurableState) -> TreeCore:
+                now = clock.read_time()
+                return core_type(settings, membership, state, *learner, signer, nonce, now)
+
+            core = create_core(TreeCore, state)
             components = WorkerComponents(
                 index=index,
                 kit=kit,
