@@ -6,18 +6,19 @@ from pathlib import Path
 
 import pytest
 
-BENCHMARK_DIRECTORY = Path(__file__).parents[1] / "benchmarks"
+REPOSITORY = Path(__file__).parents[1]
 
 
 @pytest.mark.parametrize(
     "command",
     [
-        "link_counters.py --workers 6 --parameters 500 --rounds 100",
-        "faults/lost_pushes.py plot.png --workers 24 --rounds 100",
+        "faults.lost_pushes {}/plot.png --workers 24 --rounds 100",
+        "performance.large_model --workers 2 --parameters 1000 --step-seconds 0",
+        "scaling.speedup --plot {}/plot.png --workers 6 --rounds 20",
     ],
 )
 def test_benchmark_passes_its_own_check(tmp_path, command):
-    name, *options = command.split()
-    arguments = [sys.executable, BENCHMARK_DIRECTORY / name, *options]
-    process = subprocess.run(arguments, cwd=tmp_path, capture_output=True, text=True)
+    name, *options = command.format(tmp_path).split()
+    arguments = [sys.executable, "-m", f"benchmarks.{name}", *options]
+    process = subprocess.run(arguments, cwd=REPOSITORY, capture_output=True, text=True)
     assert process.returncode == 0, process.stdout + process.stderr

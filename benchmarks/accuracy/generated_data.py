@@ -1,4 +1,4 @@
-"""Compare decentralized training with default settings against central training.
+"""Compare 2,000 rounds of decentralized training against central training.
 
 Usage: python -m benchmarks.accuracy.generated_data [--simulate] [--jobs N] [DATA_SET ...]
 
@@ -22,14 +22,17 @@ from threadpoolctl import threadpool_limits
 
 from gradmesh.arrays import FloatVector
 from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import read_durable_state
 from gradmesh.data.batch import Batch
 from gradmesh.data.reader import read_all
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.preflight import JobPlan, check_job
+from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.simulation.tree_cluster import TreeSimulator
 from gradmesh.training.central import train_centrally
 from gradmesh.training.scoring import evaluate_parameters
-from gradmesh.worker.job_worker import create_checked_trainer, create_sampler
+from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
 
 HELD_OUT_TOLERANCE = 0.01
 OBJECTIVE_TOLERANCE = 0.001
@@ -65,24 +68,27 @@ def train_processes(job_path: Path, plan: JobPlan) -> list[FloatVector]:
     result = subprocess.run([sys.executable, "-m", *command], capture_output=True, text=True)
     if result.returncode:
         raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr}")
-    return [read_state(run.get_state_directory(i)).model for i in range(len(plan.shards))]
+    return [
+        read_durable_state(run.get_state_directory(i)).version.state.model
+        for i in range(len(plan.shards))
+    ]
 
 
 def train_simulated(plan: JobPlan) -> list[FloatVector]:
     """Return each worker's model after a simulation of the job."""
     manifest, trainer = plan.manifest, create_checked_trainer(plan.manifest)
-    solvers = [
-        create_worker_solver(manifest, trainer, sampler, sampler.row_count)
+    learners = [
+        create_worker_learner(manifest, trainer, sampler, sampler.row_count)
         for sampler in create_samplers(plan)
     ]
     settings = manifest.create_protocol_settings()
     model = trainer.create_parameters(settings.seed)
-    simulator = Simulator(
-        Scenario(settings, manifest.sites, manifest.members, model, solvers.__getitem__)
+    simulator = TreeSimulator(
+        TreeScenario(settings, manifest.sites, manifest.members, model, learners.__getitem__)
     )
-    simulator.run()
+    simulator.run_until_finished()
     models = simulator.get_final_models()
-    return [models[index] for index in range(len(solvers))]
+    return [models[index] for index in range(len(learners))]
 
 
 def create_samplers(plan: JobPlan) -> list:
@@ -131,7 +137,9 @@ def compare_training(case: tuple[str, str], seed: int, is_simulated: bool) -> Co
             negative_only_count=negative_only_count,
             seed=seed + worker_count,
         )
-        job_path.write_text(f'{job_path.read_text()}\n[model]\nkind = "{kind}"\n')
+        job_path.write_text(
+            f'{job_path.read_text()}\n[model]\nkind = "{kind}"\n[training]\nrounds = 2000\n'
+        )
         plan = check_job(job_path)
         manifest, trainer = plan.manifest, create_checked_trainer(plan.manifest)
         models = train_simulated(plan) if is_simulated else train_processes(job_path, plan)

@@ -3,7 +3,7 @@
 Usage: python -m benchmarks.accuracy.long_task DIRECTORY [--workers N] [--seed N]
 
 It writes the data unless DIRECTORY exists: a generated task, whose held-out loss has no label
-noise, or the public one that --data-set names. Exits with 1 if the tree engine's loss is more than
+noise, or the public one that --data-set names. Exits with 1 if the job's loss is more than
 0.5% above that of the best Adam setting.
 """
 
@@ -76,18 +76,10 @@ def run_benchmark() -> int:
     default_loss = min(loss for loss, (_, value) in results if value == default_l2)
     print(f"Adam with the job's l2 of {default_l2:.1e}: {default_loss:.5f}")
     print(f"Adam (rate {learning_rate}, l2 {l2:.1e}): {reference_loss:.5f}", flush=True)
-    jobs = {
-        "trees": (MODEL, "trees"),
-        "gossip": (MODEL, "gossip"),
-        "gossip with Adam's l2": (f"{MODEL}\nl2 = {l2}", "gossip"),
-    }
-    gaps = {}
-    for name, (model, engine) in jobs.items():
-        scores, seconds = runs.run_training(write_job(model, engine=engine), task.holdout)
-        loss = runs.compute_log_loss(scores, probabilities)
-        gaps[name] = loss / reference_loss - 1
-        print(f"{name}: {loss:.5f}, {gaps[name]:+.2%}, {seconds:.1f} s", flush=True)
-    return int(gaps["trees"] > TOLERANCE)
+    scores, seconds = runs.run_training(write_job(MODEL), task.holdout)
+    loss = runs.compute_log_loss(scores, probabilities)
+    print(f"gradmesh: {loss:.5f}, {loss / reference_loss - 1:+.2%}, {seconds:.1f} s")
+    return int(loss / reference_loss - 1 > TOLERANCE)
 
 
 if __name__ == "__main__":

@@ -57,11 +57,11 @@ def compute_log_loss(scores, probabilities) -> float:
     return -float(np.mean(probabilities * np.log(scores) + (1 - probabilities) * np.log1p(-scores)))
 
 
-def write_job(directory: Path, model: str, training: str = "", engine: str = "trees") -> Path:
+def write_job(directory: Path, model: str, training: str = "") -> Path:
     path = directory / "job.toml"
     path.write_text(
         f'[data]\nshards = "shards/*"\nholdout = "holdout.parquet"\n[model]\n{model}\n'
-        f'[training]\n{training}\n[tracking]\nengine = "{engine}"\n'
+        f"[training]\n{training}\n"
     )
     return path
 

@@ -1,4 +1,4 @@
-"""Lose a few pushes a second in a simulated cluster: python benchmarks/faults/lost_pushes.py PLOT.
+"""Lose a few pushes a second in a simulated cluster: python -m benchmarks.faults.lost_pushes PLOT.
 
 Every worker has a quadratic loss and exact gradients, so any error that remains is a wrong
 objective. A plain push travels on the same trees, but carries an increment instead of a total.

@@ -12,22 +12,21 @@ from benchmarks.peers.workloads import SITE_COUNT, Dataset
 from gradmesh.arrays import FloatVector, view_bytes
 from gradmesh.chunks import Chunks, list_buffers
 from gradmesh.packing import pack_payload, unpack_payload
-from gradmesh.training.config import ScheduleName
+from gradmesh.training.config import OptimizerName, ScheduleName
 
 SLOW_SPEED = 1 / 3
 _POLL_SECONDS = 0.002
 
 
 class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The tuned values of one system. Every system uses Adam with a warm-up and `schedule`.
+    """The tuned values of one system. All have a warm-up and `schedule`.
 
     Attributes:
         steps: The length of the schedule, in steps of one worker. For hivemind, whose workers have
             no common step count, in milliseconds.
         period: The steps between two exchanges. For hivemind, between two epochs.
         threads: PyTorch's thread count.
-        mixing_weight, push_fraction, smoothing, neighbor_count, share_bits, refinement_rounds: For
-            gradmesh only.
+        optimizer, share_bits: For gradmesh only. The other systems use Adam.
         table_rate_factor: Multiplies the learning rate of the large model's table.
     """
 
@@ -37,12 +36,8 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     steps: int
     period: int = 1
     threads: int = 1
-    mixing_weight: float = 0.25
-    push_fraction: float = 0.5
-    smoothing: float = 0.9
-    neighbor_count: int = 4
+    optimizer: OptimizerName = "soap"
     share_bits: int = 8
-    refinement_rounds: int = 0
     momentum: float = 0.9
     beta2: float = 0.999
     warmup_fraction: float = 0.02

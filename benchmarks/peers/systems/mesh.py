@@ -1,6 +1,5 @@
 """gradmesh's own worker process, with TLS and its durable log."""
 
-import dataclasses
 import os
 import time
 from pathlib import Path
@@ -10,12 +9,15 @@ import torch
 
 from benchmarks.peers.trial import Trial, Worker
 from benchmarks.peers.workloads import SITE_COUNT, TABLE_RATE_VARIABLE
+from gradmesh.audit.replay import audit_durable_states
+from gradmesh.client.states import read_durable_state
 from gradmesh.launcher.process_worker import FaultyDriver, FollowedSchedule, SharedClock
+from gradmesh.protocol.actions import Compute
 from gradmesh.provisioning.kit import get_worker_kit_directory, load_kit
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.faults import FaultPlan, MessageFaults
-from gradmesh.worker import job_worker as runtime
+from gradmesh.worker import job_worker
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import WorkerDriver
 from gradmesh.worker.host import WorkerHost
@@ -25,41 +27,29 @@ _MESSAGE_FAULTS = FaultPlan(messages=MessageFaults(loss_rate=0.02, duplicate_rat
 _REROUTE_FRACTION = 0.03
 
 
-class _TimedSolver:
-    """Slows all of a slow worker's CPU time down, because the protocol takes most of a round."""
+def _create_timed_driver_type(base: type[WorkerDriver], worker: Worker) -> type[WorkerDriver]:
+    class TimedDriver(base):
+        """Stretches all of a slow worker's CPU time, and records the models that it installs."""
 
-    def __init__(self, solver: LocalSolver, worker: Worker) -> None:
-        self._solver, self._worker = solver, worker
-        self._cpu_seconds: float | None = None
+        _cpu_seconds = None
+        _has_recorded_result = False
 
-    def run_steps(self, task: StepTask) -> StepResult:
-        self._worker.wait_for_start()
-        start = self._cpu_seconds or time.process_time()
-        result = self._solver.run_steps(task)
-        self._cpu_seconds = time.process_time()
-        self._worker.apply_slowdown(self._cpu_seconds - start)
-        return result
+        def run_computation(self, action: Compute):
+            if action.queue != "gradients":
+                return action.run()
+            worker.wait_for_start()
+            start = self._cpu_seconds or time.process_time()
+            result = action.run()
+            self._cpu_seconds = time.process_time()
+            worker.apply_slowdown(self._cpu_seconds - start)
+            return result
 
+        def _report_progress(self) -> None:
+            if not self._has_recorded_result and (self.result or worker.is_snapshot_due):
+                worker.save_snapshot(self.components.core.relay.version.state.model)
+                self._has_recorded_result = self.result is not None
 
-class _RecordingHost(WorkerHost):
-    """Records the durable model, which is the one that `gradmesh export` would write."""
-
-    def __init__(self, worker: Worker) -> None:
-        trial = worker.trial
-        super().__init__((trial.hosts[worker.index], trial.base_port + worker.index))
-        self._worker = worker
-        self._recorded: Publication | None = None
-
-    def report_progress(
-        self, published: Publication | None, round_number: int | None, now: float
-    ) -> None:
-        if published is None or (self._recorded and self._recorded.progress.is_finished):
-            return
-        if published.progress.is_finished:
-            self._worker.wait_for_start()
-        if published.progress.is_finished or self._worker.is_snapshot_due:
-            self._worker.save_snapshot(published.model)
-            self._recorded = published
+    return TimedDriver
 
 
 def provision_trial(trial: Trial) -> None:
@@ -74,7 +64,7 @@ def provision_trial(trial: Trial) -> None:
         "training": {
             "rounds": settings.round_count,
             "local_steps": settings.period,
-            "refinement_rounds": settings.refinement_rounds,
+            "optimizer": settings.optimizer,
             "batch_size": settings.batch_size,
             "learning_rate": settings.learning_rate,
             "epsilon": settings.epsilon,
@@ -84,12 +74,9 @@ def provision_trial(trial: Trial) -> None:
             "schedule": settings.schedule,
         },
         "tracking": {
-            "mixing_weight": settings.mixing_weight,
-            "push_fraction": settings.push_fraction,
-            "smoothing": settings.smoothing,
             "share_bits": settings.share_bits,
         },
-        "network": {"neighbor_count": settings.neighbor_count},
+        "network": {},
     }
     tables["model"]["l2"] = model.l2 or 0.0
     if trial.has_faults:
@@ -113,19 +100,20 @@ def run_worker(worker: Worker) -> None:
     os.environ[TABLE_RATE_VARIABLE] = str(trial.settings.table_rate_factor)
 
     def create_driver(components: WorkerComponents) -> WorkerDriver:
-        components = dataclasses.replace(components, solver=_TimedSolver(components.solver, worker))
         if not trial.has_faults:
-            return WorkerDriver(components)
+            return _create_timed_driver_type(WorkerDriver, worker)(components)
         schedule = FaultSchedule(_MESSAGE_FAULTS, kit.manifest.members)
         list(schedule.advance(0.0))
         clock = SharedClock(trial.snapshot_directory / "clock")
-        return FaultyDriver(components, FollowedSchedule(schedule, clock))
+        return _create_timed_driver_type(FaultyDriver, worker)(
+            components, FollowedSchedule(schedule, clock)
+        )
 
-    runtime.run_worker(
+    job_worker.run_worker(
         kit,
         trial.dataset.shards[worker.index],
         _get_state_directory(trial, worker.index),
-        host=_RecordingHost(worker),
+        host=WorkerHost((trial.hosts[worker.index], trial.base_port + worker.index)),
         thread_count=trial.settings.threads,
         create_driver=create_driver,
     )
@@ -134,8 +122,8 @@ def run_worker(worker: Worker) -> None:
 def check_trial(trial: Trial) -> None:
     """Raise AssertionError unless the offline audit of all workers' logs passes."""
     indexes = range(trial.worker_count)
-    states = {index: read_state(_get_state_directory(trial, index)) for index in indexes}
-    report = audit_states(states, indexes)
+    states = {index: read_durable_state(_get_state_directory(trial, index)) for index in indexes}
+    report = audit_durable_states(states, indexes)
     assert report.passed, f"the audit did not pass: {report}"
 
 

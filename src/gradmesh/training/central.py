@@ -3,15 +3,13 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 
-import msgspec
 import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource, concatenate_batches
 from gradmesh.errors import DivergenceError
 from gradmesh.training.config import TrainingConfig
-from gradmesh.training.model_defaults import apply_model_defaults
-from gradmesh.training.optimizer import Optimizer
+from gradmesh.training.logistic import LogisticTrainer
 from gradmesh.training.schedule import compute_learning_rate
 from gradmesh.training.trainer import Trainer
 
@@ -19,6 +17,12 @@ from gradmesh.training.trainer import Trainer
 _MINIMUM_STEP_COUNT = 2000
 # Larger batches save no call overhead, and their activations exceed the CPU cache.
 _MAXIMUM_MERGED_ROW_COUNT = 2048
+# journal/optimizer-defaults.md has the measurements behind Adam's settings.
+_LEARNING_RATE, _LOGISTIC_LEARNING_RATE = 0.05, 0.1
+_DECAYS = (0.9, 0.999)
+_EPSILON = 1e-4
+# Smaller weights are set to zero, before their products become slow subnormal numbers.
+_MIN_MAGNITUDE = 1e-12
 
 
 def train_centrally(
@@ -29,25 +33,50 @@ def train_centrally(
 ) -> FloatVector:
     """Minimize the weighted mean over `batch_sources` of the mean loss, plus the regularizer.
 
-    This is synchronous data-parallel training: each step averages one minibatch gradient from every
-    source, and it takes at least as many steps as a worker of the decentralized job.
+    This is synchronous data-parallel Adam, whatever the job's optimizer. Each step averages one
+    minibatch from every source, and it reads at least as many as a worker of the job.
     """
     weights = [1.0] * len(batch_sources) if objective_weights is None else objective_weights
     step_count = max(training_config.rounds * training_config.min_local_steps, _MINIMUM_STEP_COUNT)
-    config = msgspec.structs.replace(
-        apply_model_defaults(training_config, trainer), rounds=step_count
+    is_logistic = isinstance(trainer, LogisticTrainer)
+    config = TrainingConfig(
+        rounds=step_count,
+        learning_rate=_LOGISTIC_LEARNING_RATE if is_logistic else _LEARNING_RATE,
+        schedule="quadratic",
     )
-    parameters = trainer.create_parameters(config.seed)
-    optimizer = Optimizer(config, trainer.layout)
+    parameters = trainer.create_parameters(training_config.seed)
+    moments = np.zeros_like(parameters), np.zeros_like(parameters)
     for step_index in range(step_count):
         batches = (source.read_batch(step_index) for source in batch_sources)
         direction = np.zeros_like(parameters)
         for batch, weight in _merge_batches(zip(batches, weights, strict=True)):
             direction += weight / len(weights) * trainer.compute_gradient(parameters, batch)[1]
-        optimizer.apply_step(parameters, direction, compute_learning_rate(config, step_index))
+        _apply_adam(
+            parameters,
+            moments,
+            direction,
+            compute_learning_rate(config, step_index),
+            step_index + 1,
+        )
     if not np.isfinite(parameters).all():
         raise DivergenceError("central training diverged; lower training.learning_rate")
     return parameters
+
+
+def _apply_adam(
+    parameters: FloatVector,
+    moments: Sequence[FloatVector],
+    gradient: FloatVector,
+    learning_rate: float,
+    step_count: int,
+) -> None:
+    averages = []
+    for moment, decay, values in zip(moments, _DECAYS, (gradient, gradient**2), strict=True):
+        moment += (1 - decay) * (values - moment)
+        moment[np.abs(moment) < _MIN_MAGNITUDE**2] = 0
+        averages.append(moment / (1 - decay**step_count))
+    parameters -= learning_rate * averages[0] / (np.sqrt(averages[1]) + _EPSILON)
+    parameters[np.abs(parameters) < _MIN_MAGNITUDE] = 0
 
 
 def _merge_batches(batches: Iterable[tuple[Batch, float]]) -> Iterator[tuple[Batch, float]]:

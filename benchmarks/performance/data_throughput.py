@@ -1,4 +1,4 @@
-"""Measure statistics, encoding and sampling on one core: python benchmarks/data_throughput.py.
+"""Measure statistics, encoding and sampling on one core.
 
 Each measurement runs in a new process, so that it has its own peak memory. Files are in the
 page cache. With --streaming, a worker trains on ever larger directories of links to one file,

@@ -1,4 +1,4 @@
-"""Prints the CPU time of a local step of the built-in models, including its minibatch."""
+"""Prints the CPU time of one minibatch of the built-in models: its rows and its gradient."""
 
 import statistics
 import tempfile
@@ -10,10 +10,12 @@ import typer
 
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.synthetic import generate_dataset
+from gradmesh.protocol import GradientTask
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer
+from gradmesh.training.learner import create_gradient_source
 from gradmesh.worker.job_worker import limit_threads
 
 # The model and the batch size of each case.
@@ -30,18 +32,17 @@ CASES = {
 def measure_step_seconds(
     manifest: Manifest, shard: Path, model_config: ModelConfig, batch_size: int, seconds: float
 ) -> float:
-    """Return the mean over rounds of the default length, which include the gradient scaling."""
     encoding, training = manifest.encoding, TrainingConfig(batch_size=batch_size)
     trainer = create_trainer(model_config, encoding)
-    scaler = create_scaler(model_config, trainer.layout, encoding, manifest.bucket_frequencies)
     sampler = ShardSampler(shard, encoding, batch_size, seed=0)
-    solver = create_solver(trainer, sampler, training, scaler=scaler)
+    source = create_gradient_source(trainer, sampler, 1.0, training)
     model, step_count, start = trainer.create_parameters(0), 0, time.thread_time()
     while (elapsed := time.thread_time() - start) < seconds:
-        task = StepTask(model, np.zeros_like(model), training.rounds // 2, step_count)
-        result = solver.run_steps(task)
-        assert np.isfinite(result.loss)
-        model, step_count = result.model, step_count + result.step_count
+        gradient = source.compute_gradient(
+            GradientTask(model, step_count, training.min_local_steps, 0)
+        )
+        assert np.isfinite(gradient.loss)
+        step_count = gradient.next_step_index
     return elapsed / step_count
 
 
@@ -56,7 +57,7 @@ def print_step_times(seconds: float = 0.3, repeat_count: int = 3, seed: int = 5)
                 measure_step_seconds(manifest, shard, *arguments, seconds)
                 for _ in range(repeat_count)
             ]
-            print(f"{case}: {1e6 * statistics.median(times):.0f} us a step")
+            print(f"{case}: {1e6 * statistics.median(times):.0f} us a minibatch")
 
 
 if __name__ == "__main__":

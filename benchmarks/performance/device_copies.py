@@ -1,28 +1,24 @@
 """The time of one round of examples/fraud_model.py on a CUDA device: copies against minibatches.
 
-python benchmarks/device_copies.py [--local-steps 32] [--batch-size 256]
+python -m benchmarks.performance.device_copies [--local-steps 32] [--batch-size 256]
 """
 
 import argparse
 import statistics
-import sys
 import time
 from collections import defaultdict
-from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
 import torch
 
+from examples.fraud_model import create_trainer
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
 from gradmesh.protocol import GradientTask
 from gradmesh.pytorch.gradients import GradientSum
 from gradmesh.training.config import ModelConfig, TrainingConfig
-
-sys.path.insert(0, str(Path(__file__).parents[1]))
-from examples.fraud_model import create_trainer
 
 WARM_UP_ROUNDS = 3
 ROUND_COUNT = 20

@@ -1,11 +1,11 @@
 """Runs one worker as `gradmesh worker` does, and records its history for the checker.
 
-    python benchmarks/recorded_worker.py KIT SHARD STATE_DIRECTORY HISTORY_DIRECTORY [--faults FILE]
+    python -m benchmarks.faults.recorded_worker KIT SHARD STATE HISTORY [--faults FILE]
 
 Message faults, partitions, slow workers and attacks on the worker's own shard come from the fault
 file, and follow the worker's own round. Kills and disk faults must come from outside.
 
-Keep HISTORY_DIRECTORY on a disk that the test does not damage. `check_deployment.py` checks the
+Keep HISTORY on a disk that the test does not damage. `check_deployment.py` checks the
 collected directories.
 """
 
@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
+from gradmesh.launcher.process_attacks import install_attacker_core
 from gradmesh.launcher.process_worker import FaultyDriver
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.simulation.fault_file import load_fault_plan
@@ -26,27 +27,29 @@ from gradmesh.worker.job_worker import run_worker
 class OwnSchedule:
     """Stands in for the launcher's shared clock."""
 
-    clock = SimpleNamespace(round_seconds=0.0)
-
     def __init__(self, schedule, rounds):
         self.core = None
         self._schedule = schedule
         self._rounds = rounds
 
     def get_current(self):
-        published = self.core and self.core.published
-        if published and published.progress.has_joined:
-            list(self._schedule.advance(published.progress.position / self._rounds))
+        if self.core and self.core.reported_round is not None:
+            position = self.core.relay.version.header.progress.position
+            list(self._schedule.advance(position / self._rounds))
         return self._schedule
 
 
-def create_faulty_driver(faults_path, shard_path, components):
+def create_faulty_driver(arguments, components):
     manifest = components.kit.manifest
-    plan = load_fault_plan(faults_path, manifest.job, manifest.members)
+    plan = load_fault_plan(arguments.faults, manifest.job, manifest.members)
     schedule = OwnSchedule(FaultSchedule(plan, manifest.members), manifest.job.training.rounds)
     if components.index in schedule.get_current().attacker_indexes:
-        shards = SimpleNamespace(find_shard={components.index: shard_path}.__getitem__)
-        components = install_attacker(components, schedule, shards)
+        run = SimpleNamespace(
+            find_shard={components.index: arguments.shard}.__getitem__,
+            get_state_directory=lambda _: arguments.state_directory,
+            read_record=lambda: SimpleNamespace(job_directory="."),
+        )
+        components = install_attacker_core(components, schedule, run)
     schedule.core = components.core
     return FaultyDriver(components, schedule)
 
@@ -57,7 +60,7 @@ def main():
         parser.add_argument(name, type=Path)
     parser.add_argument("--faults", type=Path)
     arguments = parser.parse_args()
-    create_driver = partial(create_faulty_driver, arguments.faults, arguments.shard)
+    create_driver = partial(create_faulty_driver, arguments)
     run_worker(
         load_kit(arguments.kit),
         arguments.shard,

@@ -1,6 +1,6 @@
 """Measure 1,000 worker processes against 100, on this machine.
 
-Usage: python benchmarks/thousand_workers.py [--workers N N] [--seconds N]
+Usage: python -m benchmarks.scaling.thousand_workers [--workers N N] [--seconds N]
 
 Each job trains an MLP with about 10,000 parameters in six sites, with default settings. Network
 bytes are those of the loopback interface, so nothing else should run. Exits with 1 if a limit is
@@ -15,15 +15,14 @@ import time
 from pathlib import Path
 
 import numpy as np
-from local_runs import find_pids, query_run, start_training, sum_cpu_seconds, sum_field
 
+from benchmarks.local_runs import find_pids, query_run, start_training, sum_cpu_seconds, sum_field
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.protocol import ProtocolSettings
+from gradmesh.protocol import NetworkConfig
 
 SITE_COUNT = 6
 LOCAL_STEPS = 2
-# One period of the routing schedule, after which a worker has met all its peers.
-WARM_UP_ROUNDS = 250
+TERM_ROUNDS = WARM_UP_ROUNDS = NetworkConfig().reroute_rounds
 MAX_COST_RATIO = 1.3
 COSTS = (
     "CPU ms a worker-round",
@@ -73,15 +72,14 @@ def measure_cluster(worker_count, seconds):
             rows = run.process_table.rows[:worker_count]
             wait_until(lambda: rows["port"].all())
             report_stage("all listen")
-            wait_until(lambda: (rows["phase"] >= Phase.TRAINING).all())
+            wait_until(lambda: rows["is_active"].all())
             start_seconds = report_stage("all train")
             wait_until(lambda: np.median(rows["round"]) >= WARM_UP_ROUNDS)
             report_stage(f"round {WARM_UP_ROUNDS}")
             pids = find_pids(run, worker_count)
             before = read_counters(rows, pids)
-            # The audit's cost comes in a burst, so the interval covers at least its period.
-            limits = compute_limits(ProtocolSettings(rounds=0), worker_count)
-            end_round = np.median(rows["round"]) + limits.audit_rounds
+            # New connections come in a burst, so the interval covers at least one term.
+            end_round = np.median(rows["round"]) + TERM_ROUNDS
             time.sleep(seconds)
             wait_until(lambda: np.median(rows["round"]) >= end_round)
             increases = read_counters(rows, pids) - before

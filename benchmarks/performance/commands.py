@@ -1,6 +1,6 @@
 """Time each command on a small input, the usual one, and ten times its rows, columns and workers.
 
-    python benchmarks/commands.py [--sizes small usual] [--max-processes 80] [--repeats 3]
+    python -m benchmarks.performance.commands [--sizes small usual] [--max-processes 80]
 
 Each line has the median wall time in seconds, then the CPU time of the command's own process, which
 depends less on other load. A size with more than --max-processes workers starts none of them.

@@ -1,7 +1,7 @@
 """Check that a long job uses flat resources and keeps an exact audit.
 
-Usage: python benchmarks/soak.py simulator [--rounds N]
-       python benchmarks/soak.py processes [--seconds N]
+Usage: python -m benchmarks.faults.soak simulator [--rounds N]
+       python -m benchmarks.faults.soak processes [--seconds N]
 
 One worker is killed early and never returns, and messages are lost, duplicated and cut. Exits with
 1 if the audit is not exact, or if a resource's peak in the last third of the run exceeds its peak
@@ -16,13 +16,14 @@ import time
 from pathlib import Path
 
 import msgspec
-from local_runs import count_descriptors, find_pids, query_run, start_training, sum_field
 
-from benchmarks.attacks.trials import create_weight_test
+from benchmarks.local_runs import count_descriptors, find_pids, query_run, start_training, sum_field
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.protocol import ProtocolSettings
-from gradmesh.provisioning.topology import create_topology
+from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE
 from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
 from gradmesh.storage.segments import FILE_NAMES
 
 SAMPLE_COUNT = 30
@@ -50,26 +51,25 @@ def soak_simulator(rounds, samples):
     """Return whether the audit was exact at every sample."""
     faults = msgspec.toml.decode(format_faults(rounds), type=FaultPlan)
     topology = create_topology([SIMULATED_WORKER_COUNT], outbound_only=[3])
-    simulator = Simulator(
-        create_weight_test(ProtocolSettings(rounds=rounds), topology, faults=faults)
+    simulator = TreeSimulator(
+        create_tree_weight_test(ProtocolSettings(rounds=rounds), topology, faults=faults)
     )
     workers, is_exact = simulator.workers.values(), True
     for index in range(1, SAMPLE_COUNT + 1):
         while simulator.progress < index / SAMPLE_COUNT:
             simulator.step()
         audit = simulator.audit()
-        is_exact &= audit.passed and audit.relative_error == 0
+        is_exact &= not audit.violations
         sample = {
             "memory KiB": sum_field([os.getpid()], "status", "VmRSS"),
             "disk bytes": sum(w.disk.get_size(name) for w in workers for name in FILE_NAMES),
         }
         record_sample(samples, round(simulator.progress * rounds), sample)
-    simulator.run()
+    simulator.run_until_finished()
     models = simulator.get_final_models()
     error = max(abs(model[1:] * len(models) - 1).max() for model in models.values())
-    print(f"rounds run by each worker: {[worker.round_count for worker in workers]}")
     print(f"largest weight error of a live worker: {error:.2g}; {simulator.audit()}")
-    return is_exact and simulator.audit().passed
+    return is_exact and not simulator.audit().violations and error <= WEIGHT_TOLERANCE
 
 
 def soak_processes(seconds, samples):
@@ -99,17 +99,15 @@ def soak_processes(seconds, samples):
                 }
                 record_sample(samples, rows["round"].max(), sample)
         audit, network = query_run("audit", run), ProtocolSettings(rounds=1).network
-        reroute_count = rows["round"].max() * network.neighbor_count // network.reroute_rounds
-        print(f"reroutes of each worker: {reroute_count}; starts: {rows['start_count']}; {audit}")
+        term_count = rows["round"].max() // network.reroute_rounds
+        print(f"terms: {term_count}; starts: {rows['start_count']}; {audit}")
         return audit["passed"] and audit["relative_error"] == 0 and rows["start_count"].max() == 1
 
 
 def run_benchmark():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("mode", choices=("simulator", "processes"))
-    parser.add_argument(
-        "--rounds", type=int, default=1_020_000, help="workers skip about 1% of them"
-    )
+    parser.add_argument("--rounds", type=int, default=1_000_000)
     parser.add_argument("--seconds", type=float, default=3600)
     arguments, samples = parser.parse_args(), []
     if arguments.mode == "simulator":

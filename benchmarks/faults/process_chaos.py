@@ -1,4 +1,4 @@
-"""Kill real workers under load: python benchmarks/process_chaos.py NEW_DIRECTORY.
+"""Kill real workers under load: python -m benchmarks.faults.process_chaos NEW_DIRECTORY.
 
 One job runs twice: without faults, and with SIGKILLs at random times, pauses, partitions, message
 faults and cut connections, while a client polls `gradmesh status`. The second run must pass the
@@ -149,17 +149,13 @@ def train_with_faults(pool, job_path, directory, workload, outcome):
 
 
 def check_run(directory, workload, report, reference, outcome):
-    history_directory, outbound_only = directory / "history", workload.outbound_only
-    history = check_history(
-        [history_directory],
-        expect_delivery=True,
-        can_dial=lambda _, target: target not in outbound_only,
-    )
+    history_directory = directory / "history"
+    history = check_history([history_directory], expect_final=True)
     loss_ratio = report.metrics.log_loss / reference.metrics.log_loss
     outcome.figures |= {
         **history.counts,
         "history bytes": sum(path.stat().st_size for path in history_directory.iterdir()),
-        "resets": [(reset.cause, reset.worker) for reset in report.resets],
+        "repeated rounds": report.extension_rounds,
         "fault-free loss": round(reference.metrics.log_loss, 6),
         "loss ratio": round(loss_ratio, 5),
     }
@@ -168,10 +164,10 @@ def check_run(directory, workload, report, reference, outcome):
             outcome.figures["random kills"] == workload.kill_count
         ),
         f"the audit is not exact: {report.audit}": (
-            report.audit.passed and report.audit.relative_error == 0 and not report.audit.remainders
+            report.audit.passed and report.audit.relative_error == 0
         ),
         f"workers {report.missing_workers} did not finish": not report.missing_workers,
-        f"the final models differ by {report.model_distance:.2g}": report.has_consensus,
+        "the final models differ": report.has_consensus,
         f"the loss is {loss_ratio:.4f} times the fault-free loss": loss_ratio <= MAX_LOSS_RATIO,
     }
     outcome.failures += [message for message, is_met in requirements.items() if not is_met]

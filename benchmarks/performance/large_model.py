@@ -1,8 +1,7 @@
 """Bytes, memory, time and recovery of a 40M-parameter job on real processes, with TLS and syncs.
 
-python benchmarks/large_model.py                     # sleeping solver: the exchange alone
-python benchmarks/large_model.py --pytorch --kill    # examples/fraud_model.py, and a SIGKILL
-python benchmarks/large_model.py --pytorch --workers 10 --slow-workers 1    # compare with 0
+python -m benchmarks.performance.large_model             # minibatches that sleep
+python -m benchmarks.performance.large_model --pytorch   # examples/fraud_model.py
 """
 
 import argparse
@@ -12,12 +11,19 @@ import time
 from pathlib import Path
 
 import numpy as np
-from instrumented_run import VectorTrainer, create_job, describe_vector_model, run_job, sum_increase
 
+from benchmarks.performance.instrumented_run import (
+    VectorTrainer,
+    create_job,
+    describe_vector_model,
+    run_job,
+    sum_increase,
+)
 from gradmesh.client.report import create_report, evaluate_holdout
+from gradmesh.client.states import read_durable_states
 from gradmesh.provisioning.kit import load_kit
 
-EXAMPLE = Path(__file__).parents[1] / "examples" / "fraud_model.py"
+EXAMPLE = Path(__file__).parents[2] / "examples" / "fraud_model.py"
 WARM_UP_ROUNDS = 4
 # The rounds that end within this time of a SIGKILL are reported separately.
 KILL_WINDOW_SECONDS = 10
@@ -29,25 +35,19 @@ def parse_arguments():
     parser.add_argument("--rounds", type=int, default=36)
     parser.add_argument("--parameters", type=int, default=40_000_000)
     parser.add_argument("--pytorch", action="store_true")
-    parser.add_argument("--step-seconds", type=float, default=0.1, help="of the sleeping solver")
-    parser.add_argument("--local-steps", type=int, help="default: chosen by each worker")
+    parser.add_argument("--step-seconds", type=float, default=0.1, help="of a sleeping minibatch")
+    parser.add_argument("--local-steps", type=int, default=16)
     parser.add_argument("--link-mbit", type=float, help="default: loopback speed")
     parser.add_argument("--kill", action="store_true", help="kill worker 0 at 3/4 of the job")
     parser.add_argument("--slow-workers", type=int, default=0, help="at a third of the speed")
-    parser.add_argument("--exact", action="store_true", help="do not compress pulls and commits")
-    parser.add_argument("--share-bits", type=int, default=8, help="4 also halves the pulls")
+    parser.add_argument("--share-bits", type=int, default=16)
     return parser.parse_args()
 
 
 def write_job(directory, arguments):
     tables = f"[training]\nrounds = {arguments.rounds}\nbatch_size = 256\n"
-    # The figures describe the long rounds.
-    tables += "learning_rate = 0.01\nrefinement_rounds = 0\n"
-    if arguments.local_steps:
-        tables += f"local_steps = {arguments.local_steps}\n"
+    tables += f"local_steps = {arguments.local_steps}\n"
     tables += f"[tracking]\nshare_bits = {arguments.share_bits}\n"
-    if arguments.exact:
-        tables += "large_model_parameters = 1_000_000_000\n"
     if not arguments.pytorch:
         tables += describe_vector_model(arguments.parameters)
         return create_job(directory, arguments.workers, tables)
@@ -72,30 +72,25 @@ def print_rounds(samples, killed_at):
     peak_bytes = max(row["peak_bytes"] for rows in samples for row in rows)
     if killed_at:
         restart = next(row for row in samples[0] if row["pid"] != samples[0][0]["pid"])
-        print(f"from SIGKILL to the next local step: {restart['time'] - killed_at:.2f} s")
+        print(f"from SIGKILL to the next round: {restart['time'] - killed_at:.2f} s")
         samples = samples[1:]
     samples = [rows[WARM_UP_ROUNDS:] for rows in samples]
     totals = {key: sum_increase(samples, key) for key in samples[0][-1]}
     round_count = totals["round_count"]
-    overhead = (totals["cpu_seconds"] - totals["compute_cpu_seconds"]) / round_count
-    exchange_seconds = totals["exchange_seconds"] / totals["pull_count"]
+    overhead = (totals["cpu_seconds"] - totals["gradients_cpu_seconds"]) / round_count
     print(f"sent: {totals['sent_bytes'] / round_count / 1e6:.1f} MB a round")
     print(f"written: {totals['written_bytes'] / round_count / 1e6:.1f} MB a round")
     print(f"peak resident: {peak_bytes / 2**30:.2f} GiB")
     print(f"local steps: {totals['step_count'] / round_count:.1f} a round")
-    print(f"pulls: {totals['pull_count'] / round_count:.2f} a round")
     print(f"throughput: {totals['step_count'] / totals['time']:.2f} steps a second")
     print_durations("rounds", samples)
     if killed_at:
         print_durations("rounds after SIGKILL", samples, killed_at, killed_at + KILL_WINDOW_SECONDS)
-    print(f"computing: {totals['compute_seconds'] / totals['time']:.1%} of the time")
+    print(f"computing: {totals['gradients_seconds'] / totals['time']:.1%} of the time")
     print(
-        f"pause between rounds: {(totals['time'] - totals['compute_seconds']) / round_count:.3f} s"
+        f"between gradients: {(totals['time'] - totals['gradients_seconds']) / round_count:.3f} s"
     )
-    print(f"exchange: {exchange_seconds:.3f} s from the last step to the decoded pull")
-    push_seconds = totals["push_seconds"] / max(1, totals["push_count"])
-    print(f"push: {push_seconds:.3f} s from the last step to the answer that it was applied")
-    print(f"CPU outside the solver: {overhead:.3f} s a round")
+    print(f"CPU outside the gradients: {overhead:.3f} s a round")
 
 
 def main():
@@ -111,16 +106,14 @@ def main():
             slow_indexes=range(fast_count, arguments.workers),
         )
         last_round_at = max(rows[-1]["time"] for rows in samples)
-        print(f"last round, consensus and exit: {time.monotonic() - last_round_at:.1f} s")
+        print(f"exit: {time.monotonic() - last_round_at:.1f} s")
         print_rounds(samples[:fast_count], killed_at)
         kit = load_kit(run.kits_directory)
-        states, indexes = read_member_states(run, kit)
-        report = create_report(kit.manifest, states, indexes)
-        print(f"audit: {report.audit.verdict}, resets: {len(report.resets)}")
-        print(f"model distance: {report.model_distance:.1e}")
+        report, trained = create_report(*read_durable_states(run, kit))
+        print(f"audit: {report.audit.verdict}, repeated rounds: {report.extension_rounds}")
         if arguments.pytorch:
             metrics = evaluate_holdout(
-                kit.manifest, states[0].model, Path(directory, "holdout.parquet")
+                kit.manifest, trained.model, Path(directory, "holdout.parquet")
             )
             print(f"held-out log loss: {metrics.log_loss:.5f}")
 

@@ -4,12 +4,16 @@ With --ddp, it also times DistributedDataParallel over gloo on the same model, w
 """
 
 import argparse
-import sys
 import tempfile
 import time
 from pathlib import Path
 
-from instrumented_run import create_job, describe_vector_model, run_job, sum_increase
+from benchmarks.performance.instrumented_run import (
+    create_job,
+    describe_vector_model,
+    run_job,
+    sum_increase,
+)
 
 DDP_ROUNDS = 500
 
@@ -19,7 +23,6 @@ def run_ddp_worker(index, arguments, directory):
     import torch
     import torch.distributed as dist
 
-    sys.path.append(str(Path(__file__).parents[1]))
     from benchmarks.peers.systems.distributed import gather_mean
 
     torch.set_num_threads(1)
@@ -65,8 +68,6 @@ def main():
         _, samples, _ = run_job(job_path, period=arguments.rounds // 20)
     samples = [rows[1:] for rows in samples]
     round_count = sum_increase(samples, "round_count")
-    # A round skips its pull if every link still has one outstanding.
-    print(f"pulls: {sum_increase(samples, 'pull_count') / round_count:.2f} a round")
     print(f"CPU: {sum_increase(samples, 'cpu_seconds') / round_count * 1e6:.0f} us a round")
     rate = round_count / sum_increase(samples, "time")
     print(f"{rate:.0f} rounds/s for each worker")

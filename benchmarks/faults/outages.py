@@ -1,7 +1,7 @@
-"""Train the MLP on real processes under long outages: python benchmarks/fault_tolerance.py.
+"""Train the MLP under long outages: python -m benchmarks.faults.outages.
 
-Twenty workers in four sites run without faults, with one site cut off for 40% of the run, and with
-one worker killed for good. The history checker records every run.
+Twenty processes in four sites run without faults, with one site cut off for 40% of the run, and
+with one worker killed for good. The history checker records every run.
 """
 
 import argparse
@@ -61,7 +61,11 @@ def write_job(directory, seed):
     tables = [
         f'[[sites]]\nname = "{name}"\nworkers = {SITE_SIZE}\ndials = {SITES}' for name in SITES
     ]
-    job_path.write_text("\n".join([job_path.read_text(), '[model]\nkind = "mlp"', *tables]))
+    job_path.write_text(
+        "\n".join(
+            [job_path.read_text(), '[model]\nkind = "mlp"\n[training]\nrounds = 2000', *tables]
+        )
+    )
     return job_path
 
 
@@ -74,7 +78,7 @@ def run_job(job_path, name):
     report = train_job(
         job_path, run.path, faults_path, listener=recorder, create_observer=create_observer
     )
-    history = check_history([history_directory], expect_delivery=name != "5% gone")
+    history = check_history([history_directory], expect_final=True)
     local_steps = read_manifest(run.kits_directory).job.training.min_local_steps
     return report, recorder.measure_step_rate() / local_steps, history
 
@@ -98,20 +102,21 @@ def main():
     failures = []
     print("reference: the fault-free run; for 5% gone, central training on the survivors")
     print(
-        f"{'run':14}{'rounds/s':>9}{'ratio':>7}{'loss':>9}{'excess':>8}{'pushes':>8}{'resets':>7}"
+        f"{'run':14}{'rounds/s':>9}{'ratio':>7}{'loss':>9}{'excess':>8}{'pushes':>8}{'repeated':>9}"
     )
     for name, (report, rate, history) in results.items():
         reference = survivor_loss if name == "5% gone" else fault_free_report.metrics.log_loss
         loss = report.metrics.log_loss
         print(
             f"{name:14}{rate:9.1f}{rate / fault_free_rate:7.2f}{loss:9.5f}"
-            f"{loss / reference - 1:+8.2%}{history.counts['pushes_applied']:8}"
-            f"{len(report.resets):7}"
+            f"{loss / reference - 1:+8.2%}{history.counts['applied totals']:8}"
+            f"{report.extension_rounds:9}"
         )
         checks = {
             "round rate": name != "site cut off" or rate >= MIN_RATE_RATIO * fault_free_rate,
             "loss": loss <= MAX_LOSS_RATIO * reference,
-            f"audit: {report.audit}": report.audit.passed,
+            f"audit: {report.audit}": report.audit.verdict
+            == ("incomplete" if name == "5% gone" else "passed"),
             f"history: {history}": history.passed,
         }
         failures += [f"{name} failed: {check}" for check, is_met in checks.items() if not is_met]

@@ -1,0 +1,1 @@
+"""Accuracy and cost as the worker count grows."""
