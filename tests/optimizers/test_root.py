@@ -108,6 +108,7 @@ def test_malformed_state_is_discarded(damage):
     used, fresh = (create_root_optimizer(LAYOUT, create_config(rounds=99)) for _ in range(2))
     run_steps(used, create_zeros(), range(5), draw_gradient)
     used.load_state(damage(used.export_state()))
+    fresh.load_summary(used.export_summary())
     actual, expected = (run_steps(o, create_zeros(), [5], draw_gradient) for o in (used, fresh))
     np.testing.assert_array_equal(actual, expected)
 
@@ -142,3 +143,31 @@ def test_one_rounding_unit_after_zeros_moves_a_vector_by_at_most_the_rate():
     model = np.zeros(1, np.float32)
     models = run_steps(optimizer, model, range(50), lambda _, step: model + 1e-3 * (step == 49))
     assert models[-1][0] == pytest.approx(-0.01)
+
+
+@pytest.mark.parametrize("name", ["adam", "soap"])
+def test_tiny_gradient_after_a_failover_causes_a_tiny_step(name):
+    config = create_config(optimizer=name, rounds=20, learning_rate=0.1, schedule="constant")
+    first, second = (create_root_optimizer(LAYOUT, config, ["tensor6"]) for _ in range(2))
+    run_steps(first, create_zeros(), range(20), draw_gradient)
+    second.load_summary(first.export_summary())
+    models = run_steps(second, create_zeros(), range(4, 20), lambda x, i: x + 1e-4 * (i == 19))
+    assert 0 < np.abs(models[-1]).max() < 1e-4
+
+
+@pytest.mark.parametrize("summary", [b"abc", b"\xff" * 4 * len(SHAPES), b"\xbf" * 4 * len(SHAPES)])
+def test_malformed_summary_is_discarded(summary):
+    optimizer = create_root_optimizer(LAYOUT, create_config())
+    optimizer.load_summary(summary)
+    assert not any(optimizer.export_summary())
+
+
+def test_only_an_identical_state_matches():
+    first, second = (create_root_optimizer(LAYOUT, create_config()) for _ in range(2))
+    run_steps(first, create_zeros(), range(5), draw_gradient)
+    state = bytearray(first.export_state())
+    assert not second.matches_state(state)
+    run_steps(second, create_zeros(), range(5), draw_gradient)
+    assert second.matches_state(memoryview(state))
+    state[100] ^= 1
+    assert not second.matches_state(state)

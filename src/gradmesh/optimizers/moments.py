@@ -33,14 +33,26 @@ class UpdateRule(Protocol):
 
     arrays: list[FloatVector]
 
-    def __init__(self, shape: tuple[int, ...]) -> None: ...
+    def __init__(self, shape: tuple[int, ...], mean_square: float) -> None: ...
 
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector: ...
 
 
-def compute_unbiased_decay(decay: float, step_count: int) -> float:
-    """Return the decay that keeps a bias-corrected moving average bias-corrected."""
-    return 1 - (1 - decay) / (1 - decay**step_count)
+def compute_power(base: float, exponent: int) -> float:
+    """Return `base**exponent` without the C library's `pow`, whose last bit varies."""
+    result = 1.0
+    for bit in f"{exponent:b}":
+        result *= result * base if bit == "1" else result
+    return result
+
+
+def compute_unbiased_decay(decay: float, step_count: int, initial_weight: float = 0.0) -> float:
+    """Return the decay that keeps a bias-corrected moving average bias-corrected.
+
+    Args:
+        initial_weight: That of the average's initial value, from 0 to 1.
+    """
+    return 1 - (1 - decay) / (1 - (1 - initial_weight) * compute_power(decay, step_count))
 
 
 def flush_small_values(rule: UpdateRule, phase: int) -> None:
@@ -51,7 +63,7 @@ def flush_small_values(rule: UpdateRule, phase: int) -> None:
 
 
 class Momentum:
-    def __init__(self, shape: tuple[int, ...]) -> None:
+    def __init__(self, shape: tuple[int, ...], mean_square: float) -> None:
         self.arrays: list[FloatVector] = [np.zeros(shape, np.float32)]
 
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
@@ -61,8 +73,8 @@ class Momentum:
 
 
 class Adam:
-    def __init__(self, shape: tuple[int, ...]) -> None:
-        self.arrays: list[FloatVector] = [np.zeros(shape, np.float32) for _ in range(2)]
+    def __init__(self, shape: tuple[int, ...], mean_square: float) -> None:
+        self.arrays: list[FloatVector] = [np.full(shape, x, np.float32) for x in (0, mean_square)]
 
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
         step, (first, second) = np.zeros_like(gradient), self.arrays

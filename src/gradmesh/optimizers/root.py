@@ -1,6 +1,7 @@
 """The `RootOptimizer` for each value of `training.optimizer`.
 
-All state is recomputable: after a failover, the leader starts without any.
+All state is recomputable: after a failover, the leader starts with only each tensor's mean
+squared gradient. Without that, Adam's step would have full size however small the gradient is.
 journal/root-optimizer.md has the gain of each choice.
 """
 
@@ -19,6 +20,7 @@ from gradmesh.optimizers.moments import (
     Momentum,
     StepSettings,
     UpdateRule,
+    compute_power,
     compute_unbiased_decay,
     flush_small_values,
 )
@@ -31,6 +33,9 @@ from gradmesh.training.schedule import compute_learning_rate, compute_schedule_f
 # The moments, gradient and step of this many parameters fit in a core's cache.
 _CHUNK_SIZE = 1 << 16
 _RESTART_WARMUP_STEPS = 4
+# With more rounds left than this, a new leader can undo an oversized step, and soon has better
+# second moments than the summary. So the summary's weight falls steeply.
+_SUMMARY_HORIZON_ROUNDS = 16
 # SOAP's momentum averages over at most this fraction of the remaining rounds.
 _MOMENTUM_HORIZON_FRACTION = 0.05
 _VECTOR_RULES: dict[str, type[UpdateRule]] = {
@@ -72,9 +77,12 @@ class _Part(NamedTuple):
     view: FloatVector
     rule_type: type[UpdateRule]
     rate_factor: float
+    tensor_index: int
 
 
 class _Optimizer:
+    _step_count: int
+
     def __init__(
         self,
         layout: ParameterLayout,
@@ -93,17 +101,20 @@ class _Optimizer:
                 deviation = math.sqrt(values @ values / max(1, len(values)))
                 self._table_factors[name] = min(1.0, max(factor, deviation))
         self.load_state(None)
+        self.load_summary(b"")
 
     def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
         config, step = self._config, np.ascontiguousarray(gradient)
         if self._step_count == 0:
             self._allocate_state()
+            weight = min(1, _SUMMARY_HORIZON_ROUNDS**4 / (config.rounds - position) ** 4)
+            weight *= 1 - compute_power(config.beta2, self._job_step_count)
+            self._summary_weight[:] = weight
         self._step_count += 1
         rate = compute_learning_rate(config, position)
         if config.optimizer == "sgd":
             step *= rate
         else:
-            # Without state, Adam's step has full size however small the gradient is.
             rate *= min(1.0, self._step_count / min(position + 1, _RESTART_WARMUP_STEPS))
             self._apply_rules(step, rate, position)
         if config.optimizer == "adamw":
@@ -123,6 +134,7 @@ class _Optimizer:
 
     def load_state(self, state: Buffer | None) -> None:
         self._step_count = 0
+        self._summary_weight = np.zeros(1, np.float32)
         self._rules: list[UpdateRule] = []
         self._averager: ModelAverager | None = None
         if state is not None:
@@ -132,15 +144,31 @@ class _Optimizer:
             except ValueError:
                 self.load_state(None)
 
+    def matches_state(self, state: Buffer) -> bool:
+        return self.export_state() == bytes(state)
+
+    def export_summary(self) -> bytes:
+        return np.array([self._job_step_count, *self._mean_squares], "<f4").tobytes()
+
+    def load_summary(self, summary: bytes) -> None:
+        values = np.zeros(1 + len(self._layout.tensors), np.float32)
+        if len(summary) == values.nbytes:
+            decoded = np.frombuffer(summary, "<f4")
+            np.copyto(values, decoded, where=np.isfinite(decoded) & (decoded > 0))
+        self._job_step_count, self._mean_squares = int(values[0]), values[1:]
+
     def _allocate_state(self) -> None:
         size = self._layout.parameter_count
         if self._config.optimizer != "sgd":
-            parts = self._split_parts(np.empty(size, np.float32))
-            self._rules = [part.rule_type(part.view.shape) for part in parts]
+            self._rules = [
+                part.rule_type(part.view.shape, self._mean_squares[part.tensor_index])
+                for part in self._split_parts(np.empty(size, np.float32))
+            ]
         self._averager = ModelAverager(size) if self._config.early_stopping else None
 
     def _list_arrays(self) -> list[FloatVector]:
         arrays = [array for rule in self._rules for array in rule.arrays]
+        arrays += [self._summary_weight] if arrays else []
         return arrays + (self._averager.arrays if self._averager else [])
 
     def _apply_rules(self, gradient: FloatVector, rate: float, position: int) -> None:
@@ -149,24 +177,32 @@ class _Optimizer:
         if config.optimizer == "soap":
             horizon = _MOMENTUM_HORIZON_FRACTION * (config.rounds - position)
             momentum = min(momentum, 1 - 1 / max(horizon, 1))
-        first, second = (compute_unbiased_decay(decay, count) for decay in (momentum, config.beta2))
+        self._job_step_count += 1
+        first = compute_unbiased_decay(momentum, count)
+        second = compute_unbiased_decay(config.beta2, count, self._summary_weight.item())
         pairs = zip(self._rules, self._split_parts(gradient), strict=True)
-        for phase, (rule, (view, _, factor)) in enumerate(pairs, count):
+        tensors = self._layout.tensors
+        mean_squares = np.zeros(len(tensors))
+        for phase, (rule, (view, _, factor, index)) in enumerate(pairs, count):
+            mean_squares[index] += np.square(view).sum() / math.prod(tensors[index].shape)
             settings = StepSettings(count, phase, factor * rate, first, second, config.epsilon)
             view[:] = rule.compute_step(view.astype(np.float32, copy=False), settings)
             flush_small_values(rule, phase)
+        self._mean_squares += (1 - compute_unbiased_decay(config.beta2, self._job_step_count)) * (
+            mean_squares - self._mean_squares
+        )
 
     def _split_parts(self, vector: FloatVector) -> Iterator[_Part]:
         optimizer = self._config.optimizer
-        for name, tensor in self._layout.split_vector(vector).items():
+        for index, (name, tensor) in enumerate(self._layout.split_vector(vector).items()):
             is_table = name in self._table_factors
             factor = self._table_factors.get(name, self._width_factor)
             if optimizer == "soap" and not is_table and (shape := _get_matrix_shape(tensor.shape)):
                 for tile in split_tiles(tensor.reshape(shape)):
-                    yield _Part(tile, Soap, factor)
+                    yield _Part(tile, Soap, factor, index)
             else:
                 # The rare rows of a table need their large steps.
                 rule_type = Adam if is_table and optimizer == "soap" else _VECTOR_RULES[optimizer]
                 for start in range(0, tensor.size, _CHUNK_SIZE):
                     chunk = tensor.reshape(-1)[start : start + _CHUNK_SIZE]
-                    yield _Part(chunk, rule_type, factor)
+                    yield _Part(chunk, rule_type, factor, index)

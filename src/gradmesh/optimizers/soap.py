@@ -24,8 +24,8 @@ def split_tiles(matrix: FloatVector) -> list[FloatVector]:
 class Soap:
     """The covariances of one tile, their eigenbases, and Adam's moments in those bases."""
 
-    def __init__(self, shape: tuple[int, ...]) -> None:
-        self._adam = Adam(shape)
+    def __init__(self, shape: tuple[int, ...], mean_square: float) -> None:
+        self._adam = Adam(shape, mean_square)
         self._covariances = [np.zeros((size, size), np.float32) for size in shape]
         self._bases = [np.eye(size, dtype=np.float32) for size in shape]
         self.arrays: list[FloatVector] = [*self._adam.arrays, *self._covariances, *self._bases]

@@ -76,6 +76,18 @@ class RootOptimizer(Protocol):
         """Continue from another worker's `export_state`, or release all state if given None."""
         ...
 
+    def matches_state(self, state: Buffer) -> bool:
+        """Return whether another root's `export_state` equals this one's, within rounding."""
+        ...
+
+    def export_summary(self) -> bytes:
+        """Return the few bytes of state that every version carries, and no failover loses."""
+        ...
+
+    def load_summary(self, summary: bytes) -> None:
+        """Continue from a version's summary. That of the initial version is empty."""
+        ...
+
 
 @runtime_checkable
 class ExactStepOptimizer(Protocol):

@@ -13,11 +13,15 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
-from gradmesh.arrays import Buffer
+from gradmesh.arrays import BLOCK_SIZE, Buffer
 from gradmesh.errors import InputError
 
 _FORMAT_VERSION = 1
 _TENSOR_KEY = "__tensor__"
+# Two rounding units of bfloat16.
+_RELATIVE_TOLERANCE = 2.0**-6
+# Terms that cancel leave the rounding error of larger values. This is relative to their block.
+_CANCELLATION_TOLERANCE = 2.0**-16
 
 
 def encode_state(optimizers: Sequence[Optimizer], content: dict[str, Any]) -> bytes:
@@ -47,7 +51,8 @@ def decode_state(optimizers: Sequence[Optimizer], state: Buffer) -> dict[str, An
             return value
         type_name, shape = value[_TENSOR_KEY]
         tensor = torch.empty(shape, dtype=getattr(torch, type_name))
-        stream.readinto(tensor.view(-1).view(torch.uint8).numpy().data)
+        if stream.readinto(tensor.view(-1).view(torch.uint8).numpy().data) != tensor.nbytes:
+            raise InputError(f"the optimizer state ends inside a tensor of shape {shape}")
         return tensor
 
     header: dict[str, Any] = json.loads(stream.readline(), object_hook=insert_tensor)
@@ -59,6 +64,48 @@ def decode_state(optimizers: Sequence[Optimizer], state: Buffer) -> dict[str, An
             f"{expected}; use the same optimizers on every worker and at every start"
         )
     return header
+
+
+def are_states_close(optimizers: Sequence[Optimizer], expected: Buffer, actual: Buffer) -> bool:
+    """Return whether `actual`, which may be malformed, differs from `expected` only by rounding."""
+    try:
+        return expected == actual or _are_values_close(
+            decode_state(optimizers, expected), decode_state(optimizers, actual)
+        )
+    except (InputError, ValueError, TypeError, LookupError, AttributeError, RuntimeError):
+        return False
+
+
+def _are_values_close(expected: Any, actual: Any) -> bool:
+    if type(expected) is not type(actual):
+        return False
+    if isinstance(expected, dict):
+        return _are_values_close(list(expected.items()), list(actual.items()))
+    if isinstance(expected, list | tuple):
+        return len(expected) == len(actual) and all(map(_are_values_close, expected, actual))
+    if isinstance(expected, float | Tensor):
+        return _are_tensors_close(torch.as_tensor(expected), torch.as_tensor(actual))
+    return bool(expected == actual)
+
+
+def _are_tensors_close(expected: Tensor, actual: Tensor) -> bool:
+    if (expected.shape, expected.dtype) != (actual.shape, actual.dtype):
+        return False
+    if not expected.is_floating_point():
+        return torch.equal(expected, actual)
+    padding = (0, -expected.numel() % BLOCK_SIZE)
+    expected, actual = (
+        torch.nn.functional.pad(tensor.reshape(-1), padding).view(-1, BLOCK_SIZE)
+        for tensor in (expected, actual)
+    )
+    # A tensor without negative values may be a mean of squares, by whose root the step is divided.
+    has_negatives = bool((expected < 0).any())
+    if not has_negatives and (actual < 0).any():
+        return False
+    magnitudes = expected.abs().nan_to_num_(0, 0)
+    floors = magnitudes.amax(1, keepdim=True) * _CANCELLATION_TOLERANCE ** (2 - has_negatives)
+    is_close = (actual - expected).abs_() <= magnitudes.mul_(_RELATIVE_TOLERANCE).add_(floors)
+    return bool((is_close | (actual == expected) | (actual.isnan() & expected.isnan())).all())
 
 
 def _get_type_names(optimizers: Sequence[Optimizer]) -> list[str]:

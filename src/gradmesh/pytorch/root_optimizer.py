@@ -21,7 +21,7 @@ from gradmesh.protocol import RootOptimizer
 from gradmesh.pytorch.buffer_averaging import compute_buffer_step
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.optimizer_copies import Group, copy_groups, copy_optimizer, copy_scheduler
-from gradmesh.pytorch.optimizer_state import decode_state, encode_state
+from gradmesh.pytorch.optimizer_state import are_states_close, decode_state, encode_state
 from gradmesh.pytorch.schedule import ClockSchedule
 
 
@@ -37,6 +37,9 @@ class BufferAveragingOptimizer:
         self.get_rate_factor = optimizer.get_rate_factor
         self.export_state = optimizer.export_state
         self.load_state = optimizer.load_state
+        self.matches_state = optimizer.matches_state
+        self.export_summary = optimizer.export_summary
+        self.load_summary = optimizer.load_summary
 
     # `optimizer` may compute NaN for an infinite buffer.
     @np.errstate(invalid="ignore")
@@ -142,6 +145,15 @@ class TorchRootOptimizer:
             optimizer.param_groups[:] = [optimizer.defaults | {"params": list(parameters)}]
             indexed_states = {index: items for index, items in enumerate(states) if items}
             optimizer.load_state_dict(optimizer.state_dict() | {"state": indexed_states})
+
+    def matches_state(self, state: Buffer) -> bool:
+        return are_states_close(self._optimizers, self.export_state(), state)
+
+    def export_summary(self) -> bytes:
+        return b""
+
+    def load_summary(self, summary: bytes) -> None:
+        """Do nothing, because the meaning of a user's optimizer state is unknown."""
 
     def _step_optimizer(self, index: int, edits: Sequence[Group]) -> None:
         optimizer, groups = self._optimizers[index], list[Group]()

@@ -80,6 +80,9 @@ class _RestartableOptimizer:
         self.get_rate_factor = optimizer.get_rate_factor
         self.export_state = optimizer.export_state
         self.load_state = optimizer.load_state
+        self.matches_state = optimizer.matches_state
+        self.export_summary = optimizer.export_summary
+        self.load_summary = optimizer.load_summary
         if isinstance(optimizer, ExactStepOptimizer):
             self.exact_indexes = optimizer.exact_indexes
 

@@ -53,6 +53,7 @@ class Stepper:
     def create_version(self, closed: ClosedRound) -> tuple[Version, RootInput | None]:
         """Return the signed version, and its input if it took a step."""
         parent, totals, root_input = closed.parent, closed.totals, None
+        self.optimizer.load_summary(parent.header.optimizer_summary)
         delta, progress, is_proposal = Delta(), closed.progress, parent.header.is_proposal
         if not is_proposal:
             delta, progress, target = plan_round(self.settings, self.optimizer, closed)
@@ -143,6 +144,7 @@ class Stepper:
             nonces=tuple(entry.nonce for entry in entries if entry.nonce),
             is_proposal=is_proposal,
             next_term=closed.next_term if may_hand_over(self.settings, progress) else None,
+            optimizer_summary=self.optimizer.export_summary(),
         )
 
 

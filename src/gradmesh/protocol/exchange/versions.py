@@ -78,6 +78,7 @@ class Header(Struct, frozen=True, array_like=True):
         nonces: Those of the entries that the leader had.
         is_proposal: Whether this is the final version, if a quorum acknowledges it in `term`.
         next_term: Set in the last version of a term that ends on schedule.
+        optimizer_summary: The result of `RootOptimizer.export_summary`.
     """
 
     term: Count = 0
@@ -89,6 +90,7 @@ class Header(Struct, frozen=True, array_like=True):
     nonces: tuple[Unsigned, ...] = ()
     is_proposal: bool = False
     next_term: Count | None = None
+    optimizer_summary: bytes = b""
     digest: bytes = b""
     signature: bytes = b""
 

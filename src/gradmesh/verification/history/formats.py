@@ -78,6 +78,7 @@ class Header(Fields, frozen=True):
     nonces: tuple[int, ...]
     is_proposal: bool
     next_term: int | None
+    optimizer_summary: bytes
     digest: bytes
     signature: bytes
 
