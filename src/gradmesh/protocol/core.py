@@ -14,11 +14,14 @@ from gradmesh.protocol.defense.clipping import is_defended
 from gradmesh.protocol.exchange.acceptance import check_push
 from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
 from gradmesh.protocol.exchange.contributor import Contributor
+from gradmesh.protocol.exchange.cosigner import Cosigner
 from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.relay import Relay
-from gradmesh.protocol.exchange.root import Root, RootResult
-from gradmesh.protocol.exchange.stepping import Stepper
+from gradmesh.protocol.exchange.review import Reviewer
+from gradmesh.protocol.exchange.root import Root
+from gradmesh.protocol.exchange.stepping import RootResult, Stepper
 from gradmesh.protocol.exchange.totals import EncodedTotal, Entry, Push
+from gradmesh.protocol.exchange.transcripts import has_sender_signature, sign_push
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, EncodedVersion, Header, VersionId
 from gradmesh.protocol.learning import GradientSource, RootOptimizer
 from gradmesh.protocol.membership.admission import Admission
@@ -64,7 +67,8 @@ class TreeCore:
         self.membership = membership
         self._actions: list[Action] = []
         self._stepper = Stepper(settings, optimizer, signer)
-        self._verifier = Verifier(Rosters(membership, settings.seed), signer)
+        rosters = Rosters(membership, settings.seed, is_defended=settings.influence.enabled)
+        self._verifier = Verifier(rosters, signer)
         self.committer = Committer(state)
         self.admission = Admission(nonce, index, state.round)
         self.contributor = Contributor(settings, index, source)
@@ -75,6 +79,7 @@ class TreeCore:
             control.links, control.election, self.relay, control.handover, control.completion, nonce
         )
         self.root: Root | None = None
+        self.cosigner: Cosigner | None = None
         self._term = control.election.term
         self._report_key: tuple[int, VersionId, int] | None = None
         self._reported_total: EncodedTotal | None = None
@@ -163,6 +168,11 @@ class TreeCore:
             self._receive_version(link, message.version)
         if message.push:
             self._receive_push(link, message.push, now)
+        if self.cosigner and is_dialed and peer == control.election.leader:
+            if message.transcript:
+                link.needs_answer |= not self.cosigner.receive_part(message.transcript)
+            if message.leader_result:
+                self.cosigner.receive_result(message.leader_result)
         state = message.optimizer_state
         if self.root and state is not None and control.handover.accept_state(link):
             self.root.optimizer_state = state
@@ -181,6 +191,9 @@ class TreeCore:
             self._add_action(self.relay.poll())
             if self._is_exchanging:
                 self._poll_roles(now)
+            if self.cosigner:
+                self._add_action(self.cosigner.poll(self.control.election.complaint_mask))
+            self._outbox.set_receipt(self.cosigner.receipt if self.cosigner else None)
             retry_seconds = self._compute_retry_seconds()
             self._actions += self._outbox.poll(self.control.create_state, retry_seconds, now)
             if now >= self.control.completion.exit_at:
@@ -211,8 +224,8 @@ class TreeCore:
             self.control.poll(self.root, now)
         self._inbox.keep_children(self.control.router.children)
         self._inbox.pacer.depth = len(self.control.router.push.path or ())
-        if not self.control.is_leading:
-            self._end_leadership()
+        if self.root and not self.control.is_leading:
+            self._end_root_role()
 
     def _poll_roles(self, now: float) -> None:
         version, contributor, control = self.relay.version, self.contributor, self.control
@@ -234,6 +247,8 @@ class TreeCore:
             self._add_action(self._aggregator.poll(peer, subtree_mask, now))
         elif not control.handover.predecessor:
             self._actions += self.root.poll(version, subtree_mask, control.handover.next_term, now)
+            if self.root.collector.has_failed:
+                control.resign()
 
     def _log_push(self, version_id: VersionId, encoded: EncodedTotal | None) -> None:
         """The push enters the inbox, and so can be sent, only once it is durable."""
@@ -257,7 +272,7 @@ class TreeCore:
             return False
         # An optimizer that is still busy with an earlier term may hang.
         self._term, may_lead = election.term, not self._is_releasing_state
-        self._end_leadership()
+        self._end_root_role()
         self._start_roles(now)
         if election.certificate.handover:
             self._inbox.expect_all_workers()
@@ -268,12 +283,17 @@ class TreeCore:
                 self._verifier.rosters,
                 self._inbox,
                 self._stepper,
+                self.control.links,
                 lambda: self.control.version_at,
                 partial(self._handle_root_result, self._term),
                 self._handle_final,
             )
             self.root.untrusted_since = self._untrusted_since
             self.root.optimizer_state = self.control.handover.state
+            self._outbox.collector = self.root.collector
+        elif may_lead and self.index in election.roster.list_cosigners(self._term):
+            reviewer = Reviewer(self._term, self._verifier.rosters, self._stepper)
+            self.cosigner = Cosigner(reviewer, self.relay.version, self._add_action)
         # An aggregator needs an own entry, and must not wait for its own gradient.
         self._log_push(NO_VERSION_ID, None)
         if election.certificate.complaints and election.certificate.term == self._term:
@@ -293,18 +313,28 @@ class TreeCore:
             self._stepper.signer,
             self.control.election.roster,
             self.settings,
-            self._outbox.set_push,
+            self._send_push,
         )
 
-    def _end_leadership(self) -> None:
+    def _end_root_role(self) -> None:
         if self.root:
-            self._untrusted_since, self.root = self.root.untrusted_since, None
+            self._untrusted_since = self.root.untrusted_since
+        if self.root or self.cosigner:
+            self.root = self.cosigner = self._outbox.collector = None
             release_state = partial(self._stepper.optimizer.load_state, None)
             self._add_action(Compute("optimizer", release_state, self._finish_release))
             self._is_releasing_state = True
 
     def _finish_release(self, *_: object) -> None:
         self._is_releasing_state = False
+
+    def _send_push(self, push: Push) -> None:
+        election = self.control.election
+        if push.entries[0].parent == election.leader and election.roster.signature_count > 1:
+            sign = partial(sign_push, self._stepper.signer, push)
+            self._add_action(Compute("vectors", sign, lambda push, _: self._outbox.set_push(push)))
+        else:
+            self._outbox.set_push(push)
 
     def _receive_push(self, link: Link, push: Push, now: float) -> None:
         own = push.entries[0]
@@ -313,7 +343,18 @@ class TreeCore:
             return
         check_push(push, link.peer, self.index, self.control.election.roster, self.relay.version)
         link.held_push_sequence = push.sequence
-        self._inbox.add_push(push, now)
+        if self.root and self.control.election.roster.signature_count > 1:
+            verify = partial(has_sender_signature, self._stepper.signer, push)
+            self._add_action(Compute("vectors", verify, partial(self._add_signed_push, push)))
+        else:
+            self._inbox.add_push(push, now)
+
+    def _add_signed_push(self, push: Push, is_valid: bool, now: float) -> None:
+        if not is_valid:
+            message = f"worker {push.entries[0].index}: a push to the leader has no valid signature"
+            self._add_action(Log("invalid_message", message, is_warning=True))
+        elif push.entries[0].term == self._term:
+            self._inbox.add_push(push, now)
 
     def _receive_version(self, link: Link, encoded: EncodedVersion) -> None:
         is_root = self.root and self.root.has_stepped and not self.control.completion.final
@@ -355,6 +396,8 @@ class TreeCore:
         self._add_action(self.admission.handle_version(version))
         self.control.handle_version(self._round_seconds, now)
         self._outbox.note_version()
+        if self.cosigner:
+            self.cosigner.handle_version(version)
         if version.header.next_term and not self._is_stopping:
             election.accept_certificate(TermCertificate(version.header))
             self._follow_term(now)

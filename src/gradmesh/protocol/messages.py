@@ -4,18 +4,17 @@ There is one kind of message. It states what its sender has, and attaches what t
 so any message may be lost, duplicated or reordered.
 """
 
-from typing import Annotated
-
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from gradmesh.arrays import Buffer
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks, encode_payload
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.protocol.exchange.totals import Push
+from gradmesh.protocol.exchange.transcripts import LeaderResult, Receipt, TranscriptPart
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, EncodedVersion, VersionId
 from gradmesh.protocol.membership.certificates import Complaint, FinalCertificate, TermCertificate
-from gradmesh.protocol.membership.members import MAX_WORKER_COUNT, WorkerIndex
+from gradmesh.protocol.membership.members import Mask, WorkerIndex
 from gradmesh.protocol.settings import Count, Unsigned
 from gradmesh.protocol.status import WaitReason
 
@@ -23,7 +22,6 @@ from gradmesh.protocol.status import WaitReason
 _MAX_BYTES_PER_PARAMETER = 48
 _MAX_CONTROL_BYTES = 2**23
 
-Mask = Annotated[bytes, Meta(max_length=MAX_WORKER_COUNT // 8)]
 Path = tuple[WorkerIndex, ...] | None
 
 
@@ -83,6 +81,9 @@ class Message(Struct, array_like=True, omit_defaults=True):
     amendments: tuple[bytes, ...] = ()
     final: FinalCertificate | None = None
     optimizer_state: Buffer | None = None
+    transcript: TranscriptPart | None = None
+    leader_result: LeaderResult | None = None
+    receipt: Receipt | None = None
 
 
 decode_message = create_checked_decoder(msgspec.msgpack.Decoder(Message))
@@ -92,6 +93,10 @@ def encode_message(message: Message) -> bytes | Chunks:
     push, version = message.push, message.version
     byte_count = len((push and push.share) or b"") + len(message.optimizer_state or b"")
     byte_count += version.vector_bytes if version else 0
+    if part := message.transcript:
+        byte_count += sum(item.byte_count for item in part.items)
+    if result := message.leader_result:
+        byte_count += result.version.vector_bytes + len(result.optimizer_state or b"")
     return encode_payload(message, is_large=byte_count >= MIN_CHUNK_BYTES)
 
 

@@ -6,8 +6,10 @@ from collections.abc import Callable, Iterator
 from msgspec.structs import replace
 
 from gradmesh.protocol.actions import Send
+from gradmesh.protocol.exchange.collector import SignatureCollector
 from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.totals import Push
+from gradmesh.protocol.exchange.transcripts import Receipt
 from gradmesh.protocol.exchange.versions import VersionId, encode_version
 from gradmesh.protocol.membership.completion import Completion
 from gradmesh.protocol.membership.handover import Handover
@@ -26,6 +28,7 @@ class Outbox:
     The next round replaces a lost push or version, so a link is probed only if no round follows.
 
     Attributes:
+        collector: Set while this worker leads.
         deadline: No later than the next such probe.
     """
 
@@ -45,6 +48,9 @@ class Outbox:
         self._completion = completion
         self._nonce = nonce
         self._push: Push | None = None
+        self._receipt: Receipt | None = None
+        self._sent_signature: bytes | None = None
+        self.collector: SignatureCollector | None = None
         self.deadline = math.inf
 
     def set_push(self, push: Push) -> None:
@@ -53,6 +59,12 @@ class Outbox:
             return
         self._push = replace(push, sequence=self._push.sequence + 1 if self._push else 1)
         self._links.due_links[self._links.get_link(push.entries[0].parent)] = None
+
+    def set_receipt(self, receipt: Receipt | None) -> None:
+        if receipt != self._receipt and self._election.roster.signature_count > 1:
+            self._receipt = receipt
+            if (link := self._links.get_link(self._election.leader)) in self._links.open_links:
+                self._links.due_links[link] = None
 
     def note_version(self) -> None:
         links = self._links
@@ -68,11 +80,13 @@ class Outbox:
         for link in due_links:
             if link.own_state is None or link not in links.open_links:
                 link.own_state = create_state(link)
-            if message := self._create_message(link, link.own_state, now):
+            while message := self._create_message(link, link.own_state, now):
                 if link.awaited_sequence == message.sequence:
                     link.retry_seconds, link.retry_at = retry_seconds, now + retry_seconds
                     self.deadline = min(self.deadline, link.retry_at)
                 yield Send(link.peer, link.is_dialed, message)
+                if not message.transcript:
+                    break
 
     def _probe_unacknowledged_links(self, now: float) -> None:
         self.deadline = math.inf
@@ -95,7 +109,7 @@ class Outbox:
             link.needs_probe,
             link.needs_answer,
         )
-        has_news = state != link.sent_state
+        has_news = self._attach_receipt(link, message) or state != link.sent_state
         if link.state is UNKNOWN_STATE:
             message.is_probe |= state.is_kept and link.asked_at == math.inf
             has_news &= message.is_probe
@@ -129,11 +143,35 @@ class Outbox:
         is_handover = link.is_dialed and link.state.is_handing_over & message.state.is_handing_over
         if is_handover and link.start_transfer("optimizer", self._election.term):
             message.optimizer_state = self._handover.state
-        if not (message.push or message.version or message.optimizer_state is not None):
+        has_vectors = self._attach_transcript(link, message) or message.optimizer_state is not None
+        if not (has_vectors or message.push or message.version):
             return False
         link.vector_sequences.append(message.sequence)
         message.is_probe |= len(link.vector_sequences) >= _WINDOW_SIZE - 1
         return True
+
+    def _attach_receipt(self, link: Link, message: Message) -> bool:
+        """Return whether this co-signer has signed or withdrawn since its previous message."""
+        if not link.is_dialed or link.peer != self._election.leader:
+            return False
+        message.receipt = self._receipt
+        signature = self._receipt.signature if self._receipt else None
+        is_new, self._sent_signature = signature != self._sent_signature, signature
+        return is_new
+
+    def _attach_transcript(self, link: Link, message: Message) -> bool:
+        if not (self.collector and link.receipt):
+            return False
+        if result := self.collector.find_differing_result(link):
+            is_due = link.start_transfer("result", result.version.header.id)
+            message.leader_result = result if is_due else None
+        sent, start = link.find_transfer("transcript"), link.receipt.item_count
+        if isinstance(sent, tuple) and sent[0] == link.receipt.term:
+            start = max(start, sent[1])
+        if part := self.collector.create_part(link, start):
+            link.start_transfer("transcript", (part.term, start + len(part.items)))
+            message.transcript = part
+        return bool(message.transcript or message.leader_result)
 
     def _lacks_version(self, link: Link, peer_id: VersionId) -> bool:
         own_id = self._relay.version.id

@@ -6,8 +6,11 @@ A connection authenticates only its two ends. Anything that travels further need
 from typing import Protocol, TypeVar
 
 import msgspec
+from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import astuple, replace
+
+from gradmesh.arrays import Buffer
 
 SIGNATURE_SIZE = 64
 
@@ -26,12 +29,24 @@ class Signer(Protocol):
         ...
 
 
+def compute_digest(data: Buffer) -> bytes:
+    """Return 32 bytes that can be signed in place of `data`."""
+    return blake3(data).digest()
+
+
+def encode_content(statement: Struct) -> bytes:
+    """Return what a signature covers: the fields that precede the field `signature`."""
+    return msgspec.msgpack.encode(
+        astuple(statement)[: statement.__struct_fields__.index("signature")]
+    )
+
+
 def sign_struct(signer: Signer, statement: Statement) -> Statement:
-    """Sign a struct whose last field is `signature`. The name of its class is the domain."""
-    content = msgspec.msgpack.encode(astuple(statement)[:-1])
-    return replace(statement, signature=signer.sign(type(statement).__name__, content))
+    """The name of the struct's class is the domain."""
+    signature = signer.sign(type(statement).__name__, encode_content(statement))
+    return replace(statement, signature=signature)
 
 
 def has_valid_signature(signer: Signer, index: int, statement: Struct) -> bool:
-    *fields, signature = astuple(statement)
-    return signer.verify(index, type(statement).__name__, msgspec.msgpack.encode(fields), signature)
+    signature: bytes = statement.signature  # type: ignore[attr-defined]
+    return signer.verify(index, type(statement).__name__, encode_content(statement), signature)

@@ -14,6 +14,8 @@ from gradmesh.kernels.support import DENSE
 MIN_SUM_BITS = 16
 _GOLDEN_RATIO = (5**0.5 - 1) / 2
 _BLOCKS_PER_SLICE = 1024
+# Fractions of the largest step and the largest value of a block. The first allows for bfloat16.
+_STEP_TOLERANCE, _VALUE_TOLERANCE = 2.0**-5, 2.0**-20
 _EXACT_VALUE_TYPE = np.dtype([("index", "<u4"), ("value", "<f4")])
 
 
@@ -76,6 +78,21 @@ def subtract_exact_values(values: FloatVector, encoded: bytes) -> None:
     if not ((rows["index"] < len(values)) & np.isfinite(rows["value"])).all():
         raise ValueError(f"an exact value is non-finite, or its index is not below {len(values)}")
     values[rows["index"]] -= rows["value"]
+
+
+@np.errstate(invalid="ignore", over="ignore")
+def is_same_step(parent: FloatVector, own: FloatVector, other: FloatVector) -> bool:
+    """Return whether two successors of `parent` differ only as much as two processors may."""
+    for _, part in _iterate_slices(compute_padded_size(len(parent)) // BLOCK_SIZE):
+        limits = _STEP_TOLERANCE * np.abs(own[part] - parent[part])
+        limits += _VALUE_TOLERANCE * np.abs(parent[part])
+        # A buffer may have infinite values, and then allows no difference.
+        limits = np.nan_to_num(limits, posinf=0)
+        starts = np.arange(0, len(limits), BLOCK_SIZE)
+        limits = np.maximum.reduceat(limits, starts).repeat(BLOCK_SIZE)[: len(limits)]
+        if not np.allclose(other[part], own[part], rtol=0, atol=limits, equal_nan=True):
+            return False
+    return True
 
 
 def _iterate_slices(block_count: int) -> Iterator[tuple[slice, slice]]:

@@ -6,34 +6,25 @@ first version of a term continues from one that is at least as new as any that a
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 
 from gradmesh.arrays import Buffer
 from gradmesh.protocol.actions import Action, Compute, Log
 from gradmesh.protocol.exchange.aggregator import Inbox, sign_own_push
-from gradmesh.protocol.exchange.rounds import ClosedRound
-from gradmesh.protocol.exchange.stepping import Stepper
-from gradmesh.protocol.exchange.totals import Entry, RootInput
+from gradmesh.protocol.exchange.collector import SignatureCollector
+from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
+from gradmesh.protocol.exchange.stepping import RootResult, Stepper
+from gradmesh.protocol.exchange.totals import Entry
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.exchange.waiting import RoundTimer
 from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
+from gradmesh.protocol.membership.links import LinkTable
 from gradmesh.protocol.membership.roster import (
     Rosters,
     create_mask,
-    is_quorum_of,
     list_indexes,
 )
 from gradmesh.protocol.status import WaitReason
-
-
-@dataclass(frozen=True, slots=True)
-class RootResult:
-    """`optimizer_state` is set only in the last result of a term."""
-
-    version: Version
-    root_input: RootInput | None
-    optimizer_state: Buffer | None
 
 
 class Root:
@@ -52,17 +43,20 @@ class Root:
         rosters: Rosters,
         inbox: Inbox,
         stepper: Stepper,
+        links: LinkTable,
         get_version_time: Callable[[], float],
         handle_result: Callable[[RootResult, float], None],
         handle_final: Callable[[FinalCertificate, float], None],
     ) -> None:
         self._term = term
-        self._rosters = rosters
+        self._votes = Votes(term, rosters, stepper.signer)
+        self.is_quorum = self._votes.is_quorum
         self._roster = rosters.get_roster(term)
         self._inbox = inbox
         self._stepper = stepper
         self._settings = stepper.settings
         self._timer = RoundTimer(self._settings, term, self._roster.mask, inbox, get_version_time)
+        self.collector = SignatureCollector(term, self._roster, links, stepper.signer)
         self._handle_result = handle_result
         self._handle_final = handle_final
         self._closed_version: Version | None = None
@@ -88,13 +82,16 @@ class Root:
         """`next_term` is a term whose leader is ready to take over, if there is one."""
         self.deadline = math.inf
         if version is self._closed_version:
+            if result := self.collector.poll(now):
+                self._handle_result(result, now)
+            self.deadline = self.collector.deadline
             return []
         pushes, reported_mask = self._inbox.select_pushes()
         self.wait_reason = "gradients" if self.is_quorum(connected_mask, version) else "quorum"
         if not self.is_quorum(reported_mask, version):
             return []
         entries = {entry.index: entry for push in pushes for entry in push.entries}
-        current = [entry for entry in entries.values() if entry.version == version.id]
+        current = self._votes.list_votes(version, entries)
         actions: list[Action] = []
         if not (
             self._has_newest_version(version, entries)
@@ -124,17 +121,10 @@ class Root:
             # A restarted worker needs two versions of one term to catch up.
             next_term if is_last and self._closed_count > 1 else None,
         )
-        run = partial(self._compute_result, closed, self._closed_count == 1, self.optimizer_state)
+        self.collector.add_round(closed, self.optimizer_state, now)
+        run = partial(self._stepper.compute_result, closed, self.optimizer_state)
         self._closed_version, self.optimizer_state = version, None
-        return [*actions, Compute("optimizer", run, self._handle_result)]
-
-    def is_quorum(self, mask: int, version: Version) -> bool:
-        """After an amendment, the members that remain of the version's must be a quorum too.
-
-        Otherwise added members could outvote a majority that has not heard of them.
-        """
-        remaining_mask = self._rosters.get_roster(version.id.term).mask & self._roster.mask
-        return self._roster.is_quorum(mask) and is_quorum_of(mask, remaining_mask)
+        return [*actions, Compute("optimizer", run, self.collector.add_result)]
 
     def _has_newest_version(self, version: Version, entries: dict[int, Entry]) -> bool:
         """The first round waits for a newer version that is on its way up the tree."""
@@ -181,13 +171,3 @@ class Root:
         if self._roster.is_quorum(create_mask(entry.index for entry in valid)):
             self._closed_version = version
             self._handle_final(FinalCertificate(version.header, valid), now)
-
-    def _compute_result(
-        self, closed: ClosedRound, is_first: bool, inherited_state: Buffer | None
-    ) -> RootResult:
-        optimizer = self._stepper.optimizer
-        if is_first:
-            optimizer.load_state(inherited_state)
-        version, root_input = self._stepper.create_version(closed)
-        state = optimizer.export_state() if version.header.next_term else None
-        return RootResult(version, root_input, state)

@@ -1,4 +1,4 @@
-"""The leader's computation: from the pushes of a closed round to the next version."""
+"""Each root's computation: from the pushes of a closed round to the next version."""
 
 import dataclasses
 import math
@@ -36,10 +36,19 @@ from gradmesh.protocol.exchange.totals import (
 from gradmesh.protocol.exchange.versions import Delta, Header, Progress, Version, apply_delta
 from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer
 from gradmesh.protocol.settings import ProtocolSettings
-from gradmesh.protocol.signatures import Signer, sign_struct
+from gradmesh.protocol.signatures import Signer, compute_digest, sign_struct
 
 # At most the slowest quarter of the workers counts as slow, so most of a sum is always fresh.
 _COMPUTE_TIME_QUANTILE = 0.75
+
+
+@dataclass(frozen=True, slots=True)
+class RootResult:
+    """`optimizer_state` is set only in the last result of a term."""
+
+    version: Version
+    root_input: RootInput | None
+    optimizer_state: Buffer | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,8 +59,20 @@ class Stepper:
     optimizer: RootOptimizer
     signer: Signer
 
+    def compute_result(self, closed: ClosedRound, inherited_state: Buffer | None) -> RootResult:
+        """A term's first round loads `inherited_state`, if the previous roots have signed it."""
+        header, optimizer = closed.parent.header, self.optimizer
+        if header.term != closed.term:
+            is_signed = compute_state_digest(inherited_state) == header.state_digest
+            optimizer.load_state(inherited_state if is_signed else None)
+        version, root_input = self.create_version(closed)
+        state = optimizer.export_state() if version.header.next_term else None
+        digests = {"digest": version.compute_digest(), "state_digest": compute_state_digest(state)}
+        header = sign_struct(self.signer, replace(version.header, **digests))
+        return RootResult(dataclasses.replace(version, header=header), root_input, state)
+
     def create_version(self, closed: ClosedRound) -> tuple[Version, RootInput | None]:
-        """Return the signed version, and its input if it took a step."""
+        """Return the version without its digests, and its input if it took a step."""
         parent, totals, root_input = closed.parent, closed.totals, None
         self.optimizer.load_summary(parent.header.optimizer_summary)
         delta, progress, is_proposal = Delta(), closed.progress, parent.header.is_proposal
@@ -65,9 +86,7 @@ class Stepper:
                 # disk learns from that version that it must not propose again in the term.
                 is_proposal = parent.header.term == closed.term and not delta.restores_best
         header = self._create_header(closed, totals, progress, root_input, is_proposal)
-        version = apply_delta(parent, header, delta)
-        header = sign_struct(self.signer, replace(header, digest=version.compute_digest()))
-        return dataclasses.replace(version, header=header), root_input
+        return apply_delta(parent, header, delta), root_input
 
     def _add_step(
         self,
@@ -146,6 +165,10 @@ class Stepper:
             next_term=closed.next_term if may_hand_over(self.settings, progress) else None,
             optimizer_summary=self.optimizer.export_summary(),
         )
+
+
+def compute_state_digest(optimizer_state: Buffer | None) -> bytes:
+    return b"" if optimizer_state is None else compute_digest(optimizer_state)
 
 
 def _encode_contributions(closed: ClosedRound, totals: dict[int, Total]) -> bytes:

@@ -91,6 +91,7 @@ class Push(Struct, frozen=True, array_like=True):
         clips: Those of all aggregators so far. The product of an entry's is its factor in the sum.
         sequence: Counts the pushes of the sender's process.
         held_seconds: How long the sender waited after half of its subtree had reported.
+        signature: The sender's, in a push to a leader that has co-signers.
     """
 
     entries: Annotated[tuple[Entry, ...], Meta(min_length=1)]
@@ -100,6 +101,7 @@ class Push(Struct, frozen=True, array_like=True):
     clips: tuple[Clip, ...] = ()
     sequence: Count = 0
     held_seconds: Quantity = 0.0
+    signature: bytes = b""
 
 
 class RootInput(Struct, frozen=True, array_like=True):

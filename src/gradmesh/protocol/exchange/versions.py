@@ -5,7 +5,6 @@ for each worker, and the best validated model so far. A worker that has the prev
 a `Delta`, and derives the same bytes as the leader did. Any other worker gets a snapshot.
 """
 
-import hashlib
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Annotated, NamedTuple
@@ -24,7 +23,9 @@ from gradmesh.protocol.exchange.tally import (
     resize_tally,
     restore_tally,
 )
+from gradmesh.protocol.membership.members import WorkerIndex
 from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
+from gradmesh.protocol.signatures import compute_digest
 
 
 class VersionId(NamedTuple):
@@ -69,7 +70,7 @@ class Progress(Struct, frozen=True, array_like=True):
 
 
 class Header(Struct, frozen=True, array_like=True):
-    """What the leader of `term` signs.
+    """What the roots of `term` sign.
 
     Attributes:
         max_age: By how many versions a total may be older than this one. With 0, the leader waits
@@ -79,6 +80,8 @@ class Header(Struct, frozen=True, array_like=True):
         is_proposal: Whether this is the final version, if a quorum acknowledges it in `term`.
         next_term: Set in the last version of a term that ends on schedule.
         optimizer_summary: The result of `RootOptimizer.export_summary`.
+        state_digest: That of the optimizer's state for `next_term`, if there is one.
+        signature: The leader's.
     """
 
     term: Count = 0
@@ -92,7 +95,9 @@ class Header(Struct, frozen=True, array_like=True):
     next_term: Count | None = None
     optimizer_summary: bytes = b""
     digest: bytes = b""
+    state_digest: bytes = b""
     signature: bytes = b""
+    cosignatures: tuple[tuple[WorkerIndex, bytes], ...] = ()
 
     @property
     def id(self) -> VersionId:
@@ -170,7 +175,7 @@ class Version:
 
     def compute_digest(self) -> bytes:
         states = filter(None, (self.state, self.best))
-        return hashlib.sha256(b"".join(s.model_digest + s.tally.tobytes() for s in states)).digest()
+        return compute_digest(b"".join(s.model_digest + s.tally.tobytes() for s in states))
 
     def get_step_index(self, index: int) -> int:
         """Return the data position of a worker: the minibatches that this model has applied."""
@@ -241,4 +246,4 @@ def _decode_snapshot(snapshot: Snapshot, template: FloatVector) -> ModelState:
 
 
 def create_model_state(model: FloatVector, tally: Tally) -> ModelState:
-    return ModelState(model, hashlib.sha256(view_bytes(model)).digest(), tally)
+    return ModelState(model, compute_digest(view_bytes(model)), tally)

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gradmesh.protocol.exchange.totals import Entry
 from gradmesh.protocol.exchange.versions import Header
@@ -59,8 +60,19 @@ class Verifier:
     signer: Signer
 
     def verify_header(self, header: Header) -> None:
-        if not has_valid_signature(self.signer, self.rosters.get_leader(header.term), header):
+        roster, signatures = self.rosters.get_roster(header.term), dict(header.cosignatures)
+        if not has_valid_signature(self.signer, roster.get_leader(header.term), header):
             raise ValueError(f"version {header.number} is not signed by its term's leader")
+        cosigners = roster.list_cosigners(header.term) if signatures else []
+        valid_count = sum(
+            has_valid_signature(self.signer, index, replace(header, signature=signatures[index]))
+            for index in cosigners
+            if index in signatures
+        )
+        if not valid_count == len(header.cosignatures) == roster.signature_count - 1:
+            raise ValueError(
+                f"version {header.number} is not signed by exactly {roster.signature_count} roots"
+            )
         if header.next_term is not None:
             self._check_successor(header.term, header.next_term)
 

@@ -108,6 +108,9 @@ class ControlPlane:
             self.election.note_progress()
         self._has_changed |= bool(self.wait_reason or self._source)
 
+    def resign(self) -> None:
+        self.is_leading, self._has_changed = False, True
+
     def accept_final(self, final: FinalCertificate) -> None:
         self.completion.final, self._has_changed = final, True
 
@@ -133,7 +136,9 @@ class ControlPlane:
         if (is_tick and is_term_open) or not router.has_parents:
             next_term = self.election.find_next_term(self._present_mask)
             router.prepare_term(next_term, self._present_mask)
-        self.handover.update_links(self._stalled_mask, now, is_leading=self.is_leading)
+        self.handover.update_links(
+            self._stalled_mask, router.subtree_mask, now, is_leading=self.is_leading
+        )
         self._update_leadership(root, now)
         self._source = self._select_source(root)
         self._kept_links = [*router.list_kept_links(), *filter(None, [self.handover.successor])]

@@ -40,7 +40,9 @@ class Handover:
             previous_leader = election.roster.get_leader(header.term)
             self.predecessor = self._links.get_link(previous_leader, is_dialed=False)
 
-    def update_links(self, stalled_mask: int, now: float, *, is_leading: bool) -> None:
+    def update_links(
+        self, stalled_mask: int, connected_mask: int, now: float, *, is_leading: bool
+    ) -> None:
         """`stalled_mask` has the workers that are connected, but push nothing."""
         election, links = self._election, self._links
         self.successor = self.next_term = None
@@ -56,6 +58,8 @@ class Handover:
             self.predecessor = None
         for term in election.list_next_terms():
             leader = election.roster.get_leader(term)
+            if not election.roster.can_sign(term, connected_mask & ~stalled_mask | 1 << leader):
+                continue
             if leader == self._index:
                 self.next_term = term
                 return

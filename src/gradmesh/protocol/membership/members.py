@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 MAX_WORKER_COUNT = 4096
 
 WorkerIndex = Annotated[int, Meta(ge=0, lt=MAX_WORKER_COUNT)]
+Mask = Annotated[bytes, Meta(max_length=MAX_WORKER_COUNT // 8)]
 AmendmentAction = Literal["add", "remove", "revoke", "allow"]
 
 
@@ -148,6 +149,14 @@ class Membership:
         sites = {member.site for member in self.members.values()}
         reachable = [self._find_reachable_sites(site, groups) | {site} for site in sites]
         return {index for site in set.intersection(*reachable) for index in groups[site]}
+
+    def find_followers(self, without_site: str) -> dict[str, list[int]]:
+        """Return the workers that have a dial path into each site, if `without_site` is down."""
+        groups = self.group_dialable_workers()
+        groups[without_site] = []
+        reachable = {name: self._find_reachable_sites(name, groups) for name in self.sites}
+        others = [member for member in self.members.values() if member.site != without_site]
+        return {name: [m.index for m in others if name in reachable[m.site]] for name in groups}
 
     def _find_excluded_sites(self) -> dict[tuple[str, bool], list[str]]:
         """For each kind of root, return the site of every member that cannot reach it."""

@@ -103,14 +103,14 @@ class Router:
             self._search_order, self._probe_order = cycle(peers), cycle(peers)
         self._term, self._roster = term, roster
         self.push, self.pull = self._plan_routes(term, present_mask)
-        self._planned_peers = self.push.ancestors[:1] + self.pull.ancestors[:1]
+        self._planned_peers = self._list_peers(term, [self.push, self.pull])
         self._upcoming_peers: list[int] | None = None
 
     def prepare_term(self, next_term: int, present_mask: int) -> None:
         """Its links hide its handshakes, and carry complaints if the current leader fails."""
         if self._upcoming_peers is None:
             routes = self._plan_routes(next_term, present_mask)
-            self._upcoming_peers = [peer for route in routes for peer in route.ancestors[:1]]
+            self._upcoming_peers = self._list_peers(next_term, routes)
 
     def update_routes(self, now: float, *, is_leading: bool) -> None:
         if not is_leading:
@@ -148,6 +148,13 @@ class Router:
         assert self._roster is not None
         arguments = (self._index, term, self._roster, present_mask, self._links)
         return [Route(*arguments, is_pull=is_pull) for is_pull in (False, True)]
+
+    def _list_peers(self, term: int, routes: list[Route]) -> list[int]:
+        """Return the planned parents, and the leader if this worker is one of its co-signers."""
+        assert self._roster is not None
+        peers = [peer for route in routes for peer in route.ancestors[:1]]
+        is_cosigner = self._index in self._roster.list_cosigners(term)
+        return [*peers, self._roster.get_leader(term)] if is_cosigner else peers
 
     def _search_parents(self) -> None:
         self._searched_peers = list(islice(self._search_order, _SEARCH_WIDTH))

@@ -55,7 +55,7 @@ class Election:
     def find_next_term(self, present_mask: int) -> int:
         """Skip absent leaders, unless that has failed before: `present_mask` may be outdated."""
         mask = 0 if self._failed_term_count > 1 else present_mask & ~(1 << self.leader)
-        terms = (t for t in self.list_next_terms() if mask >> self.roster.get_leader(t) & 1)
+        terms = (t for t in self.list_next_terms() if self.roster.can_sign(t, mask))
         return next(terms, self.term + 1)
 
     def note_progress(self) -> None:

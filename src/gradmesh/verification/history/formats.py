@@ -80,6 +80,7 @@ class Header(Fields, frozen=True):
     next_term: int | None
     optimizer_summary: bytes
     digest: bytes
+    state_digest: bytes
     signature: bytes
 
     @property

@@ -1,0 +1,113 @@
+"""What a co-signer requires of its leader. Each check raises ValueError with the reason."""
+
+import dataclasses
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from gradmesh.protocol.exchange.acceptance import check_push
+from gradmesh.protocol.exchange.aggregator import Inbox
+from gradmesh.protocol.exchange.blocks import is_same_step
+from gradmesh.protocol.exchange.pacing import Pacer
+from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
+from gradmesh.protocol.exchange.stepping import Stepper, compute_state_digest
+from gradmesh.protocol.exchange.totals import Push
+from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult, has_sender_signature
+from gradmesh.protocol.exchange.versions import Version, decode_version
+from gradmesh.protocol.membership.roster import Rosters, create_mask, decode_mask
+from gradmesh.protocol.signatures import encode_content, sign_struct
+
+# A leader may need this many times the scheduled length of a term to reach its successor.
+_MAX_TERM_LENGTHS = 2
+
+
+class Reviewer:
+    """The computations of one co-signer in one term. They return versions with its signature."""
+
+    def __init__(self, term: int, rosters: Rosters, stepper: Stepper) -> None:
+        self.term = term
+        self.roster = rosters.get_roster(term)
+        self.leader = self.roster.get_leader(term)
+        self._stepper = stepper
+        self._votes = Votes(term, rosters, stepper.signer)
+        self._round_count = 0
+
+    def repeat_round(
+        self, parent: Version, pushes: list[Push], decision: Decision, complaint_mask: int
+    ) -> Version:
+        header = parent.header
+        if header.term == self.term and (
+            header.is_proposal or header.next_term or not self._round_count
+        ):
+            raise ValueError(f"this worker signs no successor of version {header.number}")
+        self._round_count += 1
+        self._check_pushes(parent, pushes)
+        entries = {entry.index: entry for push in pushes for entry in push.entries}
+        voter_mask = create_mask(entry.index for entry in self._votes.list_votes(parent, entries))
+        connected_mask = decode_mask(decision.connected) & self.roster.mask | 1 << self.leader
+        if not self._votes.is_quorum(voter_mask, parent):
+            raise ValueError(f"no quorum has version {header.number}")
+        self._check_succession(decision.next_term, entries, complaint_mask)
+        closed = ClosedRound(
+            self.term,
+            parent,
+            pushes,
+            entries,
+            connected_mask,
+            self.roster,
+            decision.progress,
+            decision.next_term,
+        )
+        return self._stepper.compute_result(closed, decision.inherited_state).version
+
+    def adopt_result(self, parent: Version, own: Version, result: LeaderResult) -> Version:
+        """Accept the leader's rounding errors. A user's optimizer differs between processors."""
+        version, state = decode_version(result.version, parent), result.optimizer_state
+        state_digest = compute_state_digest(state)
+        model_state = dataclasses.replace(version.state, tally=own.state.tally)
+        digest = dataclasses.replace(own, state=model_state).compute_digest()
+        header = replace(own.header, digest=digest, state_digest=state_digest)
+        models = parent.state.model, own.state.model, version.state.model
+        has_step = own.delta is not None and own.delta.step is not None
+        if encode_content(header) != encode_content(version.header) or not (
+            digest == own.header.digest or (has_step and is_same_step(*models))
+        ):
+            raise ValueError(f"version {header.number} is not the result of its input")
+        if state_digest != own.header.state_digest and not (
+            state is not None and self._stepper.optimizer.matches_state(state)
+        ):
+            raise ValueError("the optimizer state that it hands over differs from this worker's")
+        return dataclasses.replace(version, header=sign_struct(self._stepper.signer, header))
+
+    def _check_pushes(self, parent: Version, pushes: list[Push]) -> None:
+        inbox = Inbox(self.leader, parent, Pacer(parent, 0.0, 0.0, is_bounded=False))
+        for push in pushes:
+            sender = push.entries[0].index
+            check_push(push, sender, self.leader, self.roster, parent)
+            is_own_total = sender == self.leader and len(push.entries) == 1
+            if not is_own_total and (
+                sender == self.leader or not has_sender_signature(self._stepper.signer, push)
+            ):
+                raise ValueError(f"worker {sender} has not sent the push in its name")
+            if push.entries[0].term == self.term:
+                inbox.add_push(push, 0.0)
+        if sorted(map(id, inbox.select_pushes()[0])) != sorted(map(id, pushes)):
+            raise ValueError("its input has an outdated push, or counts a worker twice")
+
+    def _check_succession(
+        self, next_term: int | None, listed_indexes: Iterable[int], complaint_mask: int
+    ) -> None:
+        """A leader may stay, or skip candidates that it cannot dial, unless it excludes workers.
+
+        More than f complainers include an honest one.
+        """
+        roster, listed_mask = self.roster, create_mask(listed_indexes)
+        if (complaint_mask & ~listed_mask).bit_count() <= roster.attacker_count:
+            return
+        max_round_count = _MAX_TERM_LENGTHS * self._stepper.settings.network.reroute_rounds
+        if next_term is None and self._round_count > max_round_count:
+            raise ValueError("it omits workers that have complained, and does not hand over")
+        for term in range(self.term + 1, min(next_term or 0, self.term + roster.cycle_length)):
+            can_dial = roster.membership.can_dial(self.leader, roster.get_leader(term))
+            if can_dial and roster.can_sign(term, listed_mask):
+                raise ValueError("it omits workers that have complained, and skips a candidate")
