@@ -38,3 +38,8 @@ def test_stall_stops_the_job_and_ends_without_progress(operation):
     simulator = run_simulator("single", 40, [fault])
     assert simulator.queue.now > 4 * simulator.scenario.settings.network.liveness_timeout_seconds
     assert_equal_weights(simulator)
+
+
+def test_a_seed_that_exceeds_the_event_limit_fails(monkeypatch):
+    monkeypatch.setattr("gradmesh.verification.fuzz.trial._MAX_EVENT_COUNT", 200)
+    assert "200 events were not enough" in dict(check_seed(1).violations)["termination"]

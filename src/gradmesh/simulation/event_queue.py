@@ -1,8 +1,14 @@
 """Simulated time."""
 
 import heapq
-import itertools
+import math
 from collections.abc import Callable
+
+from gradmesh.errors import GradmeshError
+
+
+class EventLimitError(GradmeshError):
+    """A simulation has scheduled more than `EventQueue.max_event_count` events."""
 
 
 class EventQueue:
@@ -10,11 +16,15 @@ class EventQueue:
 
     def __init__(self) -> None:
         self.now = 0.0
+        self.event_count = 0
+        self.max_event_count = math.inf
         self._events: list[tuple[float, int, Callable[[], None]]] = []
-        self._counter = itertools.count()
 
     def schedule(self, delay: float, callback: Callable[[], None]) -> None:
-        heapq.heappush(self._events, (self.now + delay, next(self._counter), callback))
+        if self.event_count >= self.max_event_count:
+            raise EventLimitError(f"{self.event_count} events were not enough after {self.now:g} s")
+        self.event_count += 1
+        heapq.heappush(self._events, (self.now + delay, self.event_count, callback))
 
     def run_for(self, seconds: float) -> None:
         end = self.now + seconds

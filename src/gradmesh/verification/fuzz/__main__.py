@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from typing import Annotated
 
 import typer
@@ -17,6 +17,7 @@ def check_seeds(
     first_seed: int,
     seed_count: Annotated[int, typer.Argument(min=1)] = 1,
     processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
+    min_workers: Annotated[int, typer.Option(help="Skip the seeds of smaller jobs.")] = 1,
     trace: Annotated[bool, typer.Option(help="Print the first seed's job and events.")] = False,
 ) -> None:
     """Simulate the weight test under random faults. Exit with 1 if a seed fails."""
@@ -24,11 +25,17 @@ def check_seeds(
     if trace:
         check_trial(trial := Trial(create_case(first_seed)))
         typer.echo("\n".join(describe_trial(trial)))
-    seeds = range(first_seed, first_seed + seed_count)
+    seeds = [
+        seed
+        for seed in range(first_seed, first_seed + seed_count)
+        if len(create_case(seed).scenario.members) >= min_workers
+    ]
     counts: Counter[str] = Counter()
     failure_count = 0
     with ProcessPoolExecutor(processes if seed_count > 1 else 1) as executor:
-        for seed, report in zip(seeds, executor.map(check_seed, seeds), strict=True):
+        futures = {executor.submit(check_seed, seed): seed for seed in seeds}
+        for future in as_completed(futures):
+            seed, report = futures[future], future.result()
             counts.update(report.counts)
             counts.update({f"seeds exempt from {rule}" for rule, _ in report.exemptions})
             counts.update({f"seeds that violate {rule}" for rule, _ in report.violations})

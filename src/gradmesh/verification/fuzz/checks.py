@@ -8,6 +8,7 @@ import numpy as np
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol import list_term_members
 from gradmesh.simulation.cluster import SimulationError
+from gradmesh.simulation.event_queue import EventLimitError
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.verification.fuzz.cases import FuzzCase, create_case
 from gradmesh.verification.fuzz.reachability import is_quorum
@@ -30,7 +31,7 @@ def check_seed(seed: int) -> HistoryReport:
 def check_trial(trial: Trial) -> HistoryReport:
     try:
         trial.run_until_finished()
-    except SimulationError as error:
+    except (SimulationError, EventLimitError) as error:
         trial.findings.append(Finding("termination", str(error)))
     report = check_history(
         trial.history,
@@ -44,6 +45,7 @@ def check_trial(trial: Trial) -> HistoryReport:
     report.counts["faults"] = len(trial.injector.injections) + len(
         trial.case.scenario.faults.faults
     )
+    report.counts["simulator events"] = trial.simulator.queue.event_count
     if result := _find_result(trial):
         _check_weights(trial, result[0], report)
         _check_named_workers(trial, *result, report)

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 
+from gradmesh.protocol import list_term_members
 from gradmesh.simulation.faults import BlockedDial, CrashPoints
 from gradmesh.simulation.tree_cluster import TreeSimulator
 
@@ -35,10 +36,19 @@ def has_connected_quorum(simulator: TreeSimulator, empty_workers: frozenset[int]
         if (
             group - empty_workers
             and is_quorum(group, members)
+            and is_quorum(group, _find_remaining_members(simulator, group))
             and not is_stalled(leader, "optimizer")
         ):
             return True
     return False
+
+
+def _find_remaining_members(simulator: TreeSimulator, group: set[int]) -> set[int]:
+    """Return the members that were also members in the term of the newest version in `group`."""
+    cores = filter(None, (simulator.workers[index].core for index in group))
+    term, membership = max(core.relay.version.id.term for core in cores), simulator.membership
+    earlier = list_term_members(membership, term) if term else membership.copy_version(0).members
+    return membership.members.keys() & earlier
 
 
 def _is_running(simulator: TreeSimulator, index: int) -> bool:

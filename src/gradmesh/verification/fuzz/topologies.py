@@ -1,4 +1,4 @@
-"""Random sites and dial rules, with 1 to 40 workers."""
+"""Random sites and dial rules, with 1 to 45 workers."""
 
 import random
 
@@ -6,9 +6,9 @@ from gradmesh.protocol import Member, Membership, Site
 from gradmesh.simulation.scenario import decode_amendment
 from gradmesh.simulation.weight_test import create_topology
 
-# A run's time is proportional to its workers. Sites get aggregators above 13 workers, and a quorum
-# exceeds a majority from 20.
-_WEIGHTS_BY_SIZE_RANGE = {(1, 3): 20, (4, 8): 50, (9, 13): 10, (14, 21): 16, (22, 40): 4}
+# A run's time is proportional to its workers. The defense starts at 20 workers, sites that may dial
+# the leader get aggregators at 26, and a term gets seven roots at 40.
+_WEIGHTS_BY_SIZE_RANGE = {(1, 3): 18, (4, 8): 45, (9, 19): 15, (20, 25): 10, (26, 45): 12}
 _SHAPES = ("flat", "full", "one_way", "chain", "ring", "neutral_zone", "random")
 
 

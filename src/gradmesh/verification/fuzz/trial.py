@@ -6,7 +6,7 @@ from functools import partial
 from typing import NamedTuple
 
 from gradmesh.simulation.cluster import SimulationError
-from gradmesh.simulation.faults import DiskFault, Slow, Stall, WorkerFault
+from gradmesh.simulation.faults import ClockSkew, DiskFault, Slow, Stall, WorkerFault
 from gradmesh.simulation.tree_cluster import TreeSimulator
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.injection import FaultInjector
@@ -24,6 +24,7 @@ _MAX_STALL_WITH_QUORUM = 20
 _STALL_WITHOUT_QUORUM = 5
 _BUDGET_START_TIMEOUTS = 6
 _MAX_VERSIONS_PER_ROUND = 100
+_MAX_EVENT_COUNT = 2_000_000
 
 
 class SignedVersion(NamedTuple):
@@ -48,6 +49,7 @@ class Trial:
         self.history = History()
         scenario = dataclasses.replace(case.scenario, create_observer=self._create_observer)
         self.simulator = TreeSimulator(scenario)
+        self.simulator.queue.max_event_count = _MAX_EVENT_COUNT
         self.injector = FaultInjector(self.simulator, case.triggered_faults)
         self.delayed_seconds = 0.0
         self.findings: list[Finding] = []
@@ -58,7 +60,7 @@ class Trial:
         self._changed_at = 0.0
 
     def run_until_finished(self) -> None:
-        """Raise `SimulationError` if the healed job does not finish."""
+        """Raise `SimulationError` or `EventLimitError` if the healed job does not finish."""
         simulator = self.simulator
         while self._has_transient_faults or not self._is_finished:
             version_count = len(self.versions)
@@ -131,7 +133,9 @@ class Trial:
 
     def _compute_max_wait(self) -> float:
         """A job waits for an absent worker to start, and at its end much longer for a live one."""
-        seconds = self.case.scenario.settings.network.start_timeout_seconds
+        faults = self.simulator.schedule.list_active_faults()
+        clock_rate = min([1.0, *(fault.rate for fault in faults if isinstance(fault, ClockSkew))])
+        seconds = self.case.scenario.settings.network.start_timeout_seconds / clock_rate
         if any(isinstance(fault, Stall) for fault in self.simulator.schedule.injected_faults):
             return seconds + max(self.min_budget_seconds, self._changed_at)
         return seconds
