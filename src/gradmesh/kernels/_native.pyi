@@ -165,3 +165,14 @@ def split_rows(
     order: NDArray[np.int64] | None,
     /,
 ) -> None: ...
+def multiply_matrices(
+    output: FloatVector,
+    row_count: int,
+    left: FloatVector,
+    is_left_transposed: bool,
+    right: FloatVector,
+    is_right_transposed: bool,
+    /,
+) -> None: ...
+def decompose_symmetric(workspace: FloatVector, size: int, /) -> None: ...
+def sum_squares(values: FloatVector, /) -> float: ...

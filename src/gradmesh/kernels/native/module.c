@@ -3,6 +3,7 @@
 #include <Python.h>
 
 #include "deltas.h"
+#include "matrices.h"
 #include "residues.h"
 #include "rows.h"
 #include "scores.h"
@@ -535,6 +536,38 @@ BIND(split_rows, "FFFfi") {
     Py_RETURN_NONE;
 }
 
+static Matrix create_matrix(Vector values, ptrdiff_t rows, ptrdiff_t columns, bool is_transposed) {
+    void *data = values.data;
+    return (Matrix){data, rows, columns, is_transposed ? 1 : columns, is_transposed ? rows : 1};
+}
+
+BIND(multiply_matrices, "Fnfnfn") {
+    Vector output = vectors[0], left = vectors[1], right = vectors[2];
+    REQUIRE(output.item_bytes == 4 && left.item_bytes == 4 && right.item_bytes == 4);
+    REQUIRE(numbers[0] >= 1 && numbers[0] <= output.size);
+    ptrdiff_t rows = numbers[0], columns = output.size / rows, depth = left.size / rows;
+    REQUIRE(right.size / columns == depth);
+    Matrix first = create_matrix(left, rows, depth, numbers[1]);
+    Matrix second = create_matrix(right, depth, columns, numbers[2]);
+    RUN(output.size / 8.0 * depth, multiply_matrices((void *)output.data, first, second));
+    Py_RETURN_NONE;
+}
+
+BIND(decompose_symmetric, "Fn") {
+    REQUIRE(vectors[0].item_bytes == 8 && (uintptr_t)vectors[0].data % 8 == 0);
+    REQUIRE(numbers[0] >= 0 && numbers[0] <= INT16_MAX);
+    ptrdiff_t size = numbers[0];
+    REQUIRE(vectors[0].size == (2 * size + 3) * size);
+    RUN(size * size * size, decompose_symmetric((double *)vectors[0].data, size));
+    Py_RETURN_NONE;
+}
+
+BIND(sum_squares, "f") {
+    double sum;
+    RUN(vectors[0].size, sum = sum_squares(vectors[0]));
+    return PyFloat_FromDouble(sum);
+}
+
 #define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}
 
 static PyMethodDef methods[] = {
@@ -574,6 +607,9 @@ static PyMethodDef methods[] = {
     METHOD(split_rows),
     METHOD(summarize_live_rows),
     METHOD(summarize_vector),
+    METHOD(multiply_matrices),
+    METHOD(decompose_symmetric),
+    METHOD(sum_squares),
     {NULL},
 };
 

@@ -1,0 +1,194 @@
+/* The kernels of matrices.py. Every loop is vectorized across independent results and never along a
+ * sum, so the vector width changes no bit. */
+#pragma once
+
+#include "blocks.h"
+
+/* A tile's sums and operands fill the 16 registers of AVX2. */
+#define TILE_ROWS 6
+#define TILE_COLUMNS 16
+#define PANEL_DEPTH 256
+#define FOR_EACH_TILE_ROW(i) _Pragma("GCC unroll 6") for (int i = 0; i < TILE_ROWS; i++)
+#define FOR_EACH_TILE_COLUMN(j) _Pragma("GCC unroll 4") for (int j = 0; j < TILE_COLUMNS; j++)
+/* Convergence takes about two, so only non-finite input reaches this limit. */
+#define MAX_QL_ITERATIONS 60
+
+typedef struct {
+    UnalignedFloat *data;
+    ptrdiff_t row_count, column_count, row_stride, column_stride;
+} Matrix;
+
+/* Copy up to `TILE_COLUMNS` columns of `depth` rows, and pad them with zeros. */
+INLINE void pack_panel(
+    float (*restrict panel)[TILE_COLUMNS], Matrix matrix, ptrdiff_t row, ptrdiff_t column, int depth
+) {
+    const UnalignedFloat *source =
+        matrix.data + row * matrix.row_stride + column * matrix.column_stride;
+    int width = MIN(TILE_COLUMNS, matrix.column_count - column);
+    if (width < TILE_COLUMNS) memset(panel, 0, depth * sizeof *panel);
+    for (int k = 0; k < depth; k++, source += matrix.row_stride) {
+        if (width < TILE_COLUMNS) {
+            for (int j = 0; j < width; j++) panel[k][j] = source[j * matrix.column_stride];
+        } else if (matrix.column_stride == 1) {
+            FOR_EACH_TILE_COLUMN(j) panel[k][j] = source[j];
+        } else {
+            FOR_EACH_TILE_COLUMN(j) panel[k][j] = source[j * matrix.column_stride];
+        }
+    }
+}
+
+/* Each sum adds its terms in order, in groups of `PANEL_DEPTH`. `output` is zero on entry. */
+KERNEL void multiply_matrices(UnalignedFloat *output, Matrix left, Matrix right) {
+    _Alignas(64) float panel[PANEL_DEPTH][TILE_COLUMNS];
+    for (ptrdiff_t start = 0; start < left.column_count; start += PANEL_DEPTH) {
+        int depth = MIN(PANEL_DEPTH, left.column_count - start);
+        for (ptrdiff_t column = 0; column < right.column_count; column += TILE_COLUMNS) {
+            int width = MIN(TILE_COLUMNS, right.column_count - column);
+            pack_panel(panel, right, start, column, depth);
+            for (ptrdiff_t row = 0; row < left.row_count; row += TILE_ROWS) {
+                const UnalignedFloat *factors[TILE_ROWS];
+                _Alignas(64) float sums[TILE_ROWS][TILE_COLUMNS];
+                FOR_EACH_TILE_ROW(i) {
+                    factors[i] = left.data + MIN(row + i, left.row_count - 1) * left.row_stride +
+                                 start * left.column_stride;
+                    float factor = factors[i][0];
+                    FOR_EACH_TILE_COLUMN(j) sums[i][j] = factor * panel[0][j];
+                }
+                for (int k = 1; k < depth; k++) {
+                    FOR_EACH_TILE_ROW(i) {
+                        float factor = factors[i][k * left.column_stride];
+                        FOR_EACH_TILE_COLUMN(j) sums[i][j] += factor * panel[k][j];
+                    }
+                }
+                for (int i = 0; i < MIN(TILE_ROWS, left.row_count - row); i++) {
+                    UnalignedFloat *target = output + (row + i) * right.column_count + column;
+                    if (width == TILE_COLUMNS) {
+                        FOR_EACH_TILE_COLUMN(j) target[j] += sums[i][j];
+                    } else {
+                        for (int j = 0; j < width; j++) target[j] += sums[i][j];
+                    }
+                }
+            }
+        }
+    }
+}
+
+KERNEL double sum_squares(Vector values) {
+    double sums[BLOCK_SIZE] = {0}, total = 0;
+    for (ptrdiff_t block = 0; block < count_blocks(values.size); block++) {
+        double loaded[BLOCK_SIZE];
+        prefetch_block(values, block + DENSE_LOOKAHEAD);
+        load_block(loaded, values, block);
+        FOR_EACH_LANE(i) sums[i] += loaded[i] * loaded[i];
+    }
+    FOR_EACH_LANE(i) total += sums[i];
+    return total;
+}
+
+INLINE double compute_dot(const double *first, const double *second, int size) {
+    double sum = 0;
+    for (int i = 0; i < size; i++) sum += first[i] * second[i];
+    return sum;
+}
+
+/* Store the product of `weights` and a square matrix whose rows are `stride` apart. */
+INLINE void combine_rows(
+    double *restrict result, const double *weights, const double *rows, int size, ptrdiff_t stride
+) {
+    memset(result, 0, size * sizeof *result);
+    for (int i = 0; i < size; i++, rows += stride) {
+        for (int j = 0; j < size; j++) result[j] += weights[i] * rows[j];
+    }
+}
+
+/* Householder reduction. The reflection `1 - v v^T` of a row replaces its part past the diagonal. */
+INLINE void tridiagonalize_matrix(double *matrix, double *diagonal, double *subdiagonal, int size) {
+    for (int row = 0; row < size; row++) {
+        int length = size - row - 1;
+        double *normal = matrix + row * size + row + 1, *product = diagonal + row + 1;
+        double norm = sqrt(compute_dot(normal, normal, length));
+        diagonal[row] = normal[-1];
+        subdiagonal[row] = 0;
+        /* This is far below any float32. Repeated cancellation could make the squares underflow. */
+        if (norm < 1e-100) continue;
+        subdiagonal[row] = -copysign(norm, normal[0]);
+        normal[0] -= subdiagonal[row];
+        double scale = 1 / sqrt(norm * fabs(normal[0]));
+        for (int j = 0; j < length; j++) normal[j] *= scale;
+        combine_rows(product, normal, normal + size, length, size);
+        double overlap = compute_dot(product, normal, length) / 2;
+        for (int j = 0; j < length; j++) product[j] -= overlap * normal[j];
+        for (int i = 0; i < length; i++) {
+            double *target = normal + (i + 1) * size, first = normal[i], second = product[i];
+            _Pragma("GCC ivdep") for (int j = 0; j < length; j++) {
+                target[j] -= first * product[j] + second * normal[j];
+            }
+        }
+    }
+}
+
+/* Replace the reflections in `matrix` with their transposed product. `basis` is zero on entry. */
+INLINE void accumulate_reflections(double *matrix, double *basis, double *product, int size) {
+    for (int row = size - 1; row >= 0; row--) {
+        int length = size - row - 1;
+        const double *normal = matrix + row * size + row + 1;
+        double *corner = basis + (row + 1) * size + row + 1;
+        basis[row * size + row] = 1;
+        combine_rows(product, normal, corner, length, size);
+        for (int i = 0; i < length; i++) {
+            double *target = corner + i * size, factor = normal[i];
+            _Pragma("GCC ivdep") for (int j = 0; j < length; j++) target[j] -= factor * product[j];
+        }
+    }
+    for (int i = 0; i < size; i++) {
+        for (int j = 0; j < size; j++) matrix[i * size + j] = basis[j * size + i];
+    }
+}
+
+/* One implicit QL iteration with Wilkinson's shift, on the indexes from `first` through `last`. */
+INLINE void apply_ql_iteration(
+    double *basis, double *diagonal, double *subdiagonal, int size, int first, int last
+) {
+    double ratio = (diagonal[first + 1] - diagonal[first]) / (2 * subdiagonal[first]);
+    double offset = subdiagonal[first] / (ratio + copysign(sqrt(ratio * ratio + 1), ratio));
+    double pivot = diagonal[last] - diagonal[first] + offset, sine = 1, cosine = 1, change = 0;
+    for (int i = last - 1; i >= first; i--) {
+        double bulge = sine * subdiagonal[i], coupling = cosine * subdiagonal[i];
+        double radius = subdiagonal[i + 1] = sqrt(bulge * bulge + pivot * pivot);
+        sine = radius ? bulge / radius : 0;
+        cosine = radius ? pivot / radius : 1;
+        double shifted = diagonal[i + 1] - change;
+        double rotated = (diagonal[i] - shifted) * sine + 2 * cosine * coupling;
+        change = sine * rotated;
+        diagonal[i + 1] = shifted + change;
+        pivot = cosine * rotated - coupling;
+        double *upper = basis + i * size, *lower = upper + size;
+        _Pragma("GCC ivdep") for (int j = 0; j < size; j++) {
+            double above = upper[j], below = lower[j];
+            upper[j] = cosine * above - sine * below;
+            lower[j] = sine * above + cosine * below;
+        }
+    }
+    diagonal[first] -= change;
+    subdiagonal[first] = pivot;
+    subdiagonal[last] = 0;
+}
+
+/* `matrix` is followed by `size + 3` rows of zeros. Its rows become the eigenvectors, and the next
+ * row their eigenvalues. */
+KERNEL void decompose_symmetric(double *matrix, int size) {
+    double *diagonal = matrix + size * size, *subdiagonal = diagonal + size, tolerance = 0;
+    tridiagonalize_matrix(matrix, diagonal, subdiagonal, size);
+    accumulate_reflections(matrix, subdiagonal + size, subdiagonal + (size + 1) * size, size);
+    for (int i = 0; i < size; i++) {
+        tolerance = MAX(tolerance, 0x1p-50 * (fabs(diagonal[i]) + fabs(subdiagonal[i])));
+    }
+    for (int first = 0; first < size; first++) {
+        for (int iteration = 0; iteration < MAX_QL_ITERATIONS; iteration++) {
+            int last = first;
+            while (last < size - 1 && fabs(subdiagonal[last]) > tolerance) last++;
+            if (last == first) break;
+            apply_ql_iteration(matrix, diagonal, subdiagonal, size, first, last);
+        }
+    }
+}
