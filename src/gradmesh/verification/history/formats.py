@@ -78,7 +78,9 @@ class Header(Fields, frozen=True):
     nonces: tuple[int, ...]
     is_proposal: bool
     next_term: int | None
+    optimizer_summary: bytes
     digest: bytes
+    state_digest: bytes
     signature: bytes
 
     @property
