@@ -17,7 +17,6 @@ import msgspec
 import numpy as np
 
 from benchmarks.accuracy import runs
-from benchmarks.accuracy.data_sets import write_data_set
 from benchmarks.accuracy.long_task_data import write_long_task
 from gradmesh.data.batch import concatenate_batches
 from gradmesh.training.factory import create_trainer
@@ -58,6 +57,9 @@ def run_benchmark() -> int:
     arguments = parser.parse_args()
     if not (directory := arguments.directory).exists():
         if arguments.data_set:
+            # Only the public data sets need further packages.
+            from benchmarks.accuracy.data_sets import write_data_set
+
             write_data_set(arguments.data_set, directory, arguments.seed, arguments.workers)
         else:
             write_long_task(directory, arguments.workers, STEP_COUNT * BATCH_SIZE, arguments.seed)
