@@ -137,8 +137,6 @@ def create_tree_report(
     models = (state.version.state for state in states.values() if state.final)
     others = (s.model for s in models if s.model_digest != result.version.state.model_digest)
     header, progress = result.final.header, result.final.header.progress
-    # A return to the best version leaves none beside the current one.
-    is_restored = progress.best_position and result.version.best is None
     report = JobReport(
         audit=audit_durable_states(states, membership.members, findings),
         result_worker=result.owner.index,
@@ -152,7 +150,7 @@ def create_tree_report(
         ),
         min_correction_factor=1.0,
         stop_round=header.number if header.number < progress.position else None,
-        best_round=progress.best_position if is_restored else None,
+        best_round=progress.best_position if result.version.is_restored else None,
     )
     return report, trained
 

@@ -214,7 +214,7 @@ class TreeCore:
     def _compute_retry_seconds(self) -> float:
         """No earlier total can replace a lost one in a term's first round and in the last part."""
         header = self.relay.version.header
-        is_urgent = header.max_age == 0 or header.term < self._term
+        is_urgent = header.max_age == header.progress.idle_count or header.term < self._term
         rounds = _URGENT_RETRY_ROUNDS if is_urgent else _RETRY_ROUNDS
         return max(rounds * self._round_seconds, _MIN_RETRY_SECONDS)
 
@@ -284,7 +284,6 @@ class TreeCore:
                 self._inbox,
                 self._stepper,
                 self.control.links,
-                lambda: self.control.version_at,
                 partial(self._handle_root_result, self._term),
                 self._handle_final,
             )

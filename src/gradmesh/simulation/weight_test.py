@@ -21,6 +21,7 @@ from gradmesh.simulation.scenario import TreeScenario
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.defaults import resolve_tree_defaults
 from gradmesh.training.layout import ParameterLayout, TensorSpec
+from gradmesh.training.learner import RestartAdapter
 
 _OVERFIT_PER_ROUND = 1e-7
 
@@ -72,7 +73,10 @@ def create_tree_weight_test(
 
     def create_learner(index: int) -> tuple[GradientSource, RootOptimizer]:
         source = QuadraticSource(None if index in empty_workers else centers[index], best_position)
-        return source, create_root_optimizer(layout, config)
+        optimizer = create_root_optimizer(layout, config)
+        if settings.validation_rounds:
+            optimizer = RestartAdapter(optimizer, model.copy)
+        return source, optimizer
 
     model = np.zeros(len(centers), np.float32)
     return TreeScenario(settings, sites, members, model, create_learner, **options)

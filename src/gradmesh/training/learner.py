@@ -1,6 +1,7 @@
 """Adapts a `Trainer` to the protocol: gradients at every worker, and steps at the root."""
 
 import dataclasses
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Protocol, cast, runtime_checkable
@@ -70,12 +71,14 @@ def create_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootO
     optimizer = _create_step_optimizer(trainer, training_config)
     if not training_config.early_stopping:
         return optimizer
-    return _RestartableOptimizer(optimizer, trainer, training_config.seed)
+    return RestartAdapter(optimizer, partial(trainer.create_parameters, training_config.seed))
 
 
-class _RestartableOptimizer:
-    def __init__(self, optimizer: RootOptimizer, trainer: Trainer, seed: int) -> None:
-        self.create_initial_model = partial(trainer.create_parameters, seed)
+class RestartAdapter:
+    """Makes `optimizer` a `RestartableOptimizer`, as every job with early stopping needs."""
+
+    def __init__(self, optimizer: RootOptimizer, create_model: Callable[[], FloatVector]) -> None:
+        self.create_initial_model = create_model
         self.compute_step = optimizer.compute_step
         self.get_rate_factor = optimizer.get_rate_factor
         self.export_state = optimizer.export_state

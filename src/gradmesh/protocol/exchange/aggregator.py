@@ -104,7 +104,7 @@ class Inbox:
     def _hold_push(self, sender: int, held: _HeldPush) -> None:
         """Drop a push that is too old, or has a total that a later one has superseded."""
         version, entries = self.version, held.push.entries
-        if held.newest_id.number >= version.id.number - _HOLD_ROUNDS and all(
+        if held.newest_id.number >= version.header.model_number - _HOLD_ROUNDS and all(
             entry.total.is_adjacent_to(version.get_step_index(entry.index))
             for entry in entries
             if entry.total and entry.version < version.id

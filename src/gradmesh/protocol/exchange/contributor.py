@@ -85,7 +85,8 @@ class Contributor:
         return Compute("gradients", run, partial(self._finish_gradient, version.id, task, now))
 
     def _needs_gradient(self, version: Version) -> bool:
-        is_fresh = self._latest_version_id == version.id and self.get_total(version)
+        latest = self.get_total(version)
+        is_fresh = latest and version.header.has_model_of(latest.total.version_number)
         return not (is_fresh or version.header.is_proposal)
 
     def _plan_step_count(self, compute_seconds: float, round_seconds: float) -> int:

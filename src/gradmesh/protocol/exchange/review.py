@@ -14,6 +14,7 @@ from gradmesh.protocol.exchange.stepping import Stepper, compute_state_digest
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult, has_sender_signature
 from gradmesh.protocol.exchange.versions import Version, decode_version
+from gradmesh.protocol.exchange.waiting import check_times
 from gradmesh.protocol.membership.roster import Rosters, create_mask, decode_mask
 from gradmesh.protocol.signatures import encode_content, sign_struct
 
@@ -55,9 +56,10 @@ class Reviewer:
             entries,
             connected_mask,
             self.roster,
-            decision.progress,
+            decision.times,
             decision.next_term,
         )
+        check_times(self._stepper.settings, closed)
         return self._stepper.compute_result(closed, decision.inherited_state).version
 
     def adopt_result(self, parent: Version, own: Version, result: LeaderResult) -> Version:

@@ -16,7 +16,7 @@ from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
 from gradmesh.protocol.exchange.stepping import RootResult, Stepper
 from gradmesh.protocol.exchange.totals import Entry
 from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.exchange.waiting import RoundTimer
+from gradmesh.protocol.exchange.waiting import RoundTimer, has_fresh_totals
 from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
 from gradmesh.protocol.membership.links import LinkTable
 from gradmesh.protocol.membership.roster import (
@@ -44,7 +44,6 @@ class Root:
         inbox: Inbox,
         stepper: Stepper,
         links: LinkTable,
-        get_version_time: Callable[[], float],
         handle_result: Callable[[RootResult, float], None],
         handle_final: Callable[[FinalCertificate, float], None],
     ) -> None:
@@ -55,7 +54,7 @@ class Root:
         self._inbox = inbox
         self._stepper = stepper
         self._settings = stepper.settings
-        self._timer = RoundTimer(self._settings, term, self._roster.mask, inbox, get_version_time)
+        self._timer: RoundTimer | None = None
         self.collector = SignatureCollector(term, self._roster, links, stepper.signer)
         self._handle_result = handle_result
         self._handle_final = handle_final
@@ -96,11 +95,13 @@ class Root:
         if not (
             self._has_newest_version(version, entries)
             and self._has_trusted_quorum(current, now, actions)
-            and self._has_fresh_totals(version, current, connected_mask)
-            and self._has_passed(
-                *self._timer.compute_wait(version, entries, connected_mask, now), now
-            )
+            and has_fresh_totals(version, current, connected_mask)
         ):
+            return actions
+        if self._timer is None or self._timer.version is not version:
+            self._timer = RoundTimer(self._settings, self._inbox, self._roster.mask, now)
+        deadline = self._timer.compute_deadline(entries, connected_mask, now)
+        if not self._has_passed(deadline, "stragglers", now):
             return actions
         pushes = sign_own_push(pushes, self._inbox.index, self._stepper.signer)
         entries[self._inbox.index] = pushes[0].entries[0]
@@ -109,7 +110,6 @@ class Root:
             return actions
         self._closed_count, self.wait_reason = self._closed_count + 1, "gradients"
         is_last = self._closed_count >= self._settings.network.reroute_rounds
-        progress = self._timer.close_round(version, connected_mask, now)
         closed = ClosedRound(
             self._term,
             version,
@@ -117,7 +117,7 @@ class Root:
             entries,
             connected_mask,
             self._roster,
-            progress,
+            self._timer.measure_times(now),
             # A restarted worker needs two versions of one term to catch up.
             next_term if is_last and self._closed_count > 1 else None,
         )
@@ -152,13 +152,6 @@ class Root:
             self._excused_nonces.update(entry.nonce for entry in entries)
         self.untrusted_since = math.inf
         return True
-
-    def _has_fresh_totals(self, version: Version, entries: list[Entry], mask: int) -> bool:
-        """Half of the connected workers with rows must have computed at this version."""
-        totals = [entry.total for entry in entries if entry.total]
-        fresh_count = sum(t.weight > 0 and t.version_number == version.id.number for t in totals)
-        worker_count = mask.bit_count() - sum(total.weight == 0 for total in totals)
-        return version.header.is_proposal or 2 * fresh_count >= max(1, worker_count)
 
     def _has_passed(self, deadline: float, reason: WaitReason, now: float) -> bool:
         if now < deadline:

@@ -2,12 +2,17 @@
 
 from dataclasses import dataclass
 
-from gradmesh.protocol.exchange import schedule
-from gradmesh.protocol.exchange.tally import Tally
+import numpy as np
+from numpy.typing import NDArray
+
+from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE, Tally, compute_weight_errors
 from gradmesh.protocol.exchange.totals import Entry, Push, Total
-from gradmesh.protocol.exchange.versions import Progress, Version
-from gradmesh.protocol.membership.roster import Roster, Rosters, is_quorum_of
+from gradmesh.protocol.exchange.versions import RoundTimes, Version
+from gradmesh.protocol.membership.roster import Roster, Rosters, is_quorum_of, list_indexes
 from gradmesh.protocol.signatures import Signer, has_valid_signature
+
+# The long-term weight only estimates the model's, so the job aims well inside its tolerance.
+_ERROR_LIMITS: NDArray[np.float64] = np.array([[WEIGHT_TOLERANCE / 2], [WEIGHT_TOLERANCE]])
 
 
 @dataclass(frozen=True, slots=True)
@@ -17,7 +22,6 @@ class ClosedRound:
     Attributes:
         entries: Those of `pushes`, by worker index.
         connected_mask: The workers that have a path to the leader.
-        progress: That of `parent`, with the times of this round.
     """
 
     term: int
@@ -26,7 +30,7 @@ class ClosedRound:
     entries: dict[int, Entry]
     connected_mask: int
     roster: Roster
-    progress: Progress
+    times: RoundTimes
     next_term: int | None
 
     @property
@@ -39,15 +43,19 @@ class ClosedRound:
 
     @property
     def row_count(self) -> int:
-        row_counts = len(self.parent.state.tally), self.connected_mask.bit_length()
-        return max(*row_counts, max(self.entries) + 1)
+        return max(len(self.parent.state.tally), self.member_mask.bit_length())
 
-    @property
-    def lacks_worker(self) -> bool:
-        return schedule.lacks_worker(self.parent.state.tally, self.connected_mask, self.member_mask)
+    def compute_error_ratios(self, tally: Tally, *, is_final: bool = False) -> NDArray[np.float64]:
+        """Return the weight errors that more rounds can reduce, as multiples of their limits.
 
-    def compute_weight_error(self, tally: Tally) -> float:
-        return schedule.compute_weight_error(tally, self.connected_mask, self.member_mask)
+        An absent member has none, except at the end: shortly after its departure, the model is
+        between the optima with and without it.
+        """
+        errors = compute_weight_errors(tally, self.roster.members)
+        absent = list_indexes(self.member_mask & ~self.connected_mask)
+        has_left = is_final & (errors[1, absent] > WEIGHT_TOLERANCE)
+        errors[0, absent], errors[1, absent] = 0, has_left * (1 - errors[1, absent])
+        return errors / _ERROR_LIMITS
 
 
 class Votes:

@@ -18,7 +18,7 @@ from gradmesh.protocol.exchange.blocks import (
     extract_exact_values,
     is_within_limit,
 )
-from gradmesh.protocol.exchange.positions import may_hand_over, plan_round
+from gradmesh.protocol.exchange.positions import RoundPlan, may_hand_over, plan_round
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.summing import (
     audit_input,
@@ -33,7 +33,7 @@ from gradmesh.protocol.exchange.totals import (
     RootInput,
     Total,
 )
-from gradmesh.protocol.exchange.versions import Delta, Header, Progress, Version, apply_delta
+from gradmesh.protocol.exchange.versions import Delta, Header, Version, apply_delta
 from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, compute_digest, sign_struct
@@ -75,17 +75,11 @@ class Stepper:
         """Return the version without its digests, and its input if it took a step."""
         parent, totals, root_input = closed.parent, closed.totals, None
         self.optimizer.load_summary(parent.header.optimizer_summary)
-        delta, progress, is_proposal = Delta(), closed.progress, parent.header.is_proposal
-        if not is_proposal:
-            delta, progress, target = plan_round(self.settings, self.optimizer, closed)
-            if progress.position < self.settings.rounds:
-                delta, root_input = self._add_step(delta, closed, totals, progress.position, target)
-                progress = replace(progress, position=progress.position + 1)
-            else:
-                # A quorum must have a version of this term first. A leader that then loses its
-                # disk learns from that version that it must not propose again in the term.
-                is_proposal = parent.header.term == closed.term and not delta.restores_best
-        header = self._create_header(closed, totals, progress, root_input, is_proposal)
+        plan = plan_round(self.settings, self.optimizer, closed)
+        delta = plan.delta
+        if plan.step:
+            delta, root_input = self._add_step(delta, closed, totals, *plan.step)
+        header = self._create_header(closed, totals, plan, root_input)
         return apply_delta(parent, header, delta), root_input
 
     def _add_step(
@@ -140,10 +134,10 @@ class Stepper:
         self,
         closed: ClosedRound,
         totals: dict[int, Total],
-        progress: Progress,
+        plan: RoundPlan,
         root_input: RootInput | None,
-        is_proposal: bool,
     ) -> Header:
+        progress = plan.progress
         entries, number = closed.entries.values(), closed.parent.header.number + 1
         if root_input and not progress.failed_number and not audit_input(root_input, self.signer):
             progress = replace(progress, failed_number=number)
@@ -158,10 +152,10 @@ class Stepper:
             number=number,
             parent=closed.parent.id,
             progress=progress,
-            max_age=schedule.compute_max_age(self.settings, progress),
+            max_age=plan.max_age,
             compute_seconds=seconds[math.ceil(_COMPUTE_TIME_QUANTILE * len(seconds)) - 1],
             nonces=tuple(entry.nonce for entry in entries if entry.nonce),
-            is_proposal=is_proposal,
+            is_proposal=plan.is_proposal,
             next_term=closed.next_term if may_hand_over(self.settings, progress) else None,
             optimizer_summary=self.optimizer.export_summary(),
         )
@@ -178,6 +172,8 @@ def _encode_contributions(closed: ClosedRound, totals: dict[int, Total]) -> byte
         is_new = total.step_index == closed.parent.get_step_index(index)
         step_count = (total.next_step_index - total.step_index) % 2**32 if is_new else 0
         presence = Presence.CONTRIBUTING if total.weight else Presence.EMPTY
-        round_number = min(closed.entries[index].round, closed.progress.committed_round)
+        round_number = min(
+            closed.entries[index].round, closed.parent.header.progress.committed_round
+        )
         rows[index] = (presence.value, step_count, round_number, total.loss)
     return np.array(rows, CONTRIBUTION_TYPE).tobytes()

@@ -10,14 +10,12 @@ from enum import IntEnum
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.protocol.membership.roster import create_mask
+from gradmesh.protocol.membership.roster import create_mask, list_indexes
 
 # A worker whose applied weight is further below the largest one is named as missing.
 WEIGHT_TOLERANCE = 0.02
-# Near convergence, an adaptive optimizer takes full-sized steps after one round without a worker,
-# or without its state. It needs this long to converge again, and longer after a longer absence.
-RECOVERY_ROUNDS = 16
-_MAX_RECOVERY_ROUNDS = 64
+# Near convergence, an adaptive optimizer follows the latest rounds however small its rate is.
+RECENT_DISCOUNT = 0.1
 
 
 class Presence(IntEnum):
@@ -43,7 +41,9 @@ TALLY_TYPE = np.dtype(
         ("validation_loss", "<f4"),
         ("presence", "u1"),
         ("is_empty", "?"),
-        ("recovery_rounds", "i1"),  # The rounds until the model has recovered from its absence.
+        ("recent_absence", "<f8"),  # The fraction of rounds that it missed, at RECENT_DISCOUNT.
+        ("overtime_seconds", "<f8"),  # What it has spent of its budget.
+        ("silent_seconds", "<f4"),  # The time since it last reported, connected or disconnected.
     ]
 )
 
@@ -68,14 +68,22 @@ def add_contributions(
         tally["withheld_weight"] += (1 - np.frombuffer(clip_factors, "<f4").astype(float)) * share
     tally["step_index"] += contributions["step_count"]
     tally["total_count"] += contributions["step_count"] > 0
+    tally["silent_seconds"] *= ~has_reported & (presence == tally["presence"])
     tally["presence"] = presence
     np.copyto(tally["round"], contributions["round"], where=has_reported)
     np.copyto(tally["loss"], contributions["loss"], where=has_reported)
     np.copyto(tally["is_empty"], ~is_contributing, where=has_reported)
-    rounds = tally["recovery_rounds"]
-    extended = np.minimum(np.maximum(rounds + 2, RECOVERY_ROUNDS), _MAX_RECOVERY_ROUNDS)
-    is_complete = is_contributing | tally["is_empty"]
-    tally["recovery_rounds"] = np.where(is_complete, np.maximum(rounds - 1, 0), extended)
+    recent_discount = max(RECENT_DISCOUNT, discount)
+    absence = tally["recent_absence"] * (1 - recent_discount) + ~has_reported * recent_discount
+    # A subnormal number is slow, and some libraries make the processor flush it to zero.
+    tally["recent_absence"] = np.where(tally["is_empty"] | (absence < 1e-9), 0, absence)
+    return tally
+
+
+def add_times(tally: Tally, seconds: float, overtime_seconds: float, late_mask: int) -> Tally:
+    tally = resize_tally(tally, late_mask.bit_length())
+    tally["silent_seconds"] += seconds
+    tally["overtime_seconds"][list_indexes(late_mask)] += overtime_seconds
     return tally
 
 
@@ -84,8 +92,10 @@ def restore_tally(tally: Tally, best_tally: Tally) -> Tally:
     tally, best_tally = tally.copy(), resize_tally(best_tally, len(tally))
     # Selecting a version without a worker's loss favors the others, as a step without it does.
     was_omitted = np.isnan(best_tally["validation_loss"]) & ~np.isnan(tally["validation_loss"])
-    recovery_rounds = np.maximum(best_tally["recovery_rounds"], RECOVERY_ROUNDS * was_omitted)
-    tally["weight"], tally["recovery_rounds"] = best_tally["weight"], recovery_rounds
+    tally["recent_absence"] = np.maximum(
+        best_tally["recent_absence"], RECENT_DISCOUNT * was_omitted
+    )
+    tally["weight"] = best_tally["weight"]
     tally["withheld_weight"] = best_tally["withheld_weight"]
     return tally
 
@@ -102,26 +112,21 @@ def compute_applied_weights(tally: Tally, member_indexes: Iterable[int]) -> dict
     """
     indexes = sorted(member_indexes)
     rows = resize_tally(tally, indexes[-1] + 1)[indexes]
-    weights = rows["weight"] / (rows["weight"].max() or 1.0)
+    weights = np.minimum(rows["weight"] / (rows["weight"].max() or 1.0), 1 - rows["recent_absence"])
     columns = zip(indexes, weights.tolist(), rows["is_empty"].tolist(), strict=True)
     return {index: weight for index, weight, is_empty in columns if not is_empty}
 
 
-def count_recovery_rounds(tally: Tally, indexes: list[int]) -> int:
-    return int(resize_tally(tally, max(indexes) + 1)["recovery_rounds"][indexes].max())
-
-
-def compute_former_weights(tally: Tally, member_indexes: Collection[int]) -> dict[int, float]:
-    """Return the weight that each removed worker still has, as a fraction of the largest."""
-    weights = tally["weight"] / (tally["weight"].max(initial=0) or 1.0)
-    return {i: float(weights[i]) for i in sorted(set(range(len(tally))).difference(member_indexes))}
+def compute_weight_errors(tally: Tally, member_indexes: Collection[int]) -> NDArray[np.float64]:
+    """Return each row's error in the long term, and recently. A removed worker must weigh 0."""
+    tally = resize_tally(tally, max(member_indexes) + 1)
+    is_member = np.isin(np.arange(len(tally)), list(member_indexes))
+    weights = tally["weight"] / (tally["weight"][is_member].max() or 1.0)
+    errors = np.abs(np.stack([weights, 1 - tally["recent_absence"]]) - is_member)
+    return np.where(tally["is_empty"], 0, errors)
 
 
 def find_missing_workers(tally: Tally, member_indexes: Collection[int]) -> tuple[int, ...]:
-    """Return the workers whose weight may be outside the tolerance. A removed one's must be 0."""
-    rows = resize_tally(tally, max(member_indexes) + 1)
-    missing = {index for index in member_indexes if rows["recovery_rounds"][index]}
-    errors = {i: 1 - weight for i, weight in compute_applied_weights(tally, member_indexes).items()}
-    errors |= compute_former_weights(tally, member_indexes)
-    missing.update(index for index, error in errors.items() if error > WEIGHT_TOLERANCE)
-    return tuple(sorted(missing))
+    """Return the workers whose weight may be outside the tolerance."""
+    errors = compute_weight_errors(tally, member_indexes).max(axis=0)
+    return tuple(np.flatnonzero(errors > WEIGHT_TOLERANCE).tolist())

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from gradmesh.arrays import Buffer
 from gradmesh.protocol.exchange.totals import Push
-from gradmesh.protocol.exchange.versions import EncodedVersion, Header, Progress
+from gradmesh.protocol.exchange.versions import EncodedVersion, Header, RoundTimes
 from gradmesh.protocol.membership.members import Mask
 from gradmesh.protocol.settings import Count
 from gradmesh.protocol.signatures import Signer, compute_digest
@@ -30,7 +30,7 @@ class Decision(Struct, frozen=True, array_like=True):
 
     parent: Header
     connected: Mask
-    progress: Progress
+    times: RoundTimes
     next_term: Count | None
     inherited_state: Buffer | None
 

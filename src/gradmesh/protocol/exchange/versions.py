@@ -11,6 +11,7 @@ from typing import Annotated, NamedTuple
 
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import astuple
 
 from gradmesh.arrays import Buffer, FloatVector, view_bytes
 from gradmesh.buffers import allocate_like
@@ -20,10 +21,12 @@ from gradmesh.protocol.exchange.tally import (
     TALLY_TYPE,
     Tally,
     add_contributions,
+    add_times,
     resize_tally,
     restore_tally,
 )
 from gradmesh.protocol.membership.members import WorkerIndex
+from gradmesh.protocol.membership.roster import decode_mask
 from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
 from gradmesh.protocol.signatures import compute_digest
 
@@ -49,24 +52,36 @@ class Progress(Struct, frozen=True, array_like=True):
         round: The highest position that the job is known to have reached.
         committed_round: A round that a quorum has synced, so that workers may publish it.
         repeated_rounds: The rounds that were added to restore equal weights.
-        elapsed_seconds: The time for which the job has had a leader, from its first version.
-        overtime_seconds: The part of it that the end of the job has spent for late workers.
-        departure_seconds: `elapsed_seconds` when a worker last became absent.
-        best_position: The position of the best validated model.
+        skipped_rounds: Those that early stopping has skipped before the first repeat.
+        regular_seconds: The time of all rounds, without waits.
+        overtime_seconds: What late workers have cost, in waits and in repeated rounds.
+        best_position: The position of the best validated model, or 0 if none counts.
         failed_number: The first version whose input failed the audit, or 0.
-        departure_position: The lowest position since a worker last became absent.
+        recovery_rounds: The steps that the optimizer still needs after the loss of its state.
+        idle_count: The latest versions that have only waited, and have their parent's model.
+        is_repeating: Whether the position has gone back, other than to start again.
     """
 
     position: Counter = 0
     round: Counter = 0
     committed_round: Counter = 0
     repeated_rounds: Count = 0
-    elapsed_seconds: Quantity = 0.0
+    skipped_rounds: Counter = 0
+    regular_seconds: Quantity = 0.0
     overtime_seconds: Quantity = 0.0
-    departure_seconds: Quantity = 0.0
     best_position: Counter = 0
     failed_number: Count = 0
-    departure_position: Counter = 0
+    recovery_rounds: Counter = 0
+    idle_count: Counter = 0
+    is_repeating: bool = False
+
+
+class RoundTimes(Struct, frozen=True, array_like=True):
+    """The duration of a round, and what it charges to each worker in the mask `late`."""
+
+    seconds: Quantity = 0.0
+    overtime_seconds: Quantity = 0.0
+    late: bytes = b""
 
 
 class Header(Struct, frozen=True, array_like=True):
@@ -108,9 +123,17 @@ class Header(Struct, frozen=True, array_like=True):
         """Whether it is an unsigned version from `import_model`."""
         return self.term == 0 < self.number and self.next_term is None
 
+    @property
+    def model_number(self) -> int:
+        """The number of this version, or of its latest ancestor that is not idle."""
+        return self.number - self.progress.idle_count
+
+    def has_model_of(self, number: int) -> bool:
+        return self.model_number <= number <= self.number
+
 
 class Delta(Struct, frozen=True, array_like=True):
-    """The change from one version to the next. Its parts apply in the order of the fields.
+    """The change from one version to the next. `times` applies first, and the rest in order.
 
     Attributes:
         validation_losses: Each worker's loss at the previous version, as float32.
@@ -131,6 +154,7 @@ class Delta(Struct, frozen=True, array_like=True):
     step: Buffer | None = None
     exact_step: bytes = b""
     clip_factors: bytes = b""
+    times: RoundTimes = RoundTimes()
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
@@ -173,6 +197,12 @@ class Version:
     def id(self) -> VersionId:
         return self.header.id
 
+    @property
+    def is_restored(self) -> bool:
+        """Whether early stopping has returned to the best model."""
+        is_best = self.best is not None and self.best.model_digest == self.state.model_digest
+        return is_best and self.header.progress.best_position > 0
+
     def compute_digest(self) -> bytes:
         states = filter(None, (self.state, self.best))
         return compute_digest(b"".join(s.model_digest + s.tally.tobytes() for s in states))
@@ -194,6 +224,12 @@ def create_initial_version(model: FloatVector) -> Version:
 def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
     """Raise ValueError if `delta` is malformed."""
     state, best = parent.state, parent.best
+    if not state.model_digest:
+        state = create_model_state(state.model, state.tally)
+    seconds, overtime_seconds, late = astuple(delta.times)
+    state = replace(
+        state, tally=add_times(state.tally, seconds, overtime_seconds, decode_mask(late))
+    )
     if delta.validation_losses:
         losses = np.frombuffer(delta.validation_losses, "<f4")
         state = replace(state, tally=resize_tally(state.tally, len(losses)))
@@ -201,7 +237,7 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
     if delta.keeps_parent:
         best = state
     if delta.restores_best and best:
-        state, best = replace(best, tally=restore_tally(state.tally, best.tally)), None
+        state = replace(best, tally=restore_tally(state.tally, best.tally))
     if delta.contributions:
         rows = np.frombuffer(delta.contributions, CONTRIBUTION_TYPE)
         tally = add_contributions(state.tally, rows, delta.discount, delta.clip_factors)

@@ -47,6 +47,7 @@ class ControlPlane:
     ) -> None:
         self._index = index = state.owner.index
         self._relay = relay
+        self._round_count = settings.rounds
         self._timeout_seconds = settings.network.liveness_timeout_seconds
         self.links = LinkTable(settings.network.link_timeout_seconds)
         self.election = Election(
@@ -197,7 +198,11 @@ class ControlPlane:
             has_quorum = now < self._quorum_at + self._timeout_seconds
             self.is_leading = has_quorum and not root.is_duplicate
         if self.completion.final or now < self.version_at + self._timeout_seconds:
-            self.wait_reason = None
+            progress = self._relay.version.header.progress
+            is_last = progress.position == self._round_count
+            self.wait_reason = (
+                ("restart" if is_last else "stragglers") if progress.idle_count else None
+            )
         elif root and self.is_leading:
             self.wait_reason = root.wait_reason
         else:

@@ -1,0 +1,86 @@
+"""The time that late workers may cost, in waits and in repeated rounds.
+
+They share one part of the budget. The other is divided among the tolerated attackers, and every
+worker has such a reserve of its own. So attackers together cannot spend more than the budget, and
+cannot spend an honest worker's reserve. journal/applied-weights.md compares the alternatives.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradmesh.protocol.exchange import schedule
+from gradmesh.protocol.exchange.tally import Presence, find_missing_workers, resize_tally
+from gradmesh.protocol.exchange.totals import Total
+from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.membership.roster import count_attackers, create_mask, list_indexes
+from gradmesh.protocol.settings import ProtocolSettings
+
+_MIN_BUDGET_START_TIMEOUTS = 6
+# Repeats and long waits leave this part of a reserve for the short waits of the last rounds.
+_KEPT_RESERVE_FRACTION = 0.25
+
+
+class Budget:
+    """What remains at one version. The whole is the job's regular time, unless that is short.
+
+    Attributes:
+        tally: That of the version, with a row for each member.
+        round_seconds: The mean time of a round without waits.
+        shared_seconds: What remains of the shared part.
+        seconds: What each row of the tally may still cost.
+        spare_seconds: The part of that which repeats and idle versions may use.
+    """
+
+    def __init__(self, settings: ProtocolSettings, version: Version, member_mask: int) -> None:
+        self._settings = settings
+        self._header = version.header
+        self._member_mask = member_mask
+        progress, tally = version.header.progress, version.state.tally
+        self.tally = tally = resize_tally(tally, member_mask.bit_length())
+        self.round_seconds = progress.regular_seconds / max(1, version.header.number)
+        whole_seconds = max(
+            self.round_seconds * (settings.rounds - progress.skipped_rounds),
+            _MIN_BUDGET_START_TIMEOUTS * settings.network.start_timeout_seconds,
+        )
+        attacker_count = count_attackers(member_mask)
+        reserve_seconds = whole_seconds / max(1, 2 * attacker_count)
+        shared_limit = whole_seconds - attacker_count * reserve_seconds
+        self.shared_seconds = shared_limit - progress.overtime_seconds
+        seconds = np.maximum(self.shared_seconds, reserve_seconds - tally["overtime_seconds"])
+        is_silent = tally["presence"] == Presence.CONNECTED.value
+        is_hanging = is_silent & (tally["silent_seconds"] > shared_limit)
+        self.seconds: NDArray[np.float64] = np.where(is_hanging, 0, seconds.clip(0))
+        self.spare_seconds = self.seconds - _KEPT_RESERVE_FRACTION * reserve_seconds
+
+    def select_members(self, is_selected: NDArray[np.bool_]) -> int:
+        return create_mask(np.flatnonzero(is_selected).tolist()) & self._member_mask
+
+    def count_affordable_rounds(self) -> NDArray[np.int64]:
+        rounds = self.spare_seconds / max(self.round_seconds, 1e-9)
+        return rounds.clip(0, self._settings.rounds).astype(np.int64)
+
+    def find_stragglers(self, totals: dict[int, Total]) -> int:
+        """The last part needs a fresh total from each member, and a repeat needs any total."""
+        header, progress = self._header, self._header.progress
+        is_last_part = schedule.is_last_part(self._settings, progress.position)
+        if not schedule.requires_all_totals(self._settings, progress):
+            return 0
+        oldest_number = header.model_number if is_last_part else 0
+        mask = create_mask(i for i in totals if totals[i].version_number >= oldest_number)
+        return self.select_members(~self.tally["is_empty"]) & ~mask
+
+    def find_restarting_workers(self, connected_mask: int) -> int:
+        """Return those that the result would name, until they are absent for the start timeout."""
+        if self._header.progress.position < self._settings.rounds:
+            return 0
+        is_recent = self.tally["silent_seconds"] < self._settings.network.start_timeout_seconds
+        missing = find_missing_workers(self.tally, list_indexes(self._member_mask))
+        return create_mask(i for i in missing if is_recent[i]) & self._member_mask & ~connected_mask
+
+    def compute_max_age(self, position: int) -> int:
+        """Return 0 in the last part, unless an old total is all that some worker can afford."""
+        seconds = self.spare_seconds[self.tally["presence"] != Presence.ABSENT.value]
+        is_affordable = (seconds > self._settings.network.link_timeout_seconds).all()
+        if is_affordable and schedule.is_last_part(self._settings, position):
+            return 0
+        return schedule.compute_regular_max_age(self._settings)
