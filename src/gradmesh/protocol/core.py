@@ -192,7 +192,7 @@ class TreeCore:
             if self._is_exchanging:
                 self._poll_roles(now)
             if self.cosigner:
-                self._add_action(self.cosigner.poll(self.control.election.complaint_mask))
+                self._add_action(self.cosigner.poll(self.control.election.complaint_mask, now))
             self._outbox.set_receipt(self.cosigner.receipt if self.cosigner else None)
             retry_seconds = self._compute_retry_seconds()
             self._actions += self._outbox.poll(self.control.create_state, retry_seconds, now)
@@ -292,7 +292,7 @@ class TreeCore:
             self._outbox.collector = self.root.collector
         elif may_lead and self.index in election.roster.list_cosigners(self._term):
             reviewer = Reviewer(self._term, self._verifier.rosters, self._stepper)
-            self.cosigner = Cosigner(reviewer, self.relay.version, self._add_action)
+            self.cosigner = Cosigner(reviewer, self.relay.version, self._add_action, now)
         # An aggregator needs an own entry, and must not wait for its own gradient.
         self._log_push(NO_VERSION_ID, None)
         if election.certificate.complaints and election.certificate.term == self._term:

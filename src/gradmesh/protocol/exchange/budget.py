@@ -1,8 +1,8 @@
 """The time that late workers may cost, in waits and in repeated rounds.
 
-They share one part of the budget. The other is divided among the tolerated attackers, and every
-worker has such a reserve of its own. So attackers together cannot spend more than the budget, and
-cannot spend an honest worker's reserve. journal/applied-weights.md compares the alternatives.
+They share one budget, and each has a reserve that no other can spend. All tolerated attackers
+together can use less than 1.5 times the shared budget, which is the job's regular time.
+journal/applied-weights.md compares the alternatives.
 """
 
 import numpy as np
@@ -12,16 +12,17 @@ from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.tally import Presence, find_missing_workers, resize_tally
 from gradmesh.protocol.exchange.totals import Total
 from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.membership.roster import count_attackers, create_mask, list_indexes
+from gradmesh.protocol.membership.roster import Roster, create_mask, list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
 
-_MIN_BUDGET_START_TIMEOUTS = 6
+_SHARED_FRACTION = 2 / 3
+_MIN_SHARED_START_TIMEOUTS = 3
 # Repeats and long waits leave this part of a reserve for the short waits of the last rounds.
 _KEPT_RESERVE_FRACTION = 0.25
 
 
 class Budget:
-    """What remains at one version. The whole is the job's regular time, unless that is short.
+    """What remains at one version, and which workers the round must wait for.
 
     Attributes:
         tally: That of the version, with a row for each member.
@@ -31,24 +32,26 @@ class Budget:
         spare_seconds: The part of that which repeats and idle versions may use.
     """
 
-    def __init__(self, settings: ProtocolSettings, version: Version, member_mask: int) -> None:
+    def __init__(self, settings: ProtocolSettings, version: Version, roster: Roster) -> None:
         self._settings = settings
         self._header = version.header
-        self._member_mask = member_mask
+        self._member_mask = roster.mask
         progress, tally = version.header.progress, version.state.tally
-        self.tally = tally = resize_tally(tally, member_mask.bit_length())
+        self.tally = tally = resize_tally(tally, roster.mask.bit_length())
         self.round_seconds = progress.regular_seconds / max(1, version.header.number)
-        whole_seconds = max(
-            self.round_seconds * (settings.rounds - progress.skipped_rounds),
-            _MIN_BUDGET_START_TIMEOUTS * settings.network.start_timeout_seconds,
+        shared_limit = max(
+            _SHARED_FRACTION * self.round_seconds * (settings.rounds - progress.skipped_rounds),
+            _MIN_SHARED_START_TIMEOUTS * settings.network.start_timeout_seconds,
         )
-        attacker_count = count_attackers(member_mask)
-        reserve_seconds = whole_seconds / max(1, 2 * attacker_count)
-        shared_limit = whole_seconds - attacker_count * reserve_seconds
+        if roster.is_defended:
+            reserve_seconds = shared_limit / (2 * roster.attacker_count - 1)
+            max_silent_seconds = shared_limit / _MIN_SHARED_START_TIMEOUTS
+        else:
+            shared_limit = reserve_seconds = max_silent_seconds = 2 * shared_limit
         self.shared_seconds = shared_limit - progress.overtime_seconds
         seconds = np.maximum(self.shared_seconds, reserve_seconds - tally["overtime_seconds"])
         is_silent = tally["presence"] == Presence.CONNECTED.value
-        is_hanging = is_silent & (tally["silent_seconds"] > shared_limit)
+        is_hanging = is_silent & (tally["silent_seconds"] > max_silent_seconds)
         self.seconds: NDArray[np.float64] = np.where(is_hanging, 0, seconds.clip(0))
         self.spare_seconds = self.seconds - _KEPT_RESERVE_FRACTION * reserve_seconds
 

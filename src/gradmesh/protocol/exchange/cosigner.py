@@ -23,11 +23,16 @@ from gradmesh.protocol.exchange.transcripts import (
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.signatures import encode_content
 
+# One honest root's clock may run at twice the true rate, and another's at half of it.
+_MAX_CLOCK_RATIO = 4
+
 
 class Cosigner:
     """One worker's part in one term. Once it has missed or refused a round, it signs no more."""
 
-    def __init__(self, reviewer: Reviewer, inherited: Version, log: Callable[[Log], None]) -> None:
+    def __init__(
+        self, reviewer: Reviewer, inherited: Version, log: Callable[[Log], None], now: float
+    ) -> None:
         self._reviewer = reviewer
         self._term = reviewer.term
         self._log = log
@@ -39,6 +44,7 @@ class Cosigner:
         self._leader_result: LeaderResult | None = None
         self._is_active = True
         self._is_computing = False
+        self._claimed_until = now
 
     @property
     def receipt(self) -> Receipt | None:
@@ -79,7 +85,7 @@ class Cosigner:
         if is_latest and not self._is_computing and encode_content(own) != encode_content(other):
             self._leader_result = result
 
-    def poll(self, complaint_mask: int) -> Compute[Version | Log] | None:
+    def poll(self, complaint_mask: int, now: float) -> Compute[Version | Log] | None:
         if self._is_computing or not self._is_active:
             return None
         if result := self._leader_result:
@@ -94,6 +100,12 @@ class Cosigner:
             if self._version.id.term < self._term and self._pulled_id > decision.parent.id:
                 self._withdraw()
             return None
+        # The leader's times set the budget for late workers, so they must have passed here too.
+        if self._pulled_id <= decision.parent.id:
+            claimed_until = self._claimed_until + decision.times.seconds / _MAX_CLOCK_RATIO
+            if now < claimed_until:
+                return None
+            self._claimed_until = claimed_until
         pushes = [item.push for item in self._rounds.popleft() if item.push]
         self._parent = dataclasses.replace(self._version, header=decision.parent)
         return self._start_computation(

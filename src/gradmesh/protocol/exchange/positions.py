@@ -45,7 +45,7 @@ def plan_round(
     header = closed.parent.header
     if header.is_proposal:
         return RoundPlan(Delta(), None, header.progress, header.max_age, is_proposal=True)
-    progress, budget = header.progress, Budget(settings, closed.parent, closed.member_mask)
+    progress, budget = header.progress, Budget(settings, closed.parent, closed.roster)
     if closed.term not in (header.term, header.next_term) and progress.position:
         progress = replace(progress, recovery_rounds=schedule.RECOVERY_ROUNDS)
     planner = _Planner(settings, optimizer, closed, budget)
@@ -75,11 +75,8 @@ class _Planner(NamedTuple):
 
     def plan_wait(self, progress: Progress) -> RoundPlan | None:
         """An idle version charges a wait to the late workers, and shows that the leader lives."""
-        closed, budget, timeout = (
-            self.closed,
-            self.budget,
-            self.settings.network.link_timeout_seconds,
-        )
+        closed, budget = self.closed, self.budget
+        timeout = self.settings.network.link_timeout_seconds
         late_mask = budget.find_stragglers(closed.totals) & closed.connected_mask
         late_mask |= budget.find_restarting_workers(closed.connected_mask)
         late_mask &= late_mask and budget.select_members(budget.spare_seconds > timeout)
@@ -96,11 +93,11 @@ class _Planner(NamedTuple):
         progress = replace(
             progress,
             position=progress.position + skipped_rounds,
-            skipped_rounds=progress.skipped_rounds
-            + skipped_rounds * (not progress.repeated_rounds),
             best_position=progress.position if delta.keeps_parent else progress.best_position,
             idle_count=0,
         )
+        if not progress.repeated_rounds:
+            progress = replace(progress, skipped_rounds=progress.skipped_rounds + skipped_rounds)
         step = None
         if (lacking_rounds := self._count_lacking_rounds(progress)).any():
             delta, progress, step = self._plan_repeat(delta, progress, lacking_rounds)
@@ -116,7 +113,7 @@ class _Planner(NamedTuple):
         return RoundPlan(delta, step, progress, max_age, is_proposal)
 
     def _count_lacking_rounds(self, progress: Progress) -> NDArray[np.int64]:
-        """Return the rounds to repeat for each value of `compute_weight_errors`."""
+        """Return the rounds to repeat for each value of `compute_error_ratios`."""
         settings, budget = self.settings, self.budget
         lacking_rounds = np.zeros((2, len(budget.tally)), np.int64)
         if not schedule.is_last_part(settings, progress.position):

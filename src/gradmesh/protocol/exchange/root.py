@@ -99,7 +99,7 @@ class Root:
         ):
             return actions
         if self._timer is None or self._timer.version is not version:
-            self._timer = RoundTimer(self._settings, self._inbox, self._roster.mask, now)
+            self._timer = RoundTimer(self._settings, self._inbox, self._roster, now)
         deadline = self._timer.compute_deadline(entries, connected_mask, now)
         if not self._has_passed(deadline, "stragglers", now):
             return actions

@@ -8,7 +8,13 @@ from gradmesh.protocol.exchange.schedule import requires_all_totals
 from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
 from gradmesh.protocol.exchange.totals import Entry
 from gradmesh.protocol.exchange.versions import RoundTimes, Version
-from gradmesh.protocol.membership.roster import create_mask, decode_mask, encode_mask, list_indexes
+from gradmesh.protocol.membership.roster import (
+    Roster,
+    create_mask,
+    decode_mask,
+    encode_mask,
+    list_indexes,
+)
 from gradmesh.protocol.settings import ProtocolSettings
 
 
@@ -20,12 +26,12 @@ class RoundTimer:
     """
 
     def __init__(
-        self, settings: ProtocolSettings, inbox: Inbox, member_mask: int, ready_at: float
+        self, settings: ProtocolSettings, inbox: Inbox, roster: Roster, ready_at: float
     ) -> None:
         self.version = version = inbox.version
         self._inbox = inbox
         self._timeout_seconds = settings.network.link_timeout_seconds
-        self._budget = Budget(settings, version, member_mask)
+        self._budget = Budget(settings, version, roster)
         self._funded_mask = self._budget.select_members(self._budget.seconds > 0)
         # These may be reconnecting, above all in a term's first round.
         self._previous_mask = get_presence_mask(version.state.tally, Presence.CONTRIBUTING)

@@ -1,0 +1,100 @@
+"""What late workers, and leaders that misstate times, can cost the others."""
+
+import dataclasses
+
+import pytest
+
+from gradmesh.protocol.exchange.versions import RoundTimes
+from gradmesh.simulation.faults import Partition, Stall
+from gradmesh.simulation.weight_test import create_topology
+from tests.protocol.cluster import (
+    assert_equal_weights,
+    create_simulator,
+    find_leader,
+    get_final_header,
+    list_cores,
+    list_events,
+    run_simulator,
+    run_to_position,
+    run_until,
+)
+
+TWENTY = create_topology([20])
+# The job is then long enough for its own time to set the budget.
+SHORT_TIMEOUTS = {"liveness_timeout_seconds": 0.2, "start_timeout_seconds": 0.5}
+
+
+def get_progress(simulator):
+    return max((c.relay.version for c in list_cores(simulator)), key=lambda v: v.id).header.progress
+
+
+def list_leaves(simulator):
+    """Return the workers that are not roots of the current term."""
+    return [core.index for core in list_cores(simulator) if not (core.root or core.cosigner)]
+
+
+def wait_for_seconds(simulator, seconds):
+    end = simulator.queue.now + seconds
+    run_until(simulator, lambda: simulator.queue.now >= end)
+
+
+def isolate_briefly(simulator, index):
+    simulator.inject_fault(fault := Partition(workers=(index,)))
+    wait_for_seconds(simulator, 0.45)
+    simulator.remove_fault(fault)
+
+
+def test_a_worker_that_spends_the_shared_budget_leaves_another_its_reserve():
+    simulator = create_simulator("flat", 100, network=SHORT_TIMEOUTS | {"reroute_rounds": 1000})
+    run_to_position(simulator, 70)
+    stalled, late = list_leaves(simulator)[:2]
+    simulator.inject_fault(Stall(workers=(stalled,), operation="gradients"))
+    run_until(simulator, lambda: get_progress(simulator).idle_count > 3)
+    assert simulator.workers[late].get_status().term.wait_reason == "stragglers"
+    run_to_position(simulator, 95)
+    isolate_briefly(simulator, late)
+    simulator.run_until_finished()
+    assert get_final_header(simulator).progress.repeated_rounds
+    assert_equal_weights(simulator, missing=[stalled])
+
+
+def test_a_worker_that_never_pushes_is_not_awaited_at_the_end():
+    faults = [{"kind": "stall", "operation": "gradients", "workers": [5]}]
+    simulator = run_simulator(TWENTY, 100, faults, network=SHORT_TIMEOUTS)
+    assert get_final_header(simulator).progress.overtime_seconds < 0.1
+    assert_equal_weights(simulator, missing=[5])
+
+
+def test_a_flapping_worker_does_not_double_the_time():
+    network = SHORT_TIMEOUTS | {"reroute_rounds": 1000}
+    simulator = create_simulator(TWENTY, 150, network=network)
+    run_to_position(simulator, 145)
+    regular_seconds, index = simulator.queue.now, list_leaves(simulator)[0]
+    while not simulator.get_final_models():
+        isolate_briefly(simulator, index)
+        wait_for_seconds(simulator, 0.1)
+    assert 1.3 * regular_seconds < simulator.queue.now < 2 * regular_seconds
+    simulator.run_until_finished()
+    assert simulator.audit().missing_workers == (index,)
+
+
+@pytest.mark.parametrize(
+    ("times", "reason"),
+    [
+        (RoundTimes(1e6), None),
+        (RoundTimes(0.01, 0.01, b"\x01"), "claims a wait"),
+        (RoundTimes(0.01, 0.0, b"\xff" * 4), "no member"),
+    ],
+)
+def test_false_times_are_not_signed(times, reason):
+    simulator = create_simulator(TWENTY, 60, network=SHORT_TIMEOUTS)
+    run_to_position(simulator, 5)
+    liar = find_leader(simulator)
+    collector = simulator.workers[liar].core.root.collector
+    add_round = collector.add_round
+    collector.add_round = lambda closed, *a: add_round(dataclasses.replace(closed, times=times), *a)
+    run_to_position(simulator, 10)
+    assert find_leader(simulator) != liar
+    progress, refusals = get_progress(simulator), list_events(simulator, "refused_version")
+    assert progress.regular_seconds < 1 and progress.overtime_seconds == 0
+    assert bool(refusals) == bool(reason) and all(reason in text for text in refusals)
