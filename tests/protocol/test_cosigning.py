@@ -214,3 +214,31 @@ def test_a_large_model_is_sent_push_by_push_and_retained_for_two_rounds(monkeypa
     assert len(simulator.workers[find_leader(simulator)].core.root.collector._rounds) <= 2
     simulator.run_until_finished()
     assert_equal_weights(simulator)
+
+
+@pytest.mark.parametrize(("rounds", "reason"), [(70, "ends the job"), (200, "does not hand over")])
+def test_a_leader_that_omits_workers_can_neither_stay_nor_end_the_job(rounds, reason):
+    roster = create_roster(TWENTY)
+    victims = sorted(set(range(20)) - {SECOND_LEADER, *roster.list_cosigners(2)})[:3]
+
+    class OmittingLeader(TreeCore):
+        def handle_message(self, peer, is_dialed, message, now):
+            if self.root and message.push and any(e.index in victims for e in message.push.entries):
+                message.push = None
+            if self.root and peer in victims:
+                message.state = replace(message.state, subtree=b"")
+            super().handle_message(peer, is_dialed, message, now)
+
+        def _poll_roles(self, now):
+            self.control.handover.next_term = None
+            super()._poll_roles(now)
+
+    network = {"reroute_rounds": 40, "start_timeout_seconds": 2.0}
+    core_types = {SECOND_LEADER: OmittingLeader}
+    simulator = create_simulator(TWENTY, rounds, network=network, core_types=core_types)
+    run_to_position(simulator, 45)
+    for index in victims:
+        simulator.workers[index].core.control.election.sign_complaint(roster.mask)
+    simulator.run_until_finished()
+    assert reason in list_events(simulator, "omitted_workers")[0]
+    assert_equal_weights(simulator)

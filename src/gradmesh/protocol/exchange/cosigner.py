@@ -11,7 +11,7 @@ from functools import partial
 
 from gradmesh.errors import DivergenceError
 from gradmesh.protocol.actions import Compute, Log
-from gradmesh.protocol.exchange.review import Reviewer
+from gradmesh.protocol.exchange.review import OmissionError, Reviewer
 from gradmesh.protocol.exchange.transcripts import (
     MAX_BACKLOG_BYTES,
     MIN_BACKLOG_ROUNDS,
@@ -121,7 +121,8 @@ class Cosigner:
             return run()
         except (ValueError, ArithmeticError, DivergenceError) as error:
             message = f"not signing the version of leader {self._reviewer.leader}: {error}"
-            return Log("refused_version", message, is_warning=True)
+            event = "omitted_workers" if isinstance(error, OmissionError) else "refused_version"
+            return Log(event, message, is_warning=True)
 
     def _finish_computation(self, result: Version | Log, _: float) -> None:
         self._is_computing = False

@@ -1,7 +1,6 @@
 """What a co-signer requires of its leader. Each check raises ValueError with the reason."""
 
 import dataclasses
-from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -11,6 +10,7 @@ from gradmesh.protocol.exchange.blocks import is_same_step
 from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
 from gradmesh.protocol.exchange.stepping import Stepper, compute_state_digest
+from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult, has_sender_signature
 from gradmesh.protocol.exchange.versions import Version, decode_version
@@ -22,6 +22,10 @@ from gradmesh.protocol.signatures import encode_content, sign_struct
 _MAX_TERM_LENGTHS = 2
 
 
+class OmissionError(ValueError):
+    """Another leader should try. This one may be honest, and only unreachable for some workers."""
+
+
 class Reviewer:
     """The computations of one co-signer in one term. They return versions with its signature."""
 
@@ -31,7 +35,7 @@ class Reviewer:
         self.leader = self.roster.get_leader(term)
         self._stepper = stepper
         self._votes = Votes(term, rosters, stepper.signer)
-        self._round_count = 0
+        self._round_count = self._inherited_mask = 0
 
     def repeat_round(
         self, parent: Version, pushes: list[Push], decision: Decision, complaint_mask: int
@@ -41,6 +45,8 @@ class Reviewer:
             header.is_proposal or header.next_term or not self._round_count
         ):
             raise ValueError(f"this worker signs no successor of version {header.number}")
+        if not self._round_count and not header.is_proposal:
+            self._inherited_mask = get_presence_mask(parent.state.tally, Presence.CONTRIBUTING)
         self._round_count += 1
         self._check_pushes(parent, pushes)
         entries = {entry.index: entry for push in pushes for entry in push.entries}
@@ -48,7 +54,6 @@ class Reviewer:
         connected_mask = decode_mask(decision.connected) & self.roster.mask | 1 << self.leader
         if not self._votes.is_quorum(voter_mask, parent):
             raise ValueError(f"no quorum has version {header.number}")
-        self._check_succession(decision.next_term, entries, complaint_mask)
         closed = ClosedRound(
             self.term,
             parent,
@@ -60,7 +65,9 @@ class Reviewer:
             decision.next_term,
         )
         check_times(self._stepper.settings, closed)
-        return self._stepper.compute_result(closed, decision.inherited_state).version
+        version = self._stepper.compute_result(closed, decision.inherited_state).version
+        self._check_omissions(closed, complaint_mask, is_proposal=version.header.is_proposal)
+        return version
 
     def adopt_result(self, parent: Version, own: Version, result: LeaderResult) -> Version:
         """Accept the leader's rounding errors. A user's optimizer differs between processors."""
@@ -96,20 +103,26 @@ class Reviewer:
         if sorted(map(id, inbox.select_pushes()[0])) != sorted(map(id, pushes)):
             raise ValueError("its input has an outdated push, or counts a worker twice")
 
-    def _check_succession(
-        self, next_term: int | None, listed_indexes: Iterable[int], complaint_mask: int
+    def _check_omissions(
+        self, closed: ClosedRound, complaint_mask: int, *, is_proposal: bool
     ) -> None:
-        """A leader may stay, or skip candidates that it cannot dial, unless it excludes workers.
+        """More than f omitted complainers include an honest one, so the leader must rotate.
 
-        More than f complainers include an honest one.
+        It may then not stay, skip a candidate, or end the job without the workers that it has lost.
         """
-        roster, listed_mask = self.roster, create_mask(listed_indexes)
-        if (complaint_mask & ~listed_mask).bit_count() <= roster.attacker_count:
+        roster, next_term, listed_mask = self.roster, closed.next_term, create_mask(closed.entries)
+        omitted_mask = complaint_mask & ~listed_mask
+        if omitted_mask.bit_count() <= roster.attacker_count:
             return
+        if (
+            is_proposal
+            and (omitted_mask & self._inherited_mask).bit_count() > roster.attacker_count
+        ):
+            raise OmissionError("it ends the job without workers that have complained")
         max_round_count = _MAX_TERM_LENGTHS * self._stepper.settings.network.reroute_rounds
         if next_term is None and self._round_count > max_round_count:
-            raise ValueError("it omits workers that have complained, and does not hand over")
+            raise OmissionError("it omits workers that have complained, and does not hand over")
         for term in range(self.term + 1, min(next_term or 0, self.term + roster.cycle_length)):
             can_dial = roster.membership.can_dial(self.leader, roster.get_leader(term))
             if can_dial and roster.can_sign(term, listed_mask):
-                raise ValueError("it omits workers that have complained, and skips a candidate")
+                raise OmissionError("it omits workers that have complained, and skips a candidate")
