@@ -29,8 +29,12 @@ def list_role_holders(roster, role, term):
     leader = roster.get_leader(term)
     if role == "leader":
         return {leader}
+    if role == "cosigner":
+        return set(roster.list_cosigners(term))
     plan = TreePlan(roster, term, roster.mask, is_pull=role == "relay")
-    return {i for index in roster.members for i in plan.list_ancestors(index)[-2:-1]}
+    heads = {i for index in roster.members for i in plan.list_ancestors(index)[-2:-1]}
+    # In a small job, every child of the leader is a leaf.
+    return heads or set(roster.members) - {leader}
 
 
 def find_role_seed(membership, attackers, role, seed):

@@ -52,7 +52,10 @@ def run_job(job_path, directory, faults):
     directory.mkdir(parents=True)
     lines = ["[messages]", "loss_rate = 0.02", "duplicate_rate = 0.01"]
     for fault in msgspec.to_builtins(faults):
-        lines += ["[[faults]]", *(f"{k} = {json.dumps(v)}" for k, v in fault.items() if v is not None)]
+        lines += [
+            "[[faults]]",
+            *(f"{k} = {json.dumps(v)}" for k, v in fault.items() if v is not None),
+        ]
     (directory / "faults.toml").write_text("\n".join(lines))
     command = ["timeout", str(TIMEOUT_SECONDS), sys.executable, "-m", "gradmesh", "train", job_path]
     options = ["--output-directory", "run", "--faults", "faults.toml", "--json"]

@@ -54,15 +54,44 @@ GROUPS = {
             "false_refund concealment=rounding",
             "false_weight scale=1000",
             "invented_share scale=8 concealment=rounding + label_flip",
+            "invented_share scale=1000 concealment=rounding + label_flip",
+            "false_weight scale=1000 + label_flip scale=1000",
+            f"{FORGED_SUM} scale=10 direction=ascent is_throttled=true",
+            "gradient_scale scale=10 hides_gradient=true",
+            "hoarded_share",
+            "false_accusation",
             "omitted_share",
         ],
         "aggregator:3",
         "aggregator:4",
     ),
+    "collusion": list_cases(
+        [
+            f"{attack} + shared_parent rank={rank}"
+            for attack in ("label_flip scale=100", "gradient_scale scale=0")
+            for rank in (0, 1)
+        ]
+    ),
+    "cosigners": list_cases(
+        [
+            "blind_signature",
+            "false_signature",
+            "withheld_message field=receipt",
+            "slow_role scale=5",
+        ],
+        "cosigner:3",
+    ),
     "roots": list_cases(
         [
             "model_scale scale=1.05",
             "model_offset direction=flip",
+            "model_offset direction=flip + blind_signature",
+            *sweep_key("model_drift", "direction", "ascent", "newton"),
+            "model_drift direction=newton + false_decision field=no_successor",
+            "omitted_share + false_decision field=no_successor",
+            "omitted_share + false_decision field=successor",
+            "slow_role scale=0.1 + false_decision field=no_successor",
+            *sweep_fields(faults.FalseDecision),
             "stale_model",
             "dissensus scale=10",
             "non_finite",

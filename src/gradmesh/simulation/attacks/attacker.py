@@ -1,6 +1,6 @@
 """The state that the parts of one tampered worker share."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -47,3 +47,9 @@ class Attacker:
 
     def iterate_attacks(self, attack_type: type[AttackType]) -> Iterator[AttackType]:
         return (attack for attack in self.attacks if isinstance(attack, attack_type))
+
+    def find_term(self, leaders: Collection[int]) -> int:
+        """Return the next term that one of `leaders` leads, or else the next term."""
+        election = self.core.control.election
+        terms = range(election.term + 1, election.term + 1 + election.roster.cycle_length)
+        return next((t for t in terms if election.roster.get_leader(t) in leaders), terms[0])

@@ -26,6 +26,7 @@ from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
 from gradmesh.simulation.attacks.coalition import Coalition
 from gradmesh.simulation.attacks.gradients import ForgingSource
+from gradmesh.simulation.attacks.roots import BlindSigner, intercept_decisions
 from gradmesh.simulation.attacks.statements import forge_statements
 from gradmesh.simulation.attacks.sums import forge_push
 from gradmesh.simulation.attacks.versions import ForgingOptimizer, VersionForger
@@ -50,6 +51,8 @@ class AttackerCore(TreeCore):
         learner = ForgingSource(attacker, source), ForgingOptimizer(attacker, optimizer)
         super().__init__(settings, membership, state, *learner, signer, nonce, now)
         self._version_forger = VersionForger(attacker)
+        self._blind_signer = BlindSigner(attacker)
+        self._intercepted_term: int | None = None
         self._delayed_actions: deque[tuple[float, Action]] = deque()
 
     @property
@@ -62,10 +65,17 @@ class AttackerCore(TreeCore):
             peers = attack.peers or self._attacker.coalition.honest_indexes[::-4]
             if message.push and any(entry.index in peers for entry in message.push.entries):
                 message = replace(message, push=None)
+        if any(self._attacker.iterate_attacks(faults.BlindSignature)):
+            message = self._blind_signer.read_message(message)
         super().handle_message(peer, is_dialed, message, now)
 
     def poll(self, now: float) -> list[Action]:
         self._attacker.update_attacks()
+        if self.root and self._intercepted_term != self.control.election.term:
+            self._intercepted_term = self.control.election.term
+            intercept_decisions(self._attacker, self.root)
+        for attack in self._attacker.iterate_attacks(faults.SharedParent):
+            self._select_parent(attack.rank)
         actions: list[Action] = []
         while self._delayed_actions and self._delayed_actions[0][0] <= now:
             actions.append(self._delayed_actions.popleft()[1])
@@ -77,6 +87,14 @@ class AttackerCore(TreeCore):
             else:
                 actions.append(action)
         return actions
+
+    def _select_parent(self, rank: int) -> None:
+        election, route = self.control.election, self.control.router.push
+        peers = list_aggregators(election.roster, election.term)
+        parent = peers[rank % len(peers)]
+        if route.ancestors[:1] != [parent] and self.membership.can_dial(self.index, parent):
+            route.ancestors.insert(0, parent)
+            route.parent = None
 
     def _find_delay(self, action: Action) -> float | None:
         if not isinstance(action, Compute):
@@ -100,6 +118,8 @@ class AttackerCore(TreeCore):
         if version := message.version:
             version = self._version_forger.forge_version(version, send.peer)
             message = replace(message, version=version)
+        if message.receipt and any(attacker.iterate_attacks(faults.BlindSignature)):
+            message = replace(message, receipt=self._blind_signer.get_receipt())
         yield Send(send.peer, send.is_dialed, forge_statements(attacker, message))
 
     def _list_extra_parents(self, parent: int) -> list[int]:

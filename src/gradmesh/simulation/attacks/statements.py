@@ -32,8 +32,11 @@ def _create_fields(attacker: Attacker, attack: faults.Attack, message: Message) 
             return _forge_state(attacker, attack.field, message)
         case faults.WithheldMessage():
             return {attack.field: () if attack.field == "complaints" else None}
+        case faults.FalseSignature() if receipt := message.receipt:
+            return {"receipt": replace(receipt, signature=receipt.signature[::-1])}
         case faults.FalseComplaint() if is_idle:
-            unsigned = (Complaint(i, election.term, _find_own_term(attacker)) for i in indexes)
+            term = attacker.find_term([core.index])
+            unsigned = (Complaint(i, election.term, term) for i in indexes)
             complaints = tuple(sign_struct(attacker.signer, complaint) for complaint in unsigned)
             if message.sequence % 3 == 0:
                 return {"complaints": complaints}
@@ -41,12 +44,12 @@ def _create_fields(attacker: Attacker, attack: faults.Attack, message: Message) 
             listed = complaints if message.sequence % 3 == 1 else repeated
             return {"certificate": TermCertificate(None, listed)}
         case faults.FalseTerm() if is_idle:
-            term = _find_own_term(attacker)
+            term = attacker.find_term([core.index])
             version = _sign_false_version(attacker, attack, term=term, next_term=term + 1)
             certificate = TermCertificate(version.header)
             return {"certificate": certificate, "version": encode_version(version, None)}
         case faults.FalseFinal() if is_idle:
-            term = _find_own_term(attacker)
+            term = attacker.find_term([core.index])
             version = _sign_false_version(attacker, attack, term=term, is_proposal=True)
             signers = indexes if message.sequence % 2 else indexes[:1] * len(indexes)
             votes = (Entry(index, term, version.id, 0, 0, None) for index in signers)
@@ -72,15 +75,6 @@ def _forge_state(attacker: Attacker, field: str, message: Message) -> dict[str, 
         "wait_reason": {"wait_reason": "stragglers"},
     }
     return {"state": replace(message.state, **changes[field])}
-
-
-def _find_own_term(attacker: Attacker) -> int:
-    """Return the next term that the attacker leads. If it is no candidate, return the next one."""
-    election = attacker.core.control.election
-    terms = election.list_next_terms()
-    return next(
-        (t for t in terms if election.roster.get_leader(t) == attacker.core.index), terms[0]
-    )
 
 
 def _sign_false_version(attacker: Attacker, attack: faults.Attack, **fields: object) -> Version:

@@ -14,6 +14,7 @@ from gradmesh.protocol import Entry, Push, sum_shares
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, encode_vector
 from gradmesh.protocol.exchange.summing import sum_signed_checksums
 from gradmesh.protocol.exchange.totals import CLIP_DENOMINATOR, Clip
+from gradmesh.protocol.exchange.transcripts import sign_push
 from gradmesh.protocol.signatures import sign_struct
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
@@ -42,7 +43,9 @@ def forge_push(attacker: Attacker, push: Push, parent: int) -> Push:
     entry = sign_struct(attacker.signer, entry)
     if "signature" in fields:
         entry = replace(entry, signature=entry.signature[::-1])
-    return replace(push, entries=(entry, *push.entries[1:]))
+    if "held_seconds" in fields:
+        push = replace(push, held_seconds=1e15)
+    return sign_push(attacker.signer, replace(push, entries=(entry, *push.entries[1:])))
 
 
 def _forge_entry(entry: Entry, field: str) -> Entry:

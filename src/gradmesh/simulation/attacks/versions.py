@@ -1,6 +1,5 @@
 """False models: an attacker steps to them as a root, and serves them as a relay."""
 
-import hashlib
 from collections import deque
 from dataclasses import replace
 from typing import Any
@@ -8,10 +7,15 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from gradmesh.arrays import Buffer, FloatVector, view_bytes
+from gradmesh.arrays import BLOCK_SIZE, Buffer, FloatVector
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
 from gradmesh.protocol import RootOptimizer, Version
-from gradmesh.protocol.exchange.versions import EncodedVersion, Header, encode_version
+from gradmesh.protocol.exchange.versions import (
+    EncodedVersion,
+    Header,
+    create_model_state,
+    encode_version,
+)
 from gradmesh.protocol.signatures import sign_struct
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
@@ -20,6 +24,8 @@ from gradmesh.simulation.attacks.gradients import delay_vector
 
 # An exported state begins with its step count, which stays valid.
 _STATE_HEADER_BYTES = 4
+# Just under the fraction of a block's largest step that a co-signer tolerates.
+_STEP_TOLERANCE = 0.99 * 2.0**-5
 
 
 class ModelForger:
@@ -41,6 +47,10 @@ class ModelForger:
                 case faults.ModelOffset():
                     self._max_step_norm = max(self._max_step_norm, compute_norm(step))
                     model = model - attack.scale * self._max_step_norm * direction
+                case faults.ModelDrift():
+                    maxima = np.maximum.reduceat(abs(step), range(0, len(step), BLOCK_SIZE))
+                    limits = _STEP_TOLERANCE * maxima.repeat(BLOCK_SIZE)[: len(step)]
+                    model = (model - attack.scale * limits * np.sign(direction)).astype(step.dtype)
                 case faults.StaleModel():
                     model = delay_vector(self._history, model, attack.lag_rounds)
                 case faults.NonFinite():
@@ -115,8 +125,7 @@ class VersionForger:
 
 
 def replace_model(version: Version, model: FloatVector) -> Version:
-    digest = hashlib.sha256(view_bytes(model)).digest()
-    return replace(version, state=replace(version.state, model=model, model_digest=digest))
+    return replace(version, state=create_model_state(model, version.state.tally))
 
 
 def sign_version(attacker: Attacker, version: Version, **header_fields: object) -> Version:

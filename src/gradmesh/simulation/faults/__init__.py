@@ -5,13 +5,16 @@ from msgspec import Struct
 from gradmesh.simulation.faults.attacks import (
     Alie,
     Attack,
+    BlindSignature,
     Dissensus,
     FalseAccusation,
     FalseComplaint,
+    FalseDecision,
     FalseEntry,
     FalseFinal,
     FalseRefund,
     FalseResponse,
+    FalseSignature,
     FalseState,
     FalseTerm,
     FalseValidation,
@@ -36,6 +39,7 @@ from gradmesh.simulation.faults.attacks import (
     OmittedShare,
     PoisonedState,
     RepeatedShare,
+    SharedParent,
     ShrinkingExcess,
     SlowRole,
     StaleGradient,
@@ -68,6 +72,7 @@ __all__ = [
     "SIMULATOR_ONLY_FAULTS",
     "Alie",
     "Attack",
+    "BlindSignature",
     "BlockedDial",
     "ClockSkew",
     "CrashPoints",
@@ -79,10 +84,12 @@ __all__ = [
     "Dissensus",
     "FalseAccusation",
     "FalseComplaint",
+    "FalseDecision",
     "FalseEntry",
     "FalseFinal",
     "FalseRefund",
     "FalseResponse",
+    "FalseSignature",
     "FalseState",
     "FalseTerm",
     "FalseValidation",
@@ -115,6 +122,7 @@ __all__ = [
     "PoisonedState",
     "PowerLoss",
     "RepeatedShare",
+    "SharedParent",
     "ShrinkingExcess",
     "Slow",
     "SlowRole",
@@ -176,6 +184,10 @@ Fault = (
     | FalseComplaint
     | FalseTerm
     | FalseFinal
+    | SharedParent
+    | FalseDecision
+    | BlindSignature
+    | FalseSignature
 )
 SIMULATOR_ONLY_FAULTS = (PowerLoss, DiskFull, CrashPoints, ClockSkew, BlockedDial, Stall)
 

@@ -239,9 +239,16 @@ class SlowRole(Attack, frozen=True, kw_only=True, tag="slow_role"):
 class WithheldMessage(Attack, frozen=True, kw_only=True, tag="withheld_message"):
     """Answers every probe, but never attaches `field`."""
 
-    field: Literal["version", "push", "certificate", "complaints", "final", "optimizer_state"] = (
-        "version"
-    )
+    field: Literal[
+        "version",
+        "push",
+        "certificate",
+        "complaints",
+        "final",
+        "optimizer_state",
+        "transcript",
+        "receipt",
+    ] = "version"
 
 
 class FalseEntry(Attack, frozen=True, kw_only=True, tag="false_entry"):
@@ -259,6 +266,7 @@ class FalseEntry(Attack, frozen=True, kw_only=True, tag="false_entry"):
         "checksum",
         "loss",
         "seconds",
+        "held_seconds",
     ]
 
 
@@ -291,3 +299,23 @@ class FalseTerm(Attack, frozen=True, kw_only=True, tag="false_term"):
 
 class FalseFinal(Attack, frozen=True, kw_only=True, tag="false_final"):
     """Certifies `-scale` times the model as final, in the name of all members."""
+
+
+class SharedParent(Attack, frozen=True, kw_only=True, tag="shared_parent"):
+    """All colluders push to one parent: the leader, or the aggregator with this `rank` by size."""
+
+    rank: Annotated[int, Meta(ge=0)] = 0
+
+
+class FalseDecision(Attack, frozen=True, kw_only=True, tag="false_decision"):
+    """As the leader, closes each round with a false `field`. A false successor is a colluder."""
+
+    field: Literal["no_connections", "all_connections", "no_successor", "successor", "times"]
+
+
+class BlindSignature(Attack, frozen=True, kw_only=True, tag="blind_signature"):
+    """As a co-signer, signs every version of its leader."""
+
+
+class FalseSignature(Attack, frozen=True, kw_only=True, tag="false_signature"):
+    """As a co-signer, answers with invalid signatures."""
