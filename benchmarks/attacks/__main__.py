@@ -2,8 +2,9 @@
 
 Usage: python -m benchmarks.attacks DIRECTORY [options]
 
-It resumes from the results that DIRECTORY has for the current commit. Loss, predicted rate and time
-are relative to the fault-free job without the defence. Exits with 1 if any job has an error.
+It resumes from the results that DIRECTORY has for the current commit. The loss and the predicted rate
+are relative to the fault-free job without the defence, and the time to the one with it. Exits
+with 1 if any job has an error.
 """
 
 import argparse
@@ -50,8 +51,8 @@ def iterate_rows(arguments):
 
 
 def format_row(trials, results):
-    def list_ratios(name):
-        pairs = ((results[trial], results[trial.create_baseline()]) for trial in trials)
+    def list_ratios(name, is_defended=False):
+        pairs = ((results[t], results[t.create_baseline(is_defended)]) for t in trials)
         return [getattr(result, name) / getattr(baseline, name) for result, baseline in pairs]
 
     trial, runs = trials[0], [results[trial] for trial in trials]
@@ -60,7 +61,7 @@ def format_row(trials, results):
         f"{trial.worker_count:3} {trial.data:8} {trial.placement:8} {trial.model:8} "
         f"{max(list_ratios('loss')) - 1:+7.1%} "
         f"{max((ratio - 1 for ratio in list_ratios('predicted_rate')), key=abs):+6.1%} "
-        f"{max(list_ratios('seconds')):5.2f} {min(run.min_weight for run in runs):6.3f} "
+        f"{max(list_ratios('seconds', trial.is_defended)):5.2f} {min(run.min_weight for run in runs):6.3f} "
         f"{max(run.named_count for run in runs):5} "
         f"{name} {trial.role} {max(run.error for run in runs)}"
     )

@@ -3,8 +3,8 @@
 Usage: python -m benchmarks.attacks.processes DIRECTORY [--runs N] [--workers N] [--seed N]
 
 Each run trains the MLP on the long task twice: with its faults only, and with its attacks too. It
-fails if the second job has no single model, fails the audit, names an honest worker, takes more than
-twice as long, or has a loss more than 5% higher. DIRECTORY keeps the files of failed runs.
+fails if the second job has no single model, fails the audit, names an honest worker, takes more
+than twice as long, or has a loss more than 5% higher. DIRECTORY keeps the files of failed runs.
 """
 
 import argparse

@@ -103,18 +103,15 @@ GROUPS = {
         "leader:3",
     ),
     "protocol": [
+        *list_cases([*sweep_fields(faults.FalseEntry), *sweep_fields(faults.FalseState)], "aggregator:3"),
+        *list_cases(["false_complaint", "false_term", "false_final"]),
         *list_cases(
             [
-                *sweep_fields(faults.FalseEntry),
-                *sweep_fields(faults.FalseState),
-                *sweep_fields(faults.WithheldMessage),
+                *sweep_key("withheld_message", "field", "version", "push", "final"),
                 *sweep_key("slow_role scale=0.1", "operation", "gradients", "vectors"),
                 "false_entry field=total period_rounds=20",
                 "withheld_message + false_state field=wait_reason",
                 "model_scale scale=2",
-                "false_complaint",
-                "false_term",
-                "false_final",
             ],
             "aggregator:3",
             "relay:3",

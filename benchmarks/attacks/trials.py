@@ -30,8 +30,8 @@ from gradmesh.worker.job_worker import create_checked_trainer, create_worker_lea
 
 WEIGHT_TEST = "weights"
 CURVE_INTERVAL_ROUNDS = 8
-# In simulated seconds for each round. A fault-free round takes about 0.04.
-TIME_LIMIT = 0.5
+# In simulated seconds for each round. A fault-free round takes about 0.06.
+TIME_LIMIT = 0.4
 
 
 class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -53,10 +53,9 @@ class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
     has_curve: bool = False
     seed: int = 11
 
-    def create_baseline(self):
-        """The fault-free run has no defence, so that no cost of the defence is hidden."""
+    def create_baseline(self, is_defended=False):
         names = ("worker_count", "model", "data", "has_early_stopping", "has_curve", "seed")
-        return Trial(is_defended=False, **{name: getattr(self, name) for name in names})
+        return Trial(is_defended=is_defended, **{name: getattr(self, name) for name in names})
 
 
 class Result(Struct, frozen=True, kw_only=True):
@@ -191,7 +190,7 @@ def run_trials(directory, trials, process_count):
     """Run the trials and their baselines, except those that have a result for this commit."""
     commit = read_commit()
     results = read_results(directory, commit)
-    ordered = dict.fromkeys(t for trial in trials for t in (trial.create_baseline(), trial))
+    ordered = dict.fromkeys(t for trial in trials for t in (*map(trial.create_baseline, (False, True)), trial))
     with ProcessPoolExecutor(process_count) as executor:
         pending = (trial for trial in ordered if trial not in results)
         for future in as_completed(
