@@ -2,7 +2,7 @@
 
 Usage: python -m benchmarks.attacks DIRECTORY [options]
 
-It resumes from the results that DIRECTORY has for the current commit. The loss and the predicted rate
+It resumes from the results that DIRECTORY has for the current commit. Loss and predicted rate
 are relative to the fault-free job without the defence, and the time to the one with it. Exits
 with 1 if any job has an error.
 """

@@ -103,7 +103,9 @@ GROUPS = {
         "leader:3",
     ),
     "protocol": [
-        *list_cases([*sweep_fields(faults.FalseEntry), *sweep_fields(faults.FalseState)], "aggregator:3"),
+        *list_cases(
+            [*sweep_fields(faults.FalseEntry), *sweep_fields(faults.FalseState)], "aggregator:3"
+        ),
         *list_cases(["false_complaint", "false_term", "false_final"]),
         *list_cases(
             [

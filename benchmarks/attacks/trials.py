@@ -20,7 +20,7 @@ from benchmarks.attacks.data import (
 )
 from benchmarks.attacks.placement import find_role_seed, parse_faults, place_attackers
 from gradmesh.data.batch import Batch
-from gradmesh.protocol import InfluenceConfig, ProtocolSettings
+from gradmesh.protocol import InfluenceConfig, NetworkConfig, ProtocolSettings
 from gradmesh.simulation.attacks import FlippedLabels
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import TreeScenario
@@ -30,6 +30,9 @@ from gradmesh.worker.job_worker import create_checked_trainer, create_worker_lea
 
 WEIGHT_TEST = "weights"
 CURVE_INTERVAL_ROUNDS = 8
+# Late workers may always cost three start timeouts. With the default, that minimum would hide the
+# bound of a long job, because these jobs last only about 15 s.
+START_TIMEOUT_SECONDS = 2
 # In simulated seconds for each round. A fault-free round takes about 0.06.
 TIME_LIMIT = 0.4
 
@@ -138,6 +141,7 @@ def run_trial(directory, commit, trial):
     settings = replace(
         scenario.settings,
         influence=InfluenceConfig(enabled=trial.is_defended),
+        network=NetworkConfig(start_timeout_seconds=START_TIMEOUT_SECONDS),
         seed=find_role_seed(scenario.create_membership(), attackers, trial.role, trial.seed),
     )
     plan, started_at = FaultPlan(faults=parse_faults(trial.attack, attackers)), time.process_time()
@@ -190,7 +194,9 @@ def run_trials(directory, trials, process_count):
     """Run the trials and their baselines, except those that have a result for this commit."""
     commit = read_commit()
     results = read_results(directory, commit)
-    ordered = dict.fromkeys(t for trial in trials for t in (*map(trial.create_baseline, (False, True)), trial))
+    ordered = dict.fromkeys(
+        t for trial in trials for t in (*map(trial.create_baseline, (False, True)), trial)
+    )
     with ProcessPoolExecutor(process_count) as executor:
         pending = (trial for trial in ordered if trial not in results)
         for future in as_completed(

@@ -6,7 +6,10 @@ from msgspec.structs import replace
 
 from gradmesh.protocol.exchange.root import Root
 from gradmesh.protocol.exchange.rounds import ClosedRound
+from gradmesh.protocol.exchange.schedule import requires_all_totals
 from gradmesh.protocol.exchange.transcripts import Receipt
+from gradmesh.protocol.exchange.versions import RoundTimes
+from gradmesh.protocol.membership.roster import create_mask, encode_mask
 from gradmesh.protocol.messages import Message
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
@@ -27,12 +30,15 @@ def intercept_decisions(attacker: Attacker, root: Root) -> None:
 
 def _forge_decision(attacker: Attacker, field: str, closed: ClosedRound) -> tuple[str, object]:
     colluders = attacker.coalition.attacker_indexes
+    settings, honest_mask = attacker.core.settings, closed.roster.mask & ~create_mask(colluders)
+    seconds = settings.network.link_timeout_seconds
+    is_last_part = requires_all_totals(settings, closed.parent.header.progress)
     return {
         "no_connections": ("connected_mask", 1 << attacker.core.index),
         "all_connections": ("connected_mask", closed.roster.mask),
         "no_successor": ("next_term", None),
         "successor": ("next_term", closed.next_term and attacker.find_term(colluders)),
-        "times": ("progress", replace(closed.progress, overtime_seconds=1e9)),
+        "times": ("times", RoundTimes(seconds, seconds * is_last_part, encode_mask(honest_mask))),
     }[field]
 
 
