@@ -125,6 +125,7 @@ def create_fraud_job(trial, task):
         trainer.create_parameters(trial.seed),
         create_learner,
         create_attack_source=lambda index, is_flipped: create_learner(index, is_flipped)[0],
+        objective_weights=manifest.compute_objective_weights(),
     )
     return scenario, attackers, evaluate_model
 

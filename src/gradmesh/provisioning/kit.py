@@ -178,8 +178,13 @@ def _create_membership(
     manifest: Manifest, authority_pem: bytes, signed_amendments: tuple[bytes, ...]
 ) -> Membership:
     def verify_amendment(signed: bytes) -> Amendment:
-        return verify_document(authority_pem, signed, AmendmentRecord).amendment
+        record = verify_document(authority_pem, signed, AmendmentRecord)
+        if record.amendment.action == "add":
+            weight = manifest.compute_objective_weight(record.row_count)
+            membership.objective_weights[record.amendment.member.index] = weight
+        return record.amendment
 
     membership = Membership(manifest.sites, manifest.members, verify_amendment)
+    membership.objective_weights = manifest.compute_objective_weights()
     membership.apply_amendments(signed_amendments)
     return membership

@@ -57,6 +57,9 @@ class Manifest(Struct, frozen=True, kw_only=True):
             return 1.0
         return row_count * len(self.row_counts) / sum(self.row_counts)
 
+    def compute_objective_weights(self) -> dict[int, float]:
+        return dict(enumerate(map(self.compute_objective_weight, self.row_counts)))
+
 
 class AmendmentRecord(Struct, frozen=True, kw_only=True):
     """What the authority signs for a membership change, with the shard of an added member."""

@@ -59,6 +59,7 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
                 *inputs,
                 create_learner,
                 create_attack_source=create_source,
+                objective_weights=manifest.compute_objective_weights(),
                 faults=faults,
                 seed=seed,
             )

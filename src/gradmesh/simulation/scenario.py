@@ -75,10 +75,12 @@ class BaseScenario:
     timing: Timing = field(default_factory=Timing)
     create_observer: Callable[[int], Observer] = lambda _: Observer()
     amendments: Sequence[tuple[float, Amendment]] = ()
+    objective_weights: dict[int, float] = field(default_factory=dict)
 
     def create_membership(self, amendment_count: int = 0) -> Membership:
         """Return the membership after some amendments."""
         membership = Membership(self.sites, self.members, decode_amendment)
+        membership.objective_weights = self.objective_weights
         membership.apply_amendments(
             msgspec.msgpack.encode(amendment) for _, amendment in self.amendments[:amendment_count]
         )

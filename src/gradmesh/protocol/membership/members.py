@@ -66,6 +66,8 @@ class Membership:
         self.former_members: dict[int, Member] = {}
         self.revoked_indexes: set[int] = set()
         self.allowances: dict[int, float] = {}
+        # The weight of each worker in the objective. It is 1 for one that is not listed.
+        self.objective_weights: dict[int, float] = {}
         self.signed_amendments: list[bytes] = []
         self._verify_amendment = verify_amendment
         self._history = [tuple(self.members.values())]
@@ -108,6 +110,7 @@ class Membership:
         """Return the members and the dial rules after the first `version` amendments."""
         copy = Membership(self.sites.values(), self._history[version], self._verify_amendment)
         copy.signed_amendments = self.signed_amendments[:version]
+        copy.objective_weights = self.objective_weights
         return copy
 
     def get_allowance(self, index: int, job_allowances: Mapping[int, float]) -> float:
