@@ -49,6 +49,8 @@ class AuditReport(Struct, frozen=True):
         underweighted_workers: Those whose applied weight is outside the tolerance. Only in the
             final model, where it can no longer recover, do absent ones count as missing too.
         clipped_workers: Those that clipping has underweighted. They do not affect the verdict.
+        altered_sums: The workers whose latest sum to the leader differs from the logs of the
+            workers in it, of which one has lied. More than the tolerated attackers fail the audit.
     """
 
     passed: bool
@@ -63,6 +65,7 @@ class AuditReport(Struct, frozen=True):
     applied_weights: dict[int, float] = {}
     underweighted_workers: tuple[int, ...] = ()
     clipped_workers: tuple[int, ...] = ()
+    altered_sums: tuple[int, ...] = ()
 
 
 def describe_violations(findings: Collection[Finding]) -> list[str]:

@@ -5,6 +5,7 @@ describe, and compares the result with the input that the leader logged. That co
 for the latest step. Each version's header has the result of the checksums of all earlier ones.
 """
 
+import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 
@@ -12,7 +13,7 @@ import numpy as np
 
 from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.weights import list_underweighted_workers
-from gradmesh.kernels.sketches import compute_sketch
+from gradmesh.kernels.sketches import compute_checksum, compute_sketch
 from gradmesh.protocol import (
     MIN_SUM_BITS,
     DurableState,
@@ -23,6 +24,7 @@ from gradmesh.protocol import (
     Verdict,
     WeightSummary,
     compute_dither,
+    count_attackers,
     is_conserved,
     merge_pushes,
     sum_shares,
@@ -42,14 +44,16 @@ def audit_durable_states(
     """A member without a state, or underweighted in the final model, makes it incomplete."""
     missing, summary = set(member_indexes).difference(states), WeightSummary({})
     violations, relative_error = _describe_version_faults(states), None
+    altered_sums: tuple[int, ...] = ()
     if (newest := select_newest_state(states.values())) and newest.version.id.number:
         summary = summarize_weights(newest.version.state.tally, member_indexes)
         if newest.final:
             missing.update(summary.missing_workers)
     if inputs := [state.root_input for state in states.values() if state.root_input]:
         root_input = max(inputs, key=lambda root_input: root_input.parent)
-        relative_error = _replay_input(root_input, states)
-        if relative_error or not is_conserved(root_input, root_input.sketch.checksum):
+        relative_error, altered_sums = _replay_input(root_input, states)
+        is_altered = relative_error or len(altered_sums) > count_attackers(len(member_indexes))
+        if is_altered or not is_conserved(root_input, root_input.sketch.checksum):
             number = root_input.parent.number + 1
             violations.append(f"the input of version {number} is not the sum of the logged pushes")
     verdict: Verdict = "failed" if violations else "incomplete" if missing else "passed"
@@ -61,6 +65,7 @@ def audit_durable_states(
         missing_workers=tuple(sorted(missing)),
         violations=tuple(violations),
         findings=findings,
+        altered_sums=altered_sums,
         applied_weights=summary.applied_weights,
         underweighted_workers=list_underweighted_workers(summary.applied_weights),
         clipped_workers=tuple(summary.clipped_workers),
@@ -75,14 +80,19 @@ def _describe_version_faults(states: Mapping[int, DurableState]) -> list[str]:
     return violations
 
 
-def _replay_input(root_input: RootInput, states: Mapping[int, DurableState]) -> float | None:
-    """Return the relative error, or None if a log no longer has a total that the step used."""
+def _replay_input(
+    root_input: RootInput, states: Mapping[int, DurableState]
+) -> tuple[float | None, tuple[int, ...]]:
+    """Return the relative error, and the senders whose pushes differ from their subtrees' logs.
+
+    The error leaves those out. It is None if a log no longer has a total that the step used.
+    """
     own_pushes = {entry.index: _find_push(entry, states) for entry in root_input.entries}
     pushes = {index: push for index, push in own_pushes.items() if push}
     if len(pushes) < len(own_pushes):
-        return None
+        return None, ()
     parameter_count = next(iter(states.values())).owner.parameter_count
-    bits = max(MIN_SUM_BITS, *(push.share[0] if push.share else 0 for push in pushes.values()))
+    bits = max(MIN_SUM_BITS, statistics.mode(p.share[0] for p in pushes.values() if p.share))
     entries, children = root_input.entries, defaultdict(list)
     for entry in entries[1:]:
         children[entry.parent].append(entry)
@@ -99,13 +109,20 @@ def _replay_input(root_input: RootInput, states: Mapping[int, DurableState]) -> 
         dither = compute_dither(entry.index, entry.version.number)
         return merge_pushes(*collect_pushes(entry), parameter_count, bits, dither)
 
-    replayed = compute_sketch(sum_shares(*collect_pushes(entries[0]), parameter_count).values)
+    def is_unaltered(push: Push, checksum: int) -> bool:
+        return compute_checksum(sum_shares([push], {}, parameter_count).values) == checksum
+
+    inputs, numerators = collect_pushes(entries[0])
+    pairs = zip(inputs, root_input.push_checksums, strict=False)
+    if altered := tuple(push.entries[0].index for push, c in pairs if not is_unaltered(push, c)):
+        return 0.0, altered
+    replayed = compute_sketch(sum_shares(inputs, numerators, parameter_count).values)
     if replayed == root_input.sketch:
-        return 0.0
+        return 0.0, ()
     difference = (replayed + -root_input.sketch).convert_values()
     norms = [float(np.linalg.norm(values)) for values in (difference, replayed.convert_values())]
     # The projections only estimate the norms, and can miss a difference that the checksum shows.
-    return norms[0] / norms[1] if all(norms) else 1.0
+    return norms[0] / norms[1] if all(norms) else 1.0, ()
 
 
 def _find_push(entry: Entry, states: Mapping[int, DurableState]) -> Push | None:

@@ -139,6 +139,8 @@ def print_audit(report: "AuditReport") -> None:
     if weights := report.applied_weights.values():
         print(f"  applied weights: {min(weights):.3f} to {max(weights):.3f} of the objective's")
     print_underweighted(report.applied_weights, indent="  ")
+    for index in report.altered_sums:
+        print(f"  altered: one of the workers in the sum of worker {index} has lied")
     if report.clipped_workers:
         print(f"  clipped: workers {list(report.clipped_workers)}")
     if report.missing_workers:

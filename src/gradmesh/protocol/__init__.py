@@ -34,7 +34,12 @@ from gradmesh.protocol.membership.members import (
     Membership,
     Site,
 )
-from gradmesh.protocol.membership.roster import Roster, create_mask, list_term_members
+from gradmesh.protocol.membership.roster import (
+    Roster,
+    count_attackers,
+    create_mask,
+    list_term_members,
+)
 from gradmesh.protocol.messages import compute_max_message_bytes, decode_message, encode_message
 from gradmesh.protocol.records import DurableState, create_state, recover_state
 from gradmesh.protocol.reporting import create_status
@@ -122,6 +127,7 @@ __all__ = [
     "WorkerStatus",
     "compute_dither",
     "compute_max_message_bytes",
+    "count_attackers",
     "create_mask",
     "create_state",
     "create_status",

@@ -11,7 +11,7 @@ from functools import partial
 
 from gradmesh.protocol.actions import Action, Compute, Log
 from gradmesh.protocol.defense.clipping import is_defended
-from gradmesh.protocol.exchange.acceptance import check_push
+from gradmesh.protocol.exchange.acceptance import Acceptor
 from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
 from gradmesh.protocol.exchange.contributor import Contributor
 from gradmesh.protocol.exchange.cosigner import Cosigner
@@ -21,7 +21,7 @@ from gradmesh.protocol.exchange.review import Reviewer
 from gradmesh.protocol.exchange.root import Root
 from gradmesh.protocol.exchange.stepping import RootResult, Stepper
 from gradmesh.protocol.exchange.totals import EncodedTotal, Entry, Push
-from gradmesh.protocol.exchange.transcripts import has_sender_signature, sign_push
+from gradmesh.protocol.exchange.transcripts import sign_push
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, EncodedVersion, Header, VersionId
 from gradmesh.protocol.learning import GradientSource, RootOptimizer
 from gradmesh.protocol.membership.admission import Admission
@@ -29,7 +29,7 @@ from gradmesh.protocol.membership.certificates import FinalCertificate, TermCert
 from gradmesh.protocol.membership.control import ControlPlane
 from gradmesh.protocol.membership.links import Link
 from gradmesh.protocol.membership.members import Membership
-from gradmesh.protocol.membership.roster import Rosters, encode_mask, format_term
+from gradmesh.protocol.membership.roster import Rosters, decode_mask, encode_mask, format_term
 from gradmesh.protocol.messages import Message
 from gradmesh.protocol.outbox import Outbox
 from gradmesh.protocol.records import Committer, DurableState
@@ -186,6 +186,9 @@ class TreeCore:
 
     def poll(self, now: float) -> list[Action]:
         if not self._is_stopping:
+            if self.control.election.roster.is_defended:
+                self._add_action(self._acceptor.poll())
+                self._update_exclusions()
             if now >= self.control.deadline:
                 self._poll_control(now)
             self._add_action(self.relay.poll())
@@ -307,13 +310,9 @@ class TreeCore:
         is_bounded = is_defended(self.settings, self.control.election.roster)
         pacer = Pacer(version, min(self._round_seconds, max_seconds), now, is_bounded=is_bounded)
         self._inbox = Inbox(self.index, version, pacer)
-        self._aggregator = Aggregator(
-            self._inbox,
-            self._stepper.signer,
-            self.control.election.roster,
-            self.settings,
-            self._send_push,
-        )
+        roster, signer = self.control.election.roster, self._stepper.signer
+        self._acceptor = Acceptor(self._term, self._inbox, roster, signer, self._add_action)
+        self._aggregator = Aggregator(self._inbox, signer, roster, self.settings, self._send_push)
 
     def _end_root_role(self) -> None:
         if self.root:
@@ -340,20 +339,14 @@ class TreeCore:
         is_child = link.state.subtree and link.state.term == own.term == self._term
         if link.is_dialed or not is_child or push.sequence <= link.held_push_sequence:
             return
-        check_push(push, link.peer, self.index, self.control.election.roster, self.relay.version)
+        self._acceptor.receive_push(push, link.peer, now)
         link.held_push_sequence = push.sequence
-        if self.root and self.control.election.roster.signature_count > 1:
-            verify = partial(has_sender_signature, self._stepper.signer, push)
-            self._add_action(Compute("vectors", verify, partial(self._add_signed_push, push)))
-        else:
-            self._inbox.add_push(push, now)
 
-    def _add_signed_push(self, push: Push, is_valid: bool, now: float) -> None:
-        if not is_valid:
-            message = f"worker {push.entries[0].index}: a push to the leader has no valid signature"
-            self._add_action(Log("invalid_message", message, is_warning=True))
-        elif push.entries[0].term == self._term:
-            self._inbox.add_push(push, now)
+    def _update_exclusions(self) -> None:
+        parent = self.control.router.push.parent
+        mask = parent.state.excluded if parent and parent.state.term == self._term else b""
+        self._inbox.exclude_workers(decode_mask(mask))
+        self.control.announce_exclusions(self._inbox.exclusions)
 
     def _receive_version(self, link: Link, encoded: EncodedVersion) -> None:
         is_root = self.root and self.root.has_stepped and not self.control.completion.final

@@ -37,6 +37,7 @@ class LinkState(Struct, frozen=True, array_like=True):
         is_kept: Whether it has dialed this link, and probes it in every tick.
         is_pulling: Whether it asks for the receiver's versions.
         is_handing_over: Whether it offers an optimizer's state, or, as the leader, awaits one.
+        excluded: The workers that the receiver must leave out of its sums.
     """
 
     term: Count
@@ -51,6 +52,7 @@ class LinkState(Struct, frozen=True, array_like=True):
     is_kept: bool = False
     is_pulling: bool = False
     is_handing_over: bool = False
+    excluded: Mask = b""
 
 
 class Message(Struct, array_like=True, omit_defaults=True):

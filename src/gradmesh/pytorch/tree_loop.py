@@ -44,6 +44,8 @@ class TreeLoop:
         self._worker = BackgroundWorker[GradientTask, Gradient](self._optimizer.close)
         self.close = self._worker.close
         self._rounds = kit.manifest.job.training.rounds
+        assert kit.index is not None
+        self._weight = kit.manifest.compute_objective_weight(kit.get_row_count(kit.index))
         self._loss, self._is_loader_empty = 0.0, False
         self._worker.start_thread(lambda: self._run_worker(kit, state_directory))
 
@@ -71,7 +73,9 @@ class TreeLoop:
         values[-1] = self._optimizer.edit_flag
         self._loss = loss
         del self._sum
-        gradient = Gradient(None if self._is_loader_empty else values, loss, next_step_index)
+        gradient = Gradient(
+            None if self._is_loader_empty else values, loss, next_step_index, self._weight
+        )
         self._worker.submit_result(gradient)
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
@@ -79,7 +83,7 @@ class TreeLoop:
             return self._worker.run_task(task)
         # The last version needs only a vote, and the loop must not see a round past its schedule.
         values = None if self._is_loader_empty else np.zeros_like(task.model)
-        return Gradient(values, self._loss, task.step_index)
+        return Gradient(values, self._loss, task.step_index, self._weight)
 
     def _run_worker(self, kit: Kit, state_directory: Path) -> FloatVector | None:
         def open_learner(*_: object) -> nullcontext[Learner]:

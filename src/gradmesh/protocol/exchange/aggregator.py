@@ -5,17 +5,17 @@ import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import partial
-from operator import attrgetter
 
 from msgspec.structs import replace
 
 from gradmesh.protocol.actions import Compute
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither
+from gradmesh.protocol.exchange.exclusions import Exclusions
 from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.summing import compute_numerators, merge_pushes
 from gradmesh.protocol.exchange.totals import Push
-from gradmesh.protocol.exchange.versions import Version, VersionId
-from gradmesh.protocol.membership.roster import Roster
+from gradmesh.protocol.exchange.versions import NO_VERSION_ID, Version, VersionId
+from gradmesh.protocol.membership.roster import Roster, list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, sign_struct
 
@@ -32,6 +32,11 @@ class _HeldPush:
     masks: dict[VersionId, int]
     newest_id: VersionId
 
+    def get_version_id(self, index: int) -> VersionId:
+        """Return the version that the entry of worker `index` names."""
+        ids = (version_id for version_id, mask in self.masks.items() if mask >> index & 1)
+        return next(ids, NO_VERSION_ID)
+
 
 class Inbox:
     """The latest push of each child in one term, and the worker's own.
@@ -47,6 +52,7 @@ class Inbox:
         self.newest_id = version.id
         self.change_count = 0
         self.pacer = pacer
+        self.exclusions = Exclusions()
         self._held: dict[int, _HeldPush] = {}
 
     @property
@@ -63,6 +69,18 @@ class Inbox:
         previous, self._held = self._held, {}
         for sender, held in previous.items():
             self._hold_push(sender, held)
+        owners = {
+            index: owner
+            for index, owner in self.exclusions.owners.items()
+            if owner in self._held and self._is_recent(self._held[owner].get_version_id(index))
+        }
+        self.exclusions = self.exclusions._replace(owners=owners)
+
+    def exclude_workers(self, mask: int) -> None:
+        """Leave out the pushes with a worker in `mask`, which the parent has announced."""
+        if mask != self.exclusions.inherited_mask:
+            self.exclusions = self.exclusions._replace(inherited_mask=mask)
+            self.change_count += 1
 
     def keep_children(self, children: Collection[int]) -> None:
         for child in [i for i in self._held if i != self.index and i not in children]:
@@ -81,30 +99,49 @@ class Inbox:
         if previous is None or newest_id != previous.newest_id:
             self.pacer.record_delay(newest_id, now)
         self.pacer.record_arrival(push, masks.get(self.version.id, 0).bit_count(), now)
-        self._hold_push(sender, _HeldPush(push, mask, masks, newest_id))
+        held = _HeldPush(push, mask, masks, newest_id)
+        self._assign_duplicates(sender, held)
+        self._hold_push(sender, held)
         self.newest_id = max(self.newest_id, newest_id)
         self.change_count += 1
 
     def select_pushes(self) -> tuple[list[Push], int]:
         """Return pushes that count no worker twice, and who in them has reported for this round.
 
-        The own push is the first, and without it there is none. If a worker has changed its
-        parent and is in two pushes, the one of the newer version counts, or else the later one.
+        The own push is the first, and without it there is none. Of two pushes with the same
+        worker, the one with more reports counts, or else the newer, or else the later one.
         """
         pushes: list[Push] = []
-        mask = reported_mask = 0
+        mask, reported_mask = self.exclusions.inherited_mask, 0
         if own := self._held.get(self.index):
-            for held in (own, *sorted(self._held.values(), key=attrgetter("newest_id"))[::-1]):
-                if not held.mask & mask:
+            for held in (own, *sorted(self._held.values(), key=self._rank_push)[::-1]):
+                if not pushes or not held.mask & mask:
                     pushes.append(held.push)
                     mask |= held.mask
                     reported_mask |= held.masks.get(self.version.id, 0)
         return pushes, reported_mask
 
+    def _rank_push(self, held: _HeldPush) -> tuple[int, VersionId]:
+        return held.masks.get(self.version.id, 0).bit_count(), held.newest_id
+
+    def _assign_duplicates(self, sender: int, held: _HeldPush) -> None:
+        """An owner stays for the round, so each worker can cause only one repeated sum in it."""
+        owners = dict(self.exclusions.owners)
+        for other_sender, other in self._held.items():
+            for index in list_indexes(held.mask & other.mask):
+                has_moved = held.get_version_id(index) >= other.get_version_id(index)
+                owners.setdefault(
+                    index, sender if has_moved and index != self.index else other_sender
+                )
+        self.exclusions = self.exclusions._replace(owners=owners)
+
+    def _is_recent(self, version_id: VersionId) -> bool:
+        return version_id.number >= self.version.header.model_number - _HOLD_ROUNDS
+
     def _hold_push(self, sender: int, held: _HeldPush) -> None:
         """Drop a push that is too old, or has a total that a later one has superseded."""
         version, entries = self.version, held.push.entries
-        if held.newest_id.number >= version.header.model_number - _HOLD_ROUNDS and all(
+        if self._is_recent(held.newest_id) and all(
             entry.total.is_adjacent_to(version.get_step_index(entry.index))
             for entry in entries
             if entry.total and entry.version < version.id
@@ -157,7 +194,8 @@ class Aggregator:
             return None
         coverage = (parent, inbox.version.id, reported_mask, pushes[0].entries[0].total)
         deadline = self._compute_grace_end()
-        if now < deadline and (subtree_mask & ~reported_mask or coverage == self._sent_coverage):
+        missing_mask = subtree_mask & ~(reported_mask | inbox.exclusions.inherited_mask)
+        if now < deadline and (missing_mask or coverage == self._sent_coverage):
             self.deadline = deadline
             return None
         self._sent_content, self._sent_coverage, self._sent_at = content, coverage, now

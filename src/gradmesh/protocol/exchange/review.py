@@ -4,7 +4,12 @@ import dataclasses
 
 from msgspec.structs import replace
 
-from gradmesh.protocol.exchange.acceptance import check_push
+from gradmesh.protocol.exchange.acceptance import (
+    check_push,
+    create_sampler,
+    sample_entries,
+    verify_push,
+)
 from gradmesh.protocol.exchange.aggregator import Inbox
 from gradmesh.protocol.exchange.blocks import is_same_step
 from gradmesh.protocol.exchange.pacing import Pacer
@@ -36,6 +41,7 @@ class Reviewer:
         self._stepper = stepper
         self._votes = Votes(term, rosters, stepper.signer)
         self._round_count = self._inherited_mask = 0
+        self._sampler = create_sampler(stepper.signer, term)
 
     def repeat_round(
         self, parent: Version, pushes: list[Push], decision: Decision, complaint_mask: int
@@ -93,6 +99,7 @@ class Reviewer:
         for push in pushes:
             sender = push.entries[0].index
             check_push(push, sender, self.leader, self.roster, parent)
+            verify_push(push, self.roster, parent, self._stepper.signer)
             is_own_total = sender == self.leader and len(push.entries) == 1
             if not is_own_total and (
                 sender == self.leader or not has_sender_signature(self._stepper.signer, push)
@@ -102,6 +109,7 @@ class Reviewer:
                 inbox.add_push(push, 0.0)
         if sorted(map(id, inbox.select_pushes()[0])) != sorted(map(id, pushes)):
             raise ValueError("its input has an outdated push, or counts a worker twice")
+        sample_entries(pushes, self.roster, self._stepper.signer, self._sampler)
 
     def _check_omissions(
         self, closed: ClosedRound, complaint_mask: int, *, is_proposal: bool

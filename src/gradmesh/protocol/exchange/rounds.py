@@ -1,5 +1,6 @@
 """The input of the roots' computation, and the quorum that it needs."""
 
+import heapq
 from dataclasses import dataclass
 
 import numpy as np
@@ -44,6 +45,11 @@ class ClosedRound:
     @property
     def row_count(self) -> int:
         return max(len(self.parent.state.tally), self.member_mask.bit_length())
+
+    def find_reached_round(self) -> int:
+        """Return the highest round that an honest worker has synced."""
+        liar_count = self.roster.attacker_count if self.roster.is_defended else 0
+        return heapq.nlargest(liar_count + 1, (e.round for e in self.entries.values()))[-1]
 
     def compute_error_ratios(self, tally: Tally, *, is_final: bool = False) -> NDArray[np.float64]:
         """Return the weight errors that more rounds can reduce, as multiples of their limits.

@@ -21,9 +21,9 @@ from gradmesh.protocol.exchange.blocks import (
 from gradmesh.protocol.exchange.positions import RoundPlan, may_hand_over, plan_round
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.summing import (
-    audit_input,
     compute_mean_gradient,
     encode_clip_factors,
+    is_conserved,
 )
 from gradmesh.protocol.exchange.tally import (
     CONTRIBUTION_TYPE,
@@ -139,11 +139,15 @@ class Stepper:
     ) -> Header:
         progress = plan.progress
         entries, number = closed.entries.values(), closed.parent.header.number + 1
-        if root_input and not progress.failed_number and not audit_input(root_input, self.signer):
+        if (
+            root_input
+            and not progress.failed_number
+            and not is_conserved(root_input, root_input.sketch.checksum)
+        ):
             progress = replace(progress, failed_number=number)
         progress = replace(
             progress,
-            round=max(progress.position, *(entry.round for entry in entries)),
+            round=max(progress.position, progress.round, closed.find_reached_round()),
             committed_round=progress.round,
         )
         seconds = sorted(total.seconds for total in totals.values() if total.weight) or [0.0]

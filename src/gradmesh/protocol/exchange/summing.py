@@ -29,7 +29,6 @@ from gradmesh.protocol.exchange.totals import (
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership.roster import Roster
 from gradmesh.protocol.settings import ProtocolSettings
-from gradmesh.protocol.signatures import Signer, has_valid_signature
 
 _INVERSE_DENOMINATOR = pow(CLIP_DENOMINATOR, -1, MASK_64 + 1)
 
@@ -135,7 +134,9 @@ def compute_mean_gradient(
     sketch, clips = compute_sketch(tracker), list_clips(pushes, numerators)
     gradient = convert_balance(tracker, parent.state.model)
     gradient /= math.fsum(entry.total.weight for entry in entries if entry.total)
-    return gradient, RootInput(parent.id, entries, sketch, rounding_checksum, clips)
+    verified = pushes if roster.is_defended else ()
+    checksums = tuple((sum_signed_checksums(p) - p.rounding_checksum) & MASK_64 for p in verified)
+    return gradient, RootInput(parent.id, entries, sketch, rounding_checksum, clips, checksums)
 
 
 def is_conserved(summed: Push | RootInput, checksum: int) -> bool:
@@ -151,10 +152,3 @@ def sum_signed_checksums(summed: Push | RootInput) -> int:
             clip.numerator * _INVERSE_DENOMINATOR & MASK_64
         )
     return int(expected.sum())
-
-
-def audit_input(root_input: RootInput, signer: Signer) -> bool:
-    """Check the tracker sum, and the signature of one entry, which that sum selects."""
-    entries, checksum = root_input.entries, root_input.sketch.checksum
-    entry = entries[(checksum + root_input.parent.number) % len(entries)]
-    return is_conserved(root_input, checksum) and has_valid_signature(signer, entry.index, entry)

@@ -14,6 +14,7 @@ from gradmesh.kernels.sketches import Sketch
 from gradmesh.protocol.exchange.versions import VersionId
 from gradmesh.protocol.membership.members import WorkerIndex
 from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
+from gradmesh.protocol.signatures import SIGNATURE_SIZE
 
 # The encoder clips above this, so a larger sum is divided by a power of two first.
 MAX_ENCODED_BITS = 53
@@ -71,7 +72,7 @@ class Entry(Struct, frozen=True, array_like=True):
     nonce: Unsigned
     total: Total | None
     parent: WorkerIndex = 0
-    signature: bytes = b""
+    signature: Annotated[bytes, Meta(max_length=SIGNATURE_SIZE)] = b""
 
 
 class Clip(Struct, frozen=True, array_like=True):
@@ -105,10 +106,15 @@ class Push(Struct, frozen=True, array_like=True):
 
 
 class RootInput(Struct, frozen=True, array_like=True):
-    """What a leader summed for the version after `parent`, as it logs it for the offline audit."""
+    """What a leader summed for the version after `parent`, as it logs it for the offline audit.
+
+    Attributes:
+        push_checksums: The verified checksum of each summed vector. Empty without the defence.
+    """
 
     parent: VersionId
     entries: tuple[Entry, ...]
     sketch: Sketch
     rounding_checksum: Unsigned
     clips: tuple[Clip, ...] = ()
+    push_checksums: tuple[Unsigned, ...] = ()

@@ -5,6 +5,7 @@ It runs only in a tick and when a peer's state has changed, so a normal round do
 
 import math
 
+from gradmesh.protocol.exchange.exclusions import Exclusions
 from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.root import Root
 from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
@@ -58,6 +59,7 @@ class ControlPlane:
         self.completion = Completion(index, settings.network, decode_mask(state.finished))
         self.is_leading = False
         self.wait_reason: WaitReason | None = None
+        self._exclusions = Exclusions()
         self._kept_links: list[Link] = []
         self._source: Link | None = None
         self._inherited_id = relay.version.id
@@ -111,6 +113,10 @@ class ControlPlane:
 
     def resign(self) -> None:
         self.is_leading, self._has_changed = False, True
+
+    def announce_exclusions(self, exclusions: Exclusions) -> None:
+        if exclusions != self._exclusions:
+            self._exclusions, self._has_changed = exclusions, True
 
     def accept_final(self, final: FinalCertificate) -> None:
         self.completion.final, self._has_changed = final, True
@@ -176,6 +182,9 @@ class ControlPlane:
             wait_reason=None if link.is_dialed else self.wait_reason,
             is_kept=link in self._kept_links,
             is_pulling=link is router.pull.parent or link is self._source,
+            excluded=b""
+            if link.is_dialed
+            else encode_mask(self._exclusions.compute_mask(link.peer)),
             is_handing_over=self.handover.is_active(link),
         )
 

@@ -56,9 +56,14 @@ def is_quorum_of(mask: int, member_mask: int) -> bool:
     return doubled_count > threshold or (is_half and not lacks_lowest_index)
 
 
+def count_attackers(member_count: int) -> int:
+    """Return the number `f` of attackers that a job tolerates."""
+    return member_count // _MEMBERS_PER_ATTACKER
+
+
 def _compute_threshold(member_mask: int) -> int:
     member_count = member_mask.bit_count()
-    return member_count + member_count // _MEMBERS_PER_ATTACKER
+    return member_count + count_attackers(member_count)
 
 
 class Roster:
@@ -88,7 +93,7 @@ class Roster:
         candidates = membership.find_candidates()
         groups = ([i for i in order if i in candidates] for order in self.site_orders.values())
         self._candidate_groups = [group for group in groups if group]
-        self.attacker_count = len(self.members) // _MEMBERS_PER_ATTACKER
+        self.attacker_count = count_attackers(len(self.members))
         self.is_defended = is_defended and self.attacker_count > 0
         self._spare_count = min(self.attacker_count, _MAX_SPARE_ROOTS) if is_defended else 0
         self._set_count = -(-_MIN_ROOT_SET_COUNT // len(candidates)) if self._spare_count else 1
