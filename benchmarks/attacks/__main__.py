@@ -61,7 +61,8 @@ def format_row(trials, results):
         f"{trial.worker_count:3} {trial.data:8} {trial.placement:8} {trial.model:8} "
         f"{max(list_ratios('loss')) - 1:+7.1%} "
         f"{max((ratio - 1 for ratio in list_ratios('predicted_rate')), key=abs):+6.1%} "
-        f"{max(list_ratios('seconds', trial.is_defended)):5.2f} {min(run.min_weight for run in runs):6.3f} "
+        f"{max(list_ratios('seconds', trial.is_defended)):5.2f} "
+        f"{min(run.min_weight for run in runs):6.3f} "
         f"{max(run.named_count for run in runs):5} "
         f"{name} {trial.role} {max(run.error for run in runs)}"
     )

@@ -48,7 +48,8 @@ class RowSampler:
     """Minibatches of mapped rows, in a new order in each epoch."""
 
     def __init__(self, rows, batch_size, seed):
-        self._rows, self._batch_size, self.row_count = rows, batch_size, len(rows.labels)
+        self._rows, self._batch_size = rows, batch_size
+        self.row_count = self.known_row_count = len(rows.labels)
         self._get_order = lru_cache(2)(
             lambda epoch: np.random.default_rng([*seed, epoch]).permutation(self.row_count)
         )
