@@ -20,7 +20,7 @@ from benchmarks.attacks.data import (
 )
 from benchmarks.attacks.placement import find_role_seed, parse_faults, place_attackers
 from gradmesh.data.batch import Batch
-from gradmesh.protocol import InfluenceConfig, ProtocolSettings
+from gradmesh.protocol import InfluenceConfig, NetworkConfig, ProtocolSettings
 from gradmesh.simulation.attacks import FlippedLabels
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import TreeScenario
@@ -30,8 +30,11 @@ from gradmesh.worker.job_worker import create_checked_trainer, create_worker_lea
 
 WEIGHT_TEST = "weights"
 CURVE_INTERVAL_ROUNDS = 8
-# In simulated seconds for each round. A fault-free round takes about 0.04.
-TIME_LIMIT = 0.5
+# Late workers may always cost three start timeouts. With the default, that minimum would hide the
+# bound of a long job, because these jobs last only about 15 s.
+START_TIMEOUT_SECONDS = 2
+# In simulated seconds for each round. A fault-free round takes about 0.06.
+TIME_LIMIT = 0.4
 
 
 class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -53,10 +56,9 @@ class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
     has_curve: bool = False
     seed: int = 11
 
-    def create_baseline(self):
-        """The fault-free run has no defence, so that no cost of the defence is hidden."""
+    def create_baseline(self, is_defended=False):
         names = ("worker_count", "model", "data", "has_early_stopping", "has_curve", "seed")
-        return Trial(is_defended=False, **{name: getattr(self, name) for name in names})
+        return Trial(is_defended=is_defended, **{name: getattr(self, name) for name in names})
 
 
 class Result(Struct, frozen=True, kw_only=True):
@@ -123,6 +125,7 @@ def create_fraud_job(trial, task):
         trainer.create_parameters(trial.seed),
         create_learner,
         create_attack_source=lambda index, is_flipped: create_learner(index, is_flipped)[0],
+        objective_weights=manifest.compute_objective_weights(),
     )
     return scenario, attackers, evaluate_model
 
@@ -139,6 +142,7 @@ def run_trial(directory, commit, trial):
     settings = replace(
         scenario.settings,
         influence=InfluenceConfig(enabled=trial.is_defended),
+        network=NetworkConfig(start_timeout_seconds=START_TIMEOUT_SECONDS),
         seed=find_role_seed(scenario.create_membership(), attackers, trial.role, trial.seed),
     )
     plan, started_at = FaultPlan(faults=parse_faults(trial.attack, attackers)), time.process_time()
@@ -191,7 +195,9 @@ def run_trials(directory, trials, process_count):
     """Run the trials and their baselines, except those that have a result for this commit."""
     commit = read_commit()
     results = read_results(directory, commit)
-    ordered = dict.fromkeys(t for trial in trials for t in (trial.create_baseline(), trial))
+    ordered = dict.fromkeys(
+        t for trial in trials for t in (*map(trial.create_baseline, (False, True)), trial)
+    )
     with ProcessPoolExecutor(process_count) as executor:
         pending = (trial for trial in ordered if trial not in results)
         for future in as_completed(

@@ -60,8 +60,6 @@ def create_report(
     trained = describe_version(result.version, result.final, membership)
     digests = {state.version.state.model_digest for state in states.values() if state.final}
     header, progress = result.final.header, result.final.header.progress
-    # A return to the best version leaves none beside the current one.
-    is_restored = progress.best_position and result.version.best is None
     report = JobReport(
         audit=audit_durable_states(states, membership.members, findings),
         result_worker=result.owner.index,
@@ -72,7 +70,7 @@ def create_report(
             RestrictedWorker(*item) for item in trained.clipped_workers.items()
         ),
         stop_round=header.number if header.number < progress.position else None,
-        best_round=progress.best_position if is_restored else None,
+        best_round=progress.best_position if result.version.is_restored else None,
     )
     return report, trained
 

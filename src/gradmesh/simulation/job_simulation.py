@@ -39,7 +39,12 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
     )
     cluster = TreeSimulator(
         TreeScenario(
-            *inputs, create_learner, create_attack_source=create_source, faults=faults, seed=seed
+            *inputs,
+            create_learner,
+            create_attack_source=create_source,
+            objective_weights=manifest.compute_objective_weights(),
+            faults=faults,
+            seed=seed,
         )
     )
     cluster.run_until_finished()
