@@ -70,17 +70,29 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 def load_job(path: Path) -> Job:
     """Read and validate a job file. It opens no shard."""
-    document = read_toml(path)
+    return parse_job(path, read_toml(path))
+
+
+def parse_job(path: Path, document: dict[str, Any]) -> Job:
+    """Validate `document`, the content of the job file `path`."""
     _refuse_removed_keys(path, document)
     model_table = document.get("model")
     is_external = isinstance(model_table, dict) and model_table.get("kind") == "external"
     defaults: dict[str, Any] = {"data": {"shards": []}} if is_external else {}
     job = convert_document(path, defaults | document, Job)
-    job = _resolve_defaults(job, document)
+    job = resolve_defaults(job, document)
     for message, is_violated in _list_contradictions(job, document).items():
         if is_violated:
             raise InputError(f"{path}: {message}")
     return job
+
+
+def drop_removed_keys(document: dict[str, Any]) -> dict[str, Any]:
+    tables = {name: table for name, table in document.items() if name != "generations"}
+    for name, keys in _REMOVED_KEYS.items():
+        if isinstance(table := tables.get(name), dict):
+            tables[name] = {key: value for key, value in table.items() if key not in keys}
+    return tables
 
 
 def _refuse_removed_keys(path: Path, document: dict[str, Any]) -> None:
@@ -98,7 +110,7 @@ def _refuse_removed_keys(path: Path, document: dict[str, Any]) -> None:
         )
 
 
-def _resolve_defaults(job: Job, document: dict[str, Any]) -> Job:
+def resolve_defaults(job: Job, document: dict[str, Any]) -> Job:
     """The manifest stores the result, so a later change of a default alters no stored job."""
     training = resolve_training_defaults(job.training, document.get("training", {}))
     if job.model.kind == "external":
@@ -130,7 +142,7 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
         message = f'model.{key} has no effect; remove it, or set model.kind = "mlp"'
         rules[message] = is_logistic and key in model_keys
     if job.model.kind == "external":
-        training_keys = ("rounds", "local_steps", "seed")
+        training_keys = ("rounds", "local_steps", "scheduler_rounds", "seed")
         used_keys = {"data": (), "model": ("kind",), "training": training_keys}
         for table, keys in used_keys.items():
             for key in document.get(table, {}):

@@ -2,7 +2,8 @@
 
 Run it once for each release: python -m tests.compatibility.create_archive releases/VERSION.tar.xz
 
-The archive has the private keys of its own loopback jobs, which protect nothing.
+The archive has the private keys of its own loopback jobs, which protect nothing. That of 0.3.0
+has further jobs of the gossip engine, and the script that wrote them.
 """
 
 import json
@@ -14,14 +15,14 @@ from contextlib import chdir
 from datetime import timedelta
 from pathlib import Path
 
+import msgspec
 import pyarrow.parquet
 
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.client.states import read_progress
+from gradmesh.client.states import read_durable_state, read_progress
 from gradmesh.launcher.run_setup import open_run
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.transport import certificates
-from tests.compatibility.snapshots import describe_state
 from tests.workspace import HOLD_SECONDS, TRAIN, Workspace, wait_until
 
 CERTIFICATE_LIFETIME = timedelta(days=365 * 500)
@@ -51,17 +52,6 @@ def write_amended_run(workspace):
     Path("run/added-shards/4").symlink_to("../../added.csv")
 
 
-def write_attacked_run(workspace):
-    """Twenty workers, of which worker 0 is quarantined, ended by SIGKILL."""
-    workspace.create_weight_job([2] * 20, rounds=800)
-    fault = '{kind = "gradient_scale", workers = [0], scale = 10, start = 0.07}'
-    workspace.write_file("faults.toml", f"faults = [{fault}]")
-    workspace.set_step_seconds(2 * HOLD_SECONDS)
-    start_run(workspace, "--faults", "faults.toml")
-    wait_until(lambda: any(w.quarantine_reason for w in workspace.get_workers()), "a quarantine")
-    wait_until(lambda: read_progress(Path("run/workers/1")).round > 230, "round 230")
-
-
 def write_deployed_worker(workspace):
     """The kits of a one-worker MLP job, with the state directory of its stopped worker."""
     tables = (
@@ -88,12 +78,23 @@ def write_deployed_worker(workspace):
     workspace.write_file("evaluation.json", json.dumps(evaluation))
 
 
+def describe_state(path):
+    state = read_durable_state(path)
+    progress = msgspec.to_builtins(read_progress(path)) | {"model_round": 0}
+    return {
+        "job_id": state.owner.job_id,
+        "progress": progress,
+        "model": state.version.state.model.tolist(),
+        "signed_amendments": msgspec.to_builtins(state.amendments),
+    }
+
+
 def create_archive(archive_path):
     certificates.AUTHORITY_LIFETIME = CERTIFICATE_LIFETIME
     certificates.issue_certificate.__defaults__ = (CERTIFICATE_LIFETIME,)
     certificates._CLOCK_SKEW_ALLOWANCE = timedelta(days=365 * 30)
     with tarfile.open(archive_path, "w:xz") as archive:
-        for write_files in (write_amended_run, write_attacked_run, write_deployed_worker):
+        for write_files in (write_amended_run, write_deployed_worker):
             with tempfile.TemporaryDirectory() as directory, chdir(directory):
                 workspace = Workspace(Path(directory))
                 try:

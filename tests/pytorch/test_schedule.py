@@ -4,7 +4,9 @@ from torch import nn
 from torch.optim import lr_scheduler
 
 from gradmesh.errors import InputError
+from gradmesh.pytorch import TorchTrainer
 from gradmesh.pytorch.schedule import ClockSchedule
+from gradmesh.training.config import ModelConfig, TrainingConfig
 
 
 @pytest.mark.parametrize(
@@ -38,6 +40,19 @@ def test_hyperparameters_depend_only_on_the_round(
     for schedule_round in (7, 8, 8, 15, 2, 0, 18, 13, 14, 4, 6):
         schedule.set_round(schedule_round)
         assert (group["lr"], group["betas"]) == expected[schedule_round]
+
+
+def test_a_trainer_steps_its_scheduler_once_in_scheduler_rounds():
+    trainer = TorchTrainer(
+        ModelConfig(),
+        lambda: nn.Bilinear(1, 1, 1),
+        create_scheduler=lambda optimizer, training: lr_scheduler.LinearLR(
+            optimizer, 1.0, 0.0, training.rounds
+        ),
+    )
+    optimizer = trainer.create_optimizer(TrainingConfig(rounds=12, scheduler_rounds=3))
+    factors = [optimizer.get_rate_factor(position) for position in (0, 2, 3, 11)]
+    assert factors == pytest.approx([1, 1, 0.75, 0.25])
 
 
 def test_extension_does_not_replay_the_schedule_from_round_0():

@@ -25,13 +25,30 @@ from gradmesh.protocol import (
     compute_dither,
     is_conserved,
     merge_pushes,
+    select_typical_state,
     sum_shares,
-    summarize_weights,
+    summarize_version,
 )
 
 
 def select_newest_state(states: Iterable[DurableState]) -> DurableState | None:
-    return max(states, key=lambda state: (state.final is not None, state.version.id), default=None)
+    """Only imported states are in memory together."""
+    imported: list[DurableState] = []
+
+    def rank_state(state: DurableState) -> tuple[bool, tuple[int, ...]]:
+        if state.version.header.is_imported:
+            imported.append(state)
+        return bool(state.final and state.final.entries), state.version.id
+
+    newest = max(states, key=rank_state, default=None)
+    return (
+        select_typical_state(imported) if newest and newest.version.header.is_imported else newest
+    )
+
+
+def count_final_models(states: Iterable[DurableState]) -> int:
+    """Imported ones do not count: the earlier release compared them, within a tolerance."""
+    return len({s.version.header.digest for s in states if s.final and s.final.entries})
 
 
 def audit_durable_states(
@@ -43,7 +60,7 @@ def audit_durable_states(
     missing, summary = set(member_indexes).difference(states), WeightSummary({})
     violations, relative_error = _describe_version_faults(states), None
     if (newest := select_newest_state(states.values())) and newest.version.id.number:
-        summary = summarize_weights(newest.version.state.tally, member_indexes)
+        summary = summarize_version(newest.version, member_indexes)
         if newest.final:
             missing.update(summary.missing_workers)
     if inputs := [state.root_input for state in states.values() if state.root_input]:
@@ -69,7 +86,7 @@ def audit_durable_states(
 def _describe_version_faults(states: Mapping[int, DurableState]) -> list[str]:
     numbers = {state.version.header.progress.failed_number for state in states.values()}
     violations = [f"version {number} failed the online audit" for number in sorted(numbers - {0})]
-    if len({state.version.header.digest for state in states.values() if state.final}) > 1:
+    if count_final_models(states.values()) > 1:
         violations.append("the workers have different final models")
     return violations
 

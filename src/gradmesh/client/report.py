@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport
-from gradmesh.audit.replay import audit_durable_states, select_newest_state
+from gradmesh.audit.replay import audit_durable_states, count_final_models, select_newest_state
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol import DurableState, Finding, Membership
@@ -58,14 +58,13 @@ def create_report(
     if result is None or result.final is None:
         raise GradmeshError(_NO_RESULT_MESSAGE)
     trained = describe_version(result.version, result.final, membership)
-    digests = {state.version.state.model_digest for state in states.values() if state.final}
     header, progress = result.final.header, result.final.header.progress
     # A return to the best version leaves none beside the current one.
     is_restored = progress.best_position and result.version.best is None
     report = JobReport(
         audit=audit_durable_states(states, membership.members, findings),
         result_worker=result.owner.index,
-        has_consensus=len(digests) == 1,
+        has_consensus=count_final_models(states.values()) <= 1,
         missing_workers=trained.missing_workers,
         extension_rounds=progress.repeated_rounds,
         restricted_workers=tuple(

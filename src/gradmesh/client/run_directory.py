@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
@@ -21,10 +21,11 @@ class FileFingerprint(Struct, frozen=True):
 
 
 class RunRecord(Struct, frozen=True, kw_only=True):
-    """What a run knows about its data. Paths are relative to `job_directory` where possible."""
+    """The job file and data of a run. Paths are relative to `job_directory` where possible."""
 
     format_version: Literal[1] = 1
     job_directory: str
+    job_document: dict[str, Any] = {}
     shards: list[str]
     files: dict[str, FileFingerprint]
 

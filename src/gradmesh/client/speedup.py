@@ -44,8 +44,8 @@ def measure_run_weights(path: Path) -> AppliedWeights:
 
 
 def _measure_tally(manifest_directory: Path, state: DurableState | None) -> AppliedWeights:
-    if state is None or not state.version.id.number:
-        raise GradmeshError("no round is durable yet; retry once the job is training")
+    if state is None or not state.version.id.term:
+        raise GradmeshError("no weights are durable yet; retry once the job is training")
     manifest, version = read_manifest(manifest_directory), state.version
     members = read_membership(manifest_directory, state.amendments).members
     row_counts = read_row_counts(manifest_directory, state.amendments)

@@ -9,12 +9,13 @@ from gradmesh.arrays import Buffer
 from gradmesh.audit.replay import select_newest_state
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.packing import UnpackedRecords
-from gradmesh.protocol import DurableState, Finding, Membership, recover_state
+from gradmesh.protocol import DurableState, Finding, Membership
 from gradmesh.provisioning.kit import Kit
 from gradmesh.storage.log import scan_records
 from gradmesh.storage.segments import FILE_NAMES, CorruptLogError
 from gradmesh.worker.event_log import read_event_messages
 from gradmesh.worker.publication import WorkerProgress
+from gradmesh.worker.recovery import decode_state
 
 
 def is_state_directory(path: Path) -> bool:
@@ -22,8 +23,11 @@ def is_state_directory(path: Path) -> bool:
 
 
 def read_durable_state(directory: Path) -> DurableState | None:
+    def decode_records(records: Sequence[Buffer]) -> DurableState | None:
+        return decode_state(UnpackedRecords(records), directory) if records else None
+
     with suppress(CorruptLogError, FileNotFoundError):
-        return scan_records(directory, _decode_durable_state)
+        return scan_records(directory, decode_records)
     return None
 
 
@@ -55,10 +59,6 @@ def read_progress(directory: Path) -> WorkerProgress:
     if (state := read_durable_state(directory)) is None:
         return WorkerProgress()
     progress, is_finished = state.version.header.progress, state.final is not None
-    round_number = state.round if is_finished else min(state.round, progress.committed_round)
+    round_number = state.round if is_finished else state.limit_round(progress.committed_round)
     step_index = state.version.get_step_index(state.owner.index)
     return WorkerProgress(progress.position, round_number, step_index, state.loss, is_finished)
-
-
-def _decode_durable_state(records: Sequence[Buffer]) -> DurableState | None:
-    return recover_state(UnpackedRecords(records)) if records else None

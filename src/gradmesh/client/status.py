@@ -28,8 +28,8 @@ from gradmesh.protocol import (
     WeightSummary,
     WorkerStateName,
     WorkerStatus,
+    summarize_version,
 )
-from gradmesh.protocol.exchange.weights import summarize_weights
 from gradmesh.provisioning.tree_layout import compute_quorum_size
 from gradmesh.storage.files import write_atomically
 
@@ -119,7 +119,7 @@ def _read_weight_summary(cluster: Cluster) -> WeightSummary:
     state = read_newest_state(cluster.run, cluster.membership.members)
     if state is None or not state.version.id.number:
         return WeightSummary({})
-    return summarize_weights(state.version.state.tally, cluster.membership.members)
+    return summarize_version(state.version, cluster.membership.members)
 
 
 def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, WorkerSummary]:

@@ -130,7 +130,8 @@ class Launcher:
 
     def _adopt_workers(self) -> None:
         header = self._run.process_table.header
-        if header["fault_digest"] != self._injector.digest:
+        # The workers of an earlier release hold the locks, but write to another table.
+        if header["fault_digest"] != self._injector.digest or not self._rows["start_count"].any():
             self._processes.stop_workers(range(self._membership.index_count))
             header["fault_digest"] = self._injector.digest
         self._processes.stop_workers(self._membership.former_members)

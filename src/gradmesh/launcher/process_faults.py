@@ -54,10 +54,11 @@ def create_fault_injector(
 ) -> FaultInjector:
     if faults_path is None:
         return FaultInjector()
-    job = load_job(job_path)
     if run.is_set_up:
-        members = read_manifest(run.kits_directory).members
+        manifest = read_manifest(run.kits_directory)
+        job, members = manifest.job, manifest.members
     else:
+        job = load_job(job_path)
         with prefix_errors(job_path):
             _, members = create_topology(job, len(find_shards(job.data, job_path.parent)))
     plan = load_fault_plan(faults_path, job, members)

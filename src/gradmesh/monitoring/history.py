@@ -14,6 +14,7 @@ from typing import Literal, get_args
 import msgspec
 from msgspec import Struct
 
+from gradmesh.migration.histories import convert_history
 from gradmesh.protocol import Verdict, WorkerStatus
 
 HISTORY_FILE_NAME = "history.msgpack"
@@ -90,7 +91,7 @@ def read_history(state_directory: Path, job_id: str) -> History | None:
     """Return None for a missing or damaged file, because training does not depend on it."""
     with suppress(OSError, ValueError):
         data = (state_directory / HISTORY_FILE_NAME).read_bytes()
-        history = msgspec.msgpack.decode(data, type=History)
+        history = msgspec.msgpack.decode(convert_history(data), type=History)
         return history if history.job_id == job_id else None
     return None
 

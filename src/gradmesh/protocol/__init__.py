@@ -15,8 +15,8 @@ from gradmesh.protocol.exchange.totals import (
 )
 from gradmesh.protocol.exchange.trees import TreePlan
 from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.exchange.weights import WeightSummary, summarize_weights
-from gradmesh.protocol.imports import import_model
+from gradmesh.protocol.exchange.weights import WeightSummary, summarize_version, summarize_weights
+from gradmesh.protocol.imports import import_model, select_typical_state
 from gradmesh.protocol.learning import (
     ExactStepOptimizer,
     Gradient,
@@ -121,6 +121,8 @@ __all__ = [
     "list_term_members",
     "merge_pushes",
     "recover_state",
+    "select_typical_state",
     "sum_shares",
+    "summarize_version",
     "summarize_weights",
 ]

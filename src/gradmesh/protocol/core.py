@@ -117,13 +117,10 @@ class TreeCore:
     @property
     def reported_round(self) -> int | None:
         """The round that clients may see. It is None until the process has caught up."""
-        durable_round, committed_round = (
-            self.committer.durable.round,
-            self.admission.committed_round,
-        )
+        durable, committed_round = self.committer.durable, self.admission.committed_round
         if self.is_finished:
-            return durable_round
-        return None if committed_round is None else min(durable_round, committed_round)
+            return durable.round
+        return None if committed_round is None else durable.limit_round(committed_round)
 
     def request_stop(self) -> None:
         """Sync the current version, so that a restart of the whole job loses no round."""

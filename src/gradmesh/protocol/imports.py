@@ -4,7 +4,8 @@ Nobody leads term 0, so its versions are free for these models. They have no sig
 worker has another. The first leader continues from the newest, as after any election.
 """
 
-from collections.abc import Collection
+import statistics
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -14,6 +15,9 @@ from gradmesh.protocol.exchange.tally import TALLY_TYPE
 from gradmesh.protocol.exchange.versions import Header, Progress, Version, create_model_state
 from gradmesh.protocol.membership.certificates import FinalCertificate
 from gradmesh.protocol.records import DurableState
+
+# The relative distance within which the final models of a gossip job counted as equal.
+_CONSENSUS_TOLERANCE = 1e-4
 
 
 def import_model(
@@ -39,3 +43,18 @@ def import_model(
     )
     final = FinalCertificate(header, ()) if is_final else None
     return replace(state, version=replace(version, header=header), final=final)
+
+
+def select_typical_state(states: Sequence[DurableState]) -> DurableState:
+    """Return the first that is closest to the median model, among the more recent half."""
+    center = np.median([state.version.state.model for state in states], axis=0)
+    tolerance = _CONSENSUS_TOLERANCE * max(1.0, float(np.linalg.norm(center)))
+
+    def get_recency(state: DurableState) -> tuple[bool, int]:
+        return state.final is not None, state.version.id.number
+
+    def measure_distance(state: DurableState) -> float:
+        return max(tolerance, float(np.linalg.norm(state.version.state.model - center)))
+
+    median_recency = statistics.median_high(map(get_recency, states))
+    return min((s for s in states if get_recency(s) >= median_recency), key=measure_distance)

@@ -31,13 +31,14 @@ _RECORD_OVERHEAD_BYTES = 16
 
 
 class Owner(Struct, frozen=True):
-    """Whose log it is, the shape of its model, and its data position in an imported job."""
+    """Whose log it is, the shape of its model, and where an earlier release had stopped."""
 
     job_id: str
     index: int
     parameter_count: int
     dtype: str
     first_step_index: int = 0
+    first_round: int = 0
 
 
 class Record(Struct, frozen=True, omit_defaults=True):
@@ -85,6 +86,10 @@ class DurableState:
     final: FinalCertificate | None = None
     finished: bytes = b""
 
+    def limit_round(self, committed_round: int) -> int:
+        """Return the round that it may publish, given one that a quorum has synced."""
+        return max(self.owner.first_round, min(self.round, committed_round))
+
     @property
     def loss(self) -> float:
         """That of the latest total, or 0."""
@@ -96,9 +101,11 @@ _REPLACED_FIELDS = ("amendments", "certificate", "root_input", "final", "finishe
 decode_record = msgspec.msgpack.Decoder(Record).decode
 
 
-def create_state(job_id: str, index: int, model: FloatVector, step_index: int = 0) -> DurableState:
-    owner = Owner(job_id, index, len(model), model.dtype.str, step_index)
-    return DurableState(owner, create_initial_version(model))
+def create_state(
+    job_id: str, index: int, model: FloatVector, step_index: int = 0, round_number: int = 0
+) -> DurableState:
+    owner = Owner(job_id, index, len(model), model.dtype.str, step_index, round_number)
+    return DurableState(owner, create_initial_version(model), round=round_number)
 
 
 def recover_state(records: Iterable[Buffer]) -> DurableState:

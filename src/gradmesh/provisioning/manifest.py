@@ -1,6 +1,6 @@
 """The manifest, which fixes a job for all its workers, and the amendments to its membership."""
 
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -9,6 +9,7 @@ from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.job import Job
+from gradmesh.migration.jobs import convert_manifest
 from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
@@ -24,6 +25,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
         runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
+        gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
 
     format_version: Literal[4] = 4
@@ -37,10 +39,14 @@ class Manifest(Struct, frozen=True, kw_only=True):
     bucket_frequencies: dict[int, float] = {}
     runs_all_rounds: bool = False
     shard_fingerprints: tuple[ShardFingerprint, ...] = ()
+    gossip_job: dict[str, Any] | None = None
 
     def create_protocol_settings(self) -> ProtocolSettings:
-        settings = self.job.create_protocol_settings()
-        return msgspec.structs.replace(settings, runs_all_rounds=self.runs_all_rounds)
+        return msgspec.structs.replace(
+            self.job.create_protocol_settings(),
+            runs_all_rounds=self.runs_all_rounds,
+            accepts_imports=self.gossip_job is not None,
+        )
 
     def create_hello(self) -> Hello:
         feature_schema = self.encoding.compute_fingerprint()
@@ -88,4 +94,6 @@ def verify_document(
     domain, content = _SIGNATURE_DOMAINS[document_type], bytes(signed.content)
     if not verify_signature(authority_pem, domain, content, signed.signature):
         raise ValueError(f"the signature of the {domain} is not from this job's authority")
+    if document_type is Manifest:
+        content = msgspec.json.encode(convert_manifest(msgspec.json.decode(content)))
     return msgspec.json.decode(content, type=document_type)

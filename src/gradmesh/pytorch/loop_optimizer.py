@@ -37,11 +37,12 @@ class LoopOptimizer(TorchRootOptimizer):
         optimizers: Sequence[Optimizer],
         schedulers: Sequence[LRScheduler],
         max_gradient_norm: float | None,
+        scheduler_rounds: int = 1,
     ) -> None:
-        super().__init__(flat_module, optimizers, schedulers, max_gradient_norm)
+        super().__init__(flat_module, optimizers, schedulers, max_gradient_norm, scheduler_rounds)
         self.edit_flag = 0.0
         self._loop_optimizers = optimizers
-        self._loop_schedule = ClockSchedule(schedulers)
+        self._loop_schedule = ClockSchedule(schedulers, scheduler_rounds)
         self._known_groups = list(map(copy_groups, optimizers))
         self._has_settings = threading.Event()
         self._is_loader_empty = self._is_abandoned = False

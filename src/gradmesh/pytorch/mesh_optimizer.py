@@ -35,12 +35,12 @@ class MeshOptimizer:
         optimizer: One optimizer, or several with different parameters.
         kit: This worker's directory from `gradmesh provision`.
         state_directory: The durable log. Name the same directory again to resume.
-        scheduler: Takes one step for each round. Do not call its `step`.
+        scheduler: Takes one step every `training.scheduler_rounds`. Do not call its `step`.
         max_gradient_norm: Clips the mean gradient of all workers, as `clip_grad_norm_` does after
             the backward pass of `DistributedDataParallel`.
 
     Attributes:
-        round: The round of the schedule. It can skip, and it goes back when rounds are repeated.
+        round: The steps of the schedule. It can skip, and it goes back when rounds are repeated.
         step_index: The data position: the number of batches that this worker has consumed, also
             before a restart. It goes back if the job did not apply their gradient. Without
             `iterate_batches`, each `step` counts as one batch.
@@ -164,10 +164,12 @@ class MeshOptimizer:
 
     def _start_round(self) -> None:
         self._is_running, self._losses = False, []
+        interval = self._training.scheduler_rounds
         if (start := self._loop.start_round()) is None:
-            self.round, self.is_finished = self._training.rounds, True
+            self.round, self.is_finished = self._training.rounds // interval, True
             return
-        (self.round, self.step_index), self._is_running = start, True
+        position, self.step_index = start
+        self.round, self._is_running = position // interval, True
         if self._batch_end_index is not None:
             self._batch_end_index = self.step_index
 

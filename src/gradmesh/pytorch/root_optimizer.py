@@ -83,6 +83,7 @@ class TorchRootOptimizer:
         optimizers: Sequence[Optimizer],
         schedulers: Sequence[LRScheduler],
         max_gradient_norm: float | None = None,
+        scheduler_rounds: int = 1,
     ) -> None:
         flat_module.check_optimizers(optimizers)
         self._flat_module = flat_module
@@ -95,7 +96,8 @@ class TorchRootOptimizer:
         templates = {optimizer: copy_optimizer(optimizer, self._copies) for optimizer in optimizers}
         self._templates = list(templates.values())
         self._schedule = ClockSchedule(
-            [copy_scheduler(scheduler, templates[scheduler.optimizer]) for scheduler in schedulers]
+            [copy_scheduler(scheduler, templates[scheduler.optimizer]) for scheduler in schedulers],
+            scheduler_rounds,
         )
         self.get_rate_factor = self._schedule.get_rate_factor
         self.load_state(None)

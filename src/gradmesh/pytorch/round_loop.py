@@ -9,7 +9,7 @@ from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from gradmesh.arrays import BLOCK_SIZE, FloatVector
+from gradmesh.arrays import FloatVector, append_flag_block
 from gradmesh.errors import InputError
 from gradmesh.protocol import Gradient, GradientTask
 from gradmesh.provisioning.kit import Kit
@@ -41,10 +41,13 @@ class RoundLoop:
         state_directory: Path,
     ) -> None:
         self._flat_module = flat_module
-        self._optimizer = LoopOptimizer(flat_module, optimizers, schedulers, max_gradient_norm)
+        training = kit.manifest.job.training
+        self._optimizer = LoopOptimizer(
+            flat_module, optimizers, schedulers, max_gradient_norm, training.scheduler_rounds
+        )
         self._worker = BackgroundWorker[GradientTask, Gradient](self._optimizer.close)
         self.close = self._worker.close
-        self._rounds = kit.manifest.job.training.rounds
+        self._rounds = training.rounds
         self._loss, self._is_loader_empty = 0.0, False
         self._worker.start_thread(lambda: self._run_worker(kit, state_directory))
 
@@ -99,8 +102,7 @@ class RoundLoop:
 
     def _create_initial_model(self) -> FloatVector:
         """Append a value for `LoopOptimizer.edit_flag`, in a block of its own."""
-        vector = self._flat_module.create_vector()
-        return np.pad(vector, (0, -len(vector) % BLOCK_SIZE + 1))
+        return append_flag_block(self._flat_module.create_vector())
 
     def _create_driver(self, components: WorkerComponents) -> WorkerDriver:
         driver = _ThreadedDriver(components)

@@ -23,12 +23,12 @@ class _Checkpoint(NamedTuple):
 
 
 class ClockSchedule:
-    """Gives their optimizers the hyperparameters that new `schedulers` have after `round` steps.
+    """Gives their optimizers the hyperparameters of new `schedulers`, stepped once an `interval`.
 
     They depend on the round alone, so restarted, slow and late workers use the same values.
     """
 
-    def __init__(self, schedulers: Sequence[LRScheduler]) -> None:
+    def __init__(self, schedulers: Sequence[LRScheduler], interval: int = 1) -> None:
         if any(isinstance(scheduler, ReduceLROnPlateau) for scheduler in schedulers):
             raise InputError(
                 "ReduceLROnPlateau depends on each worker's own loss, so workers would use "
@@ -36,6 +36,7 @@ class ClockSchedule:
             )
         self.round = 0
         self._schedulers = schedulers
+        self._interval = interval
         self._initial_checkpoint = self._create_checkpoint()
         self._checkpoints: deque[_Checkpoint] = deque(maxlen=_CHECKPOINT_COUNT)
         self._peak_rate = self._sum_rates()
@@ -64,9 +65,10 @@ class ClockSchedule:
         return self._rates[position] / self._peak_rate if self._peak_rate else 1.0
 
     def _advance_round(self) -> None:
-        for scheduler in self._schedulers:
-            scheduler.step()
         self.round += 1
+        if self.round % self._interval == 0:
+            for scheduler in self._schedulers:
+                scheduler.step()
         if self.round == len(self._rates):
             self._rates.append(self._sum_rates())
             self._peak_rate = max(self._peak_rate, self._rates[-1])

@@ -5,6 +5,7 @@ from functools import cached_property
 from pathlib import Path
 
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
@@ -92,8 +93,7 @@ class TorchTrainer:
         flat_module = self._scoring_module
         optimizer: RootOptimizer
         if self._has_torch_optimizer:
-            optimizers, schedulers = self._create_torch_optimizers(flat_module.module, config)
-            optimizer = TorchRootOptimizer(flat_module, optimizers, schedulers)
+            optimizer = self._create_torch_optimizer(flat_module, config)
         else:
             table_names, model = _find_table_names(flat_module.module), self.create_parameters(0)
             optimizer = create_root_optimizer(self.layout, config, table_names, model)
@@ -138,12 +138,15 @@ class TorchTrainer:
             torch.manual_seed(seed)
             return FlatModule(self._create_module().train())
 
-    def _create_torch_optimizers(
-        self, module: nn.Module, config: TrainingConfig
-    ) -> tuple[Sequence[Optimizer], list[LRScheduler]]:
-        created = self._create_optimizer(module, config)
+    def _create_torch_optimizer(
+        self, flat_module: FlatModule, config: TrainingConfig
+    ) -> RootOptimizer:
+        created = self._create_optimizer(flat_module.module, config)
         optimizers = [created] if isinstance(created, Optimizer) else created
-        return optimizers, [self._create_scheduler(optimizer, config) for optimizer in optimizers]
+        interval = 1 if self._create_scheduler is create_job_scheduler else config.scheduler_rounds
+        config = replace(config, rounds=-(-config.rounds // interval))
+        schedulers = [self._create_scheduler(optimizer, config) for optimizer in optimizers]
+        return TorchRootOptimizer(flat_module, optimizers, schedulers, scheduler_rounds=interval)
 
     def _run_backward(self, flat_module: FlatModule, batch: Batch) -> Tensor | float:
         """Set the gradients and return the loss."""

@@ -71,6 +71,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         optimizer: The update rule.
         learning_rate: The peak rate. None selects a default for the model and `optimizer`.
         schedule: The decay of the learning rate. "constant" also disables the warm-up.
+        scheduler_rounds: The rounds for each step of the user's own PyTorch scheduler.
         warmup_fraction: The fraction of `rounds` over which the learning rate rises to its peak.
         momentum: The decay of the first moment, for every optimizer but "sgd".
         beta2: The decay of Adam's second moment.
@@ -90,6 +91,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     optimizer: OptimizerName = "adam"
     learning_rate: _PositiveFloat | None = None
     schedule: ScheduleName = "quadratic"
+    scheduler_rounds: _PositiveInt = 1
     warmup_fraction: _Fraction = 0.02
     momentum: _Fraction = 0.9
     beta2: _Fraction = 0.999

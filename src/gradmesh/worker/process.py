@@ -1,12 +1,13 @@
 """Recovers a worker's state and runs it, with any source of gradients."""
 
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from functools import partial
 from pathlib import Path
 
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.migration.logs import back_up_log, is_gossip_log
 from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import (
     TICKS_PER_TIMEOUT,
@@ -30,7 +31,7 @@ from gradmesh.worker.lifecycle import (
     run_driver,
 )
 from gradmesh.worker.publication import TrainedModel
-from gradmesh.worker.recovery import load_durable_state
+from gradmesh.worker.recovery import decode_state, load_durable_state
 from gradmesh.worker.signer import CertificateSigner
 
 Learner = tuple[GradientSource, RootOptimizer]
@@ -55,9 +56,17 @@ def run_learner(
     """
     index, manifest, host = get_worker_index(kit), kit.manifest, host or WorkerHost()
     job_id, settings = manifest.job_id, manifest.create_protocol_settings()
+
+    def decode_records(records: Sequence[Buffer]) -> DurableState:
+        if is_gossip_log(records):
+            back_up_log(state_directory)
+        return decode_state(records, kit.directory or state_directory)
+
     with open_state_directory(kit, state_directory) as (commit_log, event_log):
         observer, membership = create_observer(index), kit.create_membership()
-        state = load_durable_state(commit_log, job_id, index, create_initial_model, observer)
+        state = load_durable_state(
+            commit_log, job_id, index, create_initial_model, observer, decode_records
+        )
         write_manifest(state_directory, kit)
         step_index = state.version.get_step_index(index)
         with open_learner(step_index, event_log) as learner:

@@ -10,7 +10,7 @@ from gradmesh.protocol import (
     Membership,
     Version,
     list_term_members,
-    summarize_weights,
+    summarize_version,
 )
 
 
@@ -44,11 +44,11 @@ class TrainedModel(Struct, frozen=True):
 def describe_version(
     version: Version, final: FinalCertificate | None, membership: Membership
 ) -> TrainedModel:
-    header, tally = final.header if final else version.header, version.state.tally
+    header = final.header if final else version.header
     members = list_term_members(membership, header.term)
     return TrainedModel(
         version.state.model,
-        header.progress.position,
+        header.progress.round if header.is_imported else header.progress.position,
         final is not None,
-        *summarize_weights(tally, members),
+        *summarize_version(version, members),
     )

@@ -3,11 +3,15 @@
 import logging
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from pathlib import Path
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.errors import InputError
+from gradmesh.migration.logs import is_gossip_log, read_gossip_state
+from gradmesh.migration.states import convert_state
 from gradmesh.packing import UnpackedRecords
 from gradmesh.protocol import DurableState, create_state, recover_state
+from gradmesh.provisioning.kit import read_manifest, read_membership
 from gradmesh.storage.log import CommitLog
 from gradmesh.storage.segments import CorruptLogError
 from gradmesh.worker.observer import Observer
@@ -35,18 +39,28 @@ def _check_owner(stored_job_id: str, stored_index: int, job_id: str, index: int)
         )
 
 
+def decode_state(records: Sequence[Buffer], manifest_directory: Path) -> DurableState:
+    """As `recover_state`, also for the log of an earlier release."""
+    if not is_gossip_log(records):
+        return recover_state(records)
+    stored = read_gossip_state(records)
+    members = read_membership(manifest_directory, stored.signed_amendments).members
+    return convert_state(stored, read_manifest(manifest_directory).job, members)
+
+
 def load_durable_state(
     log: CommitLog,
     job_id: str,
     index: int,
     create_model: Callable[[], FloatVector],
     observer: Observer,
+    decode_records: Callable[[Sequence[Buffer]], DurableState] = recover_state,
 ) -> DurableState:
     """The intact part of a corrupt log is an old disk, which every start must expect anyway."""
     records, salvage = _recover_records(log, index, observer), None
     if not records and (salvage := log.salvage()):
         records = UnpackedRecords(salvage.records)
-    state = recover_state(records) if records else None
+    state = decode_records(records) if records else None
     if state:
         _check_owner(state.owner.job_id, state.owner.index, job_id, index)
     if state is None or not state.version.id.number:

@@ -9,6 +9,7 @@ from gradmesh.protocol.exchange.tally import (
     compute_applied_weights,
     find_missing_workers,
 )
+from gradmesh.protocol.exchange.versions import Version
 
 
 class WeightSummary(NamedTuple):
@@ -37,3 +38,9 @@ def summarize_weights(tally: Tally, member_indexes: Collection[int]) -> WeightSu
     }
     clipped = {i: fraction for i, fraction in retained.items() if fraction < 1 - WEIGHT_TOLERANCE}
     return WeightSummary(weights, missing, clipped)
+
+
+def summarize_version(version: Version, member_indexes: Collection[int]) -> WeightSummary:
+    """The weights in an imported version were not measured, so it only names missing workers."""
+    summary = summarize_weights(version.state.tally, member_indexes)
+    return summary._replace(applied_weights={}) if version.header.is_imported else summary

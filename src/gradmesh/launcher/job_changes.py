@@ -1,0 +1,44 @@
+"""Compares a job file with the job of an existing run.
+
+Only the keys that the file sets, or did set, count. So a later change of a default stops no run.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+
+from gradmesh.job import Job
+from gradmesh.migration.jobs import select_given_keys
+from gradmesh.provisioning.manifest import Manifest
+
+# These keys say where files are. The shards themselves are compared by content.
+_RELOCATABLE_KEYS = ("data.shards", "data.holdout")
+
+
+def describe_job_changes(
+    manifest: Manifest, first_document: dict[str, Any], job: Job, document: dict[str, Any]
+) -> Iterator[str]:
+    """`first_document` is the file's content at the start of the run, and `document` gave `job`."""
+    run_values, values = _flatten_tables(manifest.job), _flatten_tables(job)
+    first_values = given_before = _flatten_tables(first_document)
+    if manifest.gossip_job:
+        first_values = _flatten_tables(manifest.gossip_job)
+        given_before = _flatten_tables(select_given_keys(manifest.gossip_job))
+    given = _flatten_tables(document)
+    for key in sorted(values.keys() & {"sites", *given, *given_before}):
+        is_unchanged = key in given and given[key] == first_values.get(key)
+        if not (is_unchanged or values[key] == run_values.get(key) or key in _RELOCATABLE_KEYS):
+            before = first_values[key] if key in given_before else run_values.get(key)
+            yield f"{key} was {_format_value(before)} and is now {_format_value(values[key])}"
+
+
+def _flatten_tables(tables: Job | dict[str, Any]) -> dict[str, Any]:
+    values: dict[str, Any] = {}
+    for name, table in msgspec.json.decode(msgspec.json.encode(tables)).items():
+        values |= {name: table} if name == "sites" else {f"{name}.{k}": table[k] for k in table}
+    return values
+
+
+def _format_value(value: object) -> str:
+    return msgspec.json.encode(value).decode()

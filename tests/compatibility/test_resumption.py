@@ -1,0 +1,187 @@
+"""Jobs that earlier releases stopped resume from their models, and end with the right result."""
+
+import json
+import shutil
+import subprocess
+import sys
+from base64 import b64encode
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+import gradmesh
+from gradmesh.client.states import read_durable_state
+from gradmesh.monitoring.history import read_history
+from gradmesh.provisioning.kit import load_kit
+from gradmesh.transport.certificates import Authority, sign_bytes
+from tests.compatibility.archives import (
+    RELEASES,
+    assert_resumed,
+    compare_states,
+    extract_job,
+    read_files,
+)
+from tests.workspace import TIMEOUT_SECONDS, TRAIN
+
+
+def select_run(progresses, *excluded_indexes):
+    excluded = [str(index) for index in excluded_indexes]
+    return {p: v for p, v in progresses.items() if p.parts[0] == "run" and p.name not in excluded}
+
+
+def read_reference_loss():
+    """Return the loss with which the earlier release finished a copy of the run."""
+    return json.loads(Path("report.json").read_text())["metrics"]["log_loss"]
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_an_amended_run_resumes_and_no_round_falls(workspace, release):
+    progresses = select_run(extract_job("amended_run", release), 0)
+    workspace.set_step_seconds(0)
+
+    launcher = workspace.start(*TRAIN)
+    while launcher.poll() is None:
+        # This file would hide a fall.
+        Path("run/kits/reported-rounds.json").unlink(missing_ok=True)
+        for worker in workspace.get_workers():
+            assert worker.round >= progresses[Path(f"run/workers/{worker.index}")]["round"]
+    workspace.finish(launcher)
+
+    assert_resumed(progresses)
+    np.testing.assert_allclose(workspace.read_weights(), [0, 0.2, 0.2, 0.2, 0.4], atol=0.004)
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.3.0"])
+def test_a_run_with_a_quarantined_worker_resumes_with_equal_weights(workspace, release):
+    progresses = extract_job("attacked_run", release)
+    workspace.set_step_seconds(0)
+
+    workspace.run(*TRAIN)
+
+    assert_resumed(progresses)
+    np.testing.assert_allclose(workspace.read_weights(), 1 / 20, rtol=0.02)
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_a_deployed_worker_resumes_from_its_kit(workspace, release):
+    progresses = extract_job("deployed_worker", release)
+    job_id = load_kit(Path("kits")).manifest.job_id
+    [address] = workspace.reserve_addresses(1)
+    gradmesh.renew_certificates("kits")
+
+    arguments = ("--data", "shards/shard-0.parquet", "--state-directory", "state")
+    workspace.run("worker", "kits/worker-0", *arguments, "--listen", address)
+
+    assert_resumed(progresses)
+    samples = read_history(Path("state"), job_id).samples
+    assert samples[0].round < 20 and samples[-1].round > 1100
+    before = json.loads(Path("evaluation.json").read_text())
+    after = gradmesh.evaluate_files("state/model.safetensors", "holdout.parquet")
+    assert after.log_loss == pytest.approx(before["log_loss"], rel=0.3)
+    for path in Path("state").glob("*.gossip"):
+        path.replace(path.with_suffix(""))
+    compare_states()
+
+
+def test_long_rounds_are_split_and_the_old_job_file_still_resumes_them(workspace):
+    progresses = select_run(extract_job("long_rounds_run"), 4)
+    workspace.set_step_seconds(0)
+    assert "tracking.push_fraction" in workspace.run(*TRAIN[:-1], "new-run", exit_code=2)
+
+    workspace.run(*TRAIN)
+
+    assert_resumed(progresses)
+    np.testing.assert_allclose(workspace.read_weights(), [0.25] * 4 + [0], atol=0.004)
+    kit = load_kit(Path("run/kits"))
+    job = kit.manifest.job
+    assert (job.training.rounds, job.training.local_steps) == (1000, 2)
+    assert (job.influence.limit, job.network.reroute_rounds) == (4, 30)
+    assert kit.create_membership().allowances == {1: 5}
+
+
+def test_a_large_model_resumes_from_packed_deltas(workspace):
+    progresses = extract_job("large_run")
+    workspace.set_step_seconds(0)
+
+    launcher = workspace.start(*TRAIN)
+    workspace.wait_for_round(13 * 42 + 20)
+    launcher.terminate()
+    workspace.finish(launcher, 1)
+
+    for path, before in progresses.items():
+        state = read_durable_state(path)
+        assert state.version.state.tally["total_count"].max() < 13 * 42
+        assert state.version.get_step_index(state.owner.index) > before["step_index"]
+        np.testing.assert_allclose(state.version.state.model[:3], [0.5, 0.5, 0], atol=0.1)
+
+
+def test_a_run_resumes_with_an_empty_and_a_corrupt_disk(workspace):
+    progresses = select_run(extract_job("fraud_run"), 1, 2)
+    shutil.rmtree("run/workers/2")
+    for path, content in read_files("run/workers/1").items():
+        path.write_bytes(content[:900] + b"x" * 100 + content[1000:])
+
+    report = workspace.run_json(*TRAIN)
+
+    assert_resumed(progresses)
+    assert list(Path("run/workers/1").glob("*.corrupt"))
+    assert report["metrics"]["log_loss"] == pytest.approx(read_reference_loss(), rel=0.01)
+
+
+@pytest.mark.parametrize("unfinished_indexes", [(), (1, 2)])
+def test_a_finished_worker_keeps_its_model_and_gives_it_to_the_others(
+    workspace, unfinished_indexes
+):
+    extract_job("fraud_run")
+    expected = safetensors.numpy.load_file("finished/workers/0/model.safetensors")
+    for index in unfinished_indexes:
+        shutil.rmtree(f"finished/workers/{index}")
+    for index in unfinished_indexes[:1]:
+        shutil.copytree(f"run/workers/{index}", f"finished/workers/{index}")
+
+    report = workspace.run_json(*TRAIN[:-1], "finished")
+
+    assert report["metrics"]["log_loss"] == pytest.approx(read_reference_loss())
+    for directory in ("finished", *(f"finished/workers/{i}" for i in unfinished_indexes)):
+        actual = safetensors.numpy.load_file(f"{directory}/model.safetensors")
+        np.testing.assert_equal(actual, expected)
+
+
+def test_a_module_with_buffers_resumes(workspace):
+    pytest.importorskip("torch")
+    progresses = extract_job("module_run")
+
+    report = workspace.run_json(*TRAIN)
+
+    assert_resumed(progresses)
+    assert report["metrics"]["log_loss"] < 1.05 * read_reference_loss()
+
+
+def test_a_training_loop_resumes_with_the_length_of_its_scheduler(workspace):
+    pytest.importorskip("torch")
+    progresses = extract_job("own_loop")
+    replace_addresses(Path("kits"), workspace.reserve_addresses(3))
+    check = "assert scheduler.last_epoch == optimizer.round < 40; loss.backward()"
+    program = Path("own_loop.py")
+    program.write_text(program.read_text().replace("loss.backward()", check))
+
+    commands = ([sys.executable, "own_loop.py", f"kits/worker-{i}", f"state-{i}"] for i in range(3))
+    processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for command in commands]
+
+    for process in processes:
+        assert float(process.communicate(timeout=TIMEOUT_SECONDS)[0].split()[-1]) > 0.98
+    assert_resumed(progresses)
+
+
+def replace_addresses(kits_directory, addresses):
+    """The recorded ports may be in use, so sign the stored manifest again with others."""
+    fields = json.loads((kits_directory / "manifest.json").read_text())["content"]
+    for member, address in zip(fields["members"], addresses, strict=True):
+        member["address"] = address
+    names = ("authority.pem", "authority-key.pem")
+    authority = Authority(*((kits_directory / name).read_bytes() for name in names))
+    signature = b64encode(sign_bytes(authority, "manifest", json.dumps(fields).encode())).decode()
+    for path in kits_directory.rglob("manifest.json"):
+        path.write_text(json.dumps({"signature": signature, "content": fields}))
