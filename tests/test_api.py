@@ -35,7 +35,7 @@ def test_a_job_is_trained_and_queried_under_a_running_event_loop(workspace):
     code = "import asyncio, gradmesh\nasync def run_cell(): print({})\nasyncio.run(run_cell())"
     launcher = workspace.start(*TRAIN)
     workspace.wait_for_round(5)
-    assert run_python(code.format("gradmesh.get_job_status('run').generation")) == "0\n"
+    assert run_python(code.format("gradmesh.get_job_status('run').audit")) == "passed\n"
     workspace.run("stop", "run")
     workspace.finish(launcher, exit_code=1)
     workspace.create_weight_job([2, 2], rounds=20)

@@ -14,7 +14,7 @@ REPOSITORY = Path(__file__).parents[1]
     [
         "faults.lost_pushes {}/plot.png --workers 24 --rounds 100",
         "performance.large_model --workers 2 --parameters 1000 --step-seconds 0",
-        "scaling.speedup --plot {}/plot.png --workers 6 --rounds 20",
+        "scaling.speedup --plot {}/plot.png --workers 12 --rounds 20",
     ],
 )
 def test_benchmark_passes_its_own_check(tmp_path, command):

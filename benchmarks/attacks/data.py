@@ -124,7 +124,6 @@ def format_job(name, worker_count, model, seed, has_early_stopping):
     return (
         "".join(f'[[sites]]\nname = "site-{site}"\nworkers = {size}\n' for site, size in sizes)
         + '[data]\nshards = "shards/*"\nholdout = "holdout.parquet"\n'
-        + '[tracking]\nengine = "trees"\n'
         + f'[model]\nkind = "{model}"\n'
         + "hidden_sizes = [64, 32]\n" * (name == LONG_TASK and model == "mlp")
         + f"[training]\nrounds = {LONG_TASK_ROUNDS if name == LONG_TASK else 600}\nseed = {seed}\n"

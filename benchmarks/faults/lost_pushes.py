@@ -100,7 +100,7 @@ def run_variant(worker_count, round_count, name):
     centers = np.random.default_rng(0).normal(1, 1, (worker_count, BLOCK_SIZE))
     optimum = centers.mean(axis=0)
     # The job is longer than the measurement, which therefore excludes the synchronous last part.
-    tracking = TrackingConfig(engine="trees", share_bits=16)
+    tracking = TrackingConfig(share_bits=16)
     simulator = TreeSimulator(
         TreeScenario(
             ProtocolSettings(rounds=2 * round_count, network=NETWORK, tracking=tracking),

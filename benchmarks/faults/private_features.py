@@ -40,7 +40,7 @@ def create_job(directory, layout, addresses, rounds, network_keys, key_column_co
     rate_key = f"learning_rate = {KEY_COLUMN_LEARNING_RATE}" if key_columns else ""
     text = (
         f'[data]\nshards = "shards/*"\nstandardize = false\n'
-        f'categorical = {json.dumps(key_columns)}\n[tracking]\nengine = "trees"\n'
+        f"categorical = {json.dumps(key_columns)}\n"
         f"[model]\nl2 = {L2_TIMES_WORKER_COUNT / worker_count}\n"
         f"[training]\nrounds = {rounds}\nbatch_size = {ROW_COUNT}\n{rate_key}\n"
         f"[network]\n{network_keys}\n"

@@ -140,7 +140,7 @@ def run_benchmark():
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         with generate_dataset(directory, worker_count=worker_count).open("a") as job_file:
-            job_file.write('[model]\nkind = "mlp"\n[tracking]\nengine = "trees"\n')
+            job_file.write('[model]\nkind = "mlp"\n')
             job_file.write(f"[training]\nrounds = {MAX_VERSION_COUNT}\nlocal_steps = 8\n")
             for site in range(arguments.sites):
                 job_file.write(f'[[sites]]\nname = "site-{site}"\nworkers = {SITE_SIZE}\n')

@@ -33,8 +33,8 @@ def test_a_wrong_state_fails_the_run(workspace, damage):
             root_input = replace(state.root_input, sketch=-state.root_input.sketch)
             write_state(directory, dataclasses.replace(state, root_input=root_input))
     if damage == "model":
-        job_path.write_text(job_path.read_text() + "seed = 1")
-        workspace.run("train", "job.toml", "--output-directory", "other")
+        workspace.write_file("other.toml", job_path.read_text() + "seed = 1")
+        workspace.run("train", "other.toml", "--output-directory", "other")
         other = read_durable_state(workspace.path / "other/workers/1")
         write_state(directory, dataclasses.replace(state, version=other.version, final=other.final))
 

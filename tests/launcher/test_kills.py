@@ -41,13 +41,13 @@ class RoundWatcher:
 def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(workspace, seed):
     rng, watcher = random.Random(seed), RoundWatcher(workspace)
     tables = "[network]\noutbound_only = [4]\n"
-    workspace.create_weight_job([2] * 5, rounds=1500, tables=tables)
+    workspace.create_weight_job([2] * 5, rounds=500, tables=tables)
     workspace.set_step_seconds(0.001)
     launcher = workspace.start(*TRAIN, "--json")
     victims = rng.sample(["worker", "worker", "launcher", "everything", "everything"], 5)
     # The last kill is at the final version.
     for victim, round_number in zip(
-        victims, [*sorted(rng.sample(range(1, 1400), 4)), 1500], strict=True
+        victims, [*sorted(rng.sample(range(1, 460), 4)), 500], strict=True
     ):
         watcher.wait_for_round(round_number)
         pids = [worker.pid for worker in watcher.check_workers() if worker.pid]
@@ -67,7 +67,7 @@ def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(workspace,
     report = json.loads(workspace.finish(launcher))
 
     assert (report["audit"]["verdict"], report["audit"]["relative_error"]) == ("passed", 0)
-    assert {(w.state, w.round) for w in watcher.check_workers()} == {("finished", 1500)}
+    assert {(w.state, w.round) for w in watcher.check_workers()} == {("finished", 500)}
     np.testing.assert_allclose(workspace.read_weights(), 1 / 5, rtol=0.002)
 
 

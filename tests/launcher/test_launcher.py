@@ -53,9 +53,10 @@ def test_workers_answer_during_a_long_round(workspace):
     workspace.create_weight_job([2] * 2)
     workspace.set_step_seconds(3600)
     workspace.start(*TRAIN)
-    workspace.wait_for_round(0)
+    wait_until(workspace.get_workers)
+    # Only a worker's answer has a term.
+    wait_until(lambda: "waiting for gradients" in workspace.run("status", "run"))
     status = workspace.run_json("status", "run")
-    # Only a worker's answer has an audit verdict.
     assert status["audit"] == "incomplete"
     assert [worker["round"] for worker in status["workers"]] == [0, 0]
     workspace.kill_everything()

@@ -34,7 +34,7 @@ def test_a_shard_grows_during_a_run_and_between_its_starts(workspace):
     )
     workspace.set_step_seconds(0)
 
-    assert "resets: none" in workspace.finish(launcher)
+    assert "audit: passed" in workspace.finish(launcher)
     np.testing.assert_allclose(workspace.read_weights(), 0.25, rtol=0.02)
     assert "secret" not in events_path.read_text()
 

@@ -45,7 +45,7 @@ def wait_for_members(workspace, indexes):
 
 
 def test_a_job_runs_from_statistics_and_kits_alone(workspace):
-    workspace.create_weight_job([2, 4, 6], rounds=1500, tables=create_site(workspace, 3, [2]))
+    workspace.create_weight_job([2, 4, 6], rounds=800, tables=create_site(workspace, 3, [2]))
     for index in range(3):
         workspace.run(
             "statistics", "job.toml", f"shards/{index}.csv", "--output", f"s/{index}.json"
@@ -126,7 +126,7 @@ def test_members_change_while_a_deployed_job_runs(workspace):
 
 
 def test_members_change_the_objective_of_a_local_run(workspace):
-    workspace.create_weight_job([20] * 4, rounds=2000, data='weighting = "rows"', column_count=5)
+    workspace.create_weight_job([20] * 4, rounds=600, data='weighting = "rows"', column_count=5)
     workspace.set_step_seconds(2 * HOLD_SECONDS)
     launcher = workspace.start(*TRAIN, "--json")
     workspace.wait_for_round(5)

@@ -94,7 +94,7 @@ def test_a_push_of_40_million_parameters_is_applied_once_after_a_cut(workspace):
 
 
 def test_a_sparse_model_has_a_short_log_that_resumes_and_exports(workspace):
-    job_path = workspace.create_weight_job([2, 2], tables="local_steps = 1\n")
+    job_path = workspace.create_weight_job([2, 2], 200, "local_steps = 1\n")
     job_path.write_text(job_path.read_text().replace("MeanTrainer", "SparseTrainer"))
     workspace.set_step_seconds(HOLD_SECONDS)
     process = workspace.start(*TRAIN)

@@ -231,9 +231,16 @@ def print_layout(layout: "TreeLayout", worker_count: int) -> None:
     if layout.critical_sites:
         names = ", ".join(layout.critical_sites)
         print(f"sites whose loss alone stops training: {names}")
-    if not layout.critical_workers:
-        scope = "worker" if layout.critical_sites else "worker or site"
-        print(f"training continues after the loss of any one {scope}")
+    if layout.tolerated_absences:
+        scope = "" if layout.critical_sites else ", or any one site"
+        print(f"training continues without any {layout.tolerated_absences} of the workers{scope}")
+    if layout.tolerated_attackers:
+        print(
+            f"tolerated attackers: {layout.tolerated_attackers}; each version needs the signatures "
+            f"of {layout.signature_count} roots"
+        )
+    else:
+        print("tolerated attackers: 0; the defense needs 20 workers and influence.enabled = true")
 
 
 def print_applied_weights(weights: "AppliedWeights") -> None:

@@ -14,8 +14,9 @@ from gradmesh.client.cluster import Cluster, create_unreachable_error, open_clus
 from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_states, read_findings
-from gradmesh.client.status import select_view
+from gradmesh.client.status import select_corroborated, select_view
 from gradmesh.protocol import AuditVerdict, Finding, WorkerStatus
+from gradmesh.protocol.membership.roster import count_attackers
 from gradmesh.storage.lock import is_directory_locked
 from gradmesh.worker.query_handler import Answer, Query
 
@@ -77,7 +78,7 @@ def _collect_answers(cluster: Cluster) -> list[Answer]:
         raise create_unreachable_error(result)
     answers = result.answers
     failure_count = sum(answer.status.audit.verdict == "failed" for answer in answers)
-    if not 0 < failure_count <= _count_tolerated_liars(cluster):
+    if not 0 < failure_count <= count_attackers(len(cluster.membership.members)):
         return answers
     result = query_all_workers(cluster.kit, cluster.get_addresses(), Query())
     # A worker that has exited since the first query keeps its vote.
@@ -96,18 +97,16 @@ def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerS
             return replace(answer.status, audit=replace(answer.status.audit, verdict="failed"))
     if not answers:
         return None
-    statuses = sorted((answer.status for answer in answers), key=_rank_verdict, reverse=True)
-    status = statuses[min(_count_tolerated_liars(cluster), (len(statuses) - 1) // 2)]
+    statuses = [answer.status for answer in answers]
+    status = select_corroborated(statuses, _rank_verdict, cluster)
+    if status.audit.verdict == "failed":
+        return status
     # A cut-off worker still has the verdict and the weights of an outdated version.
-    return select_view(statuses) if status.audit.verdict != "failed" else status
+    return select_view([s for s in statuses if s.audit.verdict != "failed"], cluster)
 
 
 def _list_own_findings(answer: Answer) -> list[Finding]:
     return [finding for finding in answer.status.findings if finding.worker == answer.status.index]
-
-
-def _count_tolerated_liars(cluster: Cluster) -> int:
-    return len(cluster.membership.members) // 20
 
 
 def _has_unreachable_member(answer: Answer) -> bool:

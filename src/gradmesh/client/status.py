@@ -8,7 +8,7 @@ import fcntl
 import statistics
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -28,8 +28,9 @@ from gradmesh.protocol import (
     WeightSummary,
     WorkerStateName,
     WorkerStatus,
+    summarize_version,
 )
-from gradmesh.protocol.exchange.weights import summarize_weights
+from gradmesh.protocol.membership.roster import count_attackers
 from gradmesh.provisioning.tree_layout import compute_quorum_size
 from gradmesh.storage.files import write_atomically
 
@@ -78,7 +79,7 @@ def get_job_status(path: Path) -> JobStatus:
     if not result.answers and cluster.run is None:
         raise create_unreachable_error(result)
     statuses = [answer.status for answer in result.answers]
-    view = select_view(statuses)
+    view = select_view(statuses, cluster)
     workers = _summarize_view(cluster, view)
     _merge_rounds(workers, statuses)
     _merge_restrictions(workers, statuses)
@@ -102,9 +103,19 @@ def get_job_status(path: Path) -> JobStatus:
     )
 
 
-def select_view(statuses: Sequence[WorkerStatus]) -> WorkerStatus | None:
+def select_view(statuses: Sequence[WorkerStatus], cluster: Cluster) -> WorkerStatus | None:
     """Return a status from the side of a partition that advances, or else from the larger side."""
-    return max(statuses, key=_rank_view, default=None)
+    return select_corroborated(statuses, _rank_view, cluster) if statuses else None
+
+
+def select_corroborated(
+    statuses: Sequence[WorkerStatus],
+    rank: Callable[[WorkerStatus], tuple[int, ...]],
+    cluster: Cluster,
+) -> WorkerStatus:
+    """Return the status with the highest `rank` that attackers alone cannot have reported."""
+    skipped_count = min(count_attackers(len(cluster.membership.members)), (len(statuses) - 1) // 2)
+    return sorted(statuses, key=rank, reverse=True)[skipped_count]
 
 
 def _rank_view(status: WorkerStatus) -> tuple[int, int, int]:
@@ -119,7 +130,7 @@ def _read_weight_summary(cluster: Cluster) -> WeightSummary:
     state = read_newest_state(cluster.run, cluster.membership.members)
     if state is None or not state.version.id.number:
         return WeightSummary({})
-    return summarize_weights(state.version.state.tally, cluster.membership.members)
+    return summarize_version(state.version, cluster.membership.members)
 
 
 def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, WorkerSummary]:

@@ -16,7 +16,7 @@ from gradmesh.worker.job_worker import create_checked_trainer, create_sampler
 WORKER_COUNT = 8
 _JOB_TABLES = """
 [training]
-rounds = 1200
+rounds = 300
 
 [network]
 outbound_only = [6, 7]

@@ -21,6 +21,7 @@ from gradmesh.data.statistics import (
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, load_job
 from gradmesh.protocol import Member, Site
+from gradmesh.protocol.membership.roster import Roster
 from gradmesh.provisioning.allowances import compute_allowances
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
@@ -129,7 +130,9 @@ def analyze_provisioned_layout(manifest: Manifest) -> TreeLayout:
     # The row counts of an external model are unknown, and all 0.
     row_counts = tuple(filter(None, manifest.row_counts)) or manifest.row_counts
     weights = list(map(manifest.compute_objective_weight, row_counts))
-    return analyze_layout(membership, manifest.job.training.seed, weights)
+    job = manifest.job
+    roster = Roster(membership, job.training.seed, is_defended=job.influence.enabled)
+    return analyze_layout(roster, weights)
 
 
 def _check_topology(

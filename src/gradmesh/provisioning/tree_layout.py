@@ -5,7 +5,8 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from gradmesh.protocol import Member, Membership, Roster, Site, TreePlan, create_mask
+from gradmesh.protocol import Member, Roster, Site, TreePlan
+from gradmesh.provisioning.site_graph import SiteGraph
 from gradmesh.provisioning.topology import create_fixed_membership
 
 
@@ -19,6 +20,9 @@ class TreeLayout(Struct, frozen=True, kw_only=True):
         cross_site_vectors: The pushes and versions that cross between sites in each round.
         sites_without_aggregator: For each site whose workers cannot dial one of their own, the
             vectors that they send to and get from other sites in each round. Other sites have 2.
+        signature_count: The roots that sign each version. Fewer cannot forge one.
+        tolerated_attackers: The attackers whose influence is bounded.
+        tolerated_absences: Training continues without this many workers, whichever they are.
         critical_workers: The workers without any one of which the others cannot train.
         critical_sites: The same for whole sites.
     """
@@ -29,6 +33,9 @@ class TreeLayout(Struct, frozen=True, kw_only=True):
     depth: int
     cross_site_vectors: int
     sites_without_aggregator: dict[str, int]
+    signature_count: int
+    tolerated_attackers: int
+    tolerated_absences: int
     critical_workers: tuple[int, ...]
     critical_sites: tuple[str, ...]
 
@@ -36,7 +43,7 @@ class TreeLayout(Struct, frozen=True, kw_only=True):
 def compute_quorum_size(member_count: int) -> int:
     """Return the number of members that are a quorum, whichever they are."""
     members = [Member(index, "") for index in range(member_count)]
-    roster = Roster(create_fixed_membership([Site("", ("",))], members), seed=0)
+    roster = Roster(create_fixed_membership([Site("", ("",))], members), seed=0, is_defended=False)
     masks = (roster.mask >> shift << shift for shift in reversed(range(member_count)))
     return next(filter(roster.is_quorum, masks)).bit_count()
 
@@ -47,10 +54,10 @@ def compute_effective_node_count(weights: Sequence[float], speeds: Sequence[floa
     return sum(weights) ** 2 / variance
 
 
-def analyze_layout(membership: Membership, seed: int, weights: Sequence[float]) -> TreeLayout:
+def analyze_layout(roster: Roster, weights: Sequence[float]) -> TreeLayout:
     """`weights` has the objective weight of each member with rows."""
-    roster, members = Roster(membership, seed), membership.members
-    graph = _SiteGraph(roster)
+    members = roster.members
+    graph = SiteGraph(roster)
     depth = cross_site_vectors = 0
     site_vectors: Counter[str] = Counter()
     for term in range(len({members[index].site for index in graph.candidates})):
@@ -61,10 +68,12 @@ def analyze_layout(membership: Membership, seed: int, weights: Sequence[float]) 
         depth = max(depth, max(map(len, paths)) - 1)
         cross_site_vectors = max(cross_site_vectors, counts.total())
         site_vectors |= counts
+    critical = tuple(i for i in sorted(members) if not graph.can_train_without(1 << i))
+    quorum_size = compute_quorum_size(len(members))
     return TreeLayout(
         effective_node_count=compute_effective_node_count(weights, [1.0] * len(weights)),
         candidates=tuple(sorted(graph.candidates)),
-        quorum_size=compute_quorum_size(len(members)),
+        quorum_size=quorum_size,
         depth=depth,
         cross_site_vectors=cross_site_vectors,
         sites_without_aggregator={
@@ -72,42 +81,11 @@ def analyze_layout(membership: Membership, seed: int, weights: Sequence[float]) 
             for site, count in site_vectors.items()
             if count > 2 and not graph.has_aggregator(site)
         },
-        critical_workers=tuple(i for i in sorted(members) if not graph.can_train_without(1 << i)),
+        signature_count=roster.signature_count,
+        tolerated_attackers=roster.attacker_count if roster.is_defended else 0,
+        tolerated_absences=0 if critical else max(1, graph.bound_tolerated_absences(quorum_size)),
+        critical_workers=critical,
         critical_sites=tuple(
             site for site, mask in graph.site_masks.items() if not graph.can_train_without(mask)
         ),
     )
-
-
-class _SiteGraph:
-    def __init__(self, roster: Roster) -> None:
-        self._roster = roster
-        self._sites = roster.membership.sites
-        self._dialable_mask = create_mask(i for i, m in roster.members.items() if m.is_dialable)
-        self.candidates = roster.membership.find_candidates()
-        self._candidate_mask = create_mask(self.candidates)
-        orders = roster.site_orders
-        self.site_masks = {
-            name: create_mask(orders[name]) for name in self._sites if name in orders
-        }
-
-    def has_aggregator(self, site: str) -> bool:
-        return site in self._sites[site].dials and bool(self.site_masks[site] & self._dialable_mask)
-
-    def can_train_without(self, lost_mask: int) -> bool:
-        """Return whether a quorum of the others has dial paths to one of their candidates."""
-        return any(
-            self._roster.is_quorum(self._find_followers(site, lost_mask) | (mask & -mask))
-            for site, site_mask in self.site_masks.items()
-            if (mask := site_mask & self._candidate_mask & ~lost_mask)
-        )
-
-    def _find_followers(self, leader_site: str, lost_mask: int) -> int:
-        targets, unreached, mask = [leader_site], set(self.site_masks), 0
-        for target in targets:
-            if self.site_masks[target] & self._dialable_mask & ~lost_mask:
-                for site in [name for name in unreached if target in self._sites[name].dials]:
-                    unreached.remove(site)
-                    targets.append(site)
-                    mask |= self.site_masks[site]
-        return mask & ~lost_mask

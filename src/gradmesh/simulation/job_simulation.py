@@ -6,6 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gradmesh.client.report import JobReport, create_report, evaluate_holdout
+from gradmesh.protocol import Finding
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.simulation.attacks.job_sources import create_job_source
 from gradmesh.simulation.fault_file import load_fault_plan
@@ -48,7 +49,13 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
         )
     )
     cluster.run_until_finished()
-    report, trained = create_report(cluster.read_states(), cluster.membership)
+    findings = tuple(
+        Finding(index, "lost_commits", log.message)
+        for index, worker in cluster.workers.items()
+        for _, log in worker.events
+        if log.event == "lost_commits"
+    )
+    report, trained = create_report(cluster.read_states(), cluster.membership, findings)
     if job.data.holdout is None:
         return report
     holdout_path = job_path.parent / job.data.holdout

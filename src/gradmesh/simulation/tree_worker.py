@@ -60,7 +60,12 @@ class SimulatedTreeWorker(SimulatedMachine[TreeCore, TreeScenario]):
     def _create_core(self) -> TreeCore:
         scenario = self._scenario
         state = load_durable_state(
-            self._log, JOB_ID, self.index, lambda: scenario.initial_model, self._observer
+            self._log,
+            JOB_ID,
+            self.index,
+            lambda: scenario.initial_model,
+            self._observer,
+            lambda log: self.events.append((self._queue.now, log)),
         )
         self._idle_times: dict[QueueName, float] = {}
         return scenario.core_types.get(self.index, scenario.core_type)(

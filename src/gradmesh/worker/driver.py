@@ -1,6 +1,5 @@
 """Drives a `TreeCore` with real sockets, files and time."""
 
-import logging
 import time
 from collections import deque
 from collections.abc import Callable
@@ -11,7 +10,6 @@ from gradmesh.arrays import Buffer
 from gradmesh.packing import pack_payload, unpack_payload
 from gradmesh.protocol import (
     Compute,
-    Log,
     Persist,
     QueueName,
     Send,
@@ -23,7 +21,7 @@ from gradmesh.protocol import (
 from gradmesh.transport.certificates import Identity
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.endpoint_driver import EndpointDriver
-from gradmesh.worker.events import ChangeDetector, describe_result
+from gradmesh.worker.events import ChangeDetector, describe_result, write_log
 from gradmesh.worker.persistence import persist_record, report_disk_errors
 from gradmesh.worker.publication import TrainedModel, WorkerProgress, describe_version
 from gradmesh.worker.query_handler import answer_query
@@ -50,6 +48,7 @@ class WorkerDriver(EndpointDriver):
         self._queues: dict[QueueName, deque[Compute[Any]]] = {
             name: deque() for name in get_args(QueueName)
         }
+        self._write_event = partial(write_log, components.event_log)
         self._changes = ChangeDetector(self._core)
         self._is_poll_scheduled = False
         self.result: TrainedModel | None = None
@@ -128,10 +127,6 @@ class WorkerDriver(EndpointDriver):
             self._outcome.set_result(None)
         else:
             self._set_timer(core.deadline, now)
-
-    def _write_event(self, log: Log) -> None:
-        level = logging.WARNING if log.is_warning else logging.INFO
-        self.components.event_log.write_event(log.event, log.message, level)
 
     def _send_message(self, action: Send) -> None:
         peer, message = action.peer, action.message

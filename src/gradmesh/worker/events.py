@@ -1,6 +1,9 @@
 """The events that a worker logs when its view of the job changes."""
 
+import logging
+
 from gradmesh.protocol import Log, TreeCore, WaitReason
+from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.publication import TrainedModel
 
 # Waiting for gradients is not logged, because it is normal in every long round.
@@ -42,3 +45,8 @@ def describe_result(result: TrainedModel) -> Log:
     if clipped := list(result.clipped_workers):
         return Log("finished", f"clipping lowered the weight of workers {clipped}", is_warning=True)
     return Log("finished", "every worker has its full weight in the final model")
+
+
+def write_log(event_log: EventLog, log: Log) -> None:
+    level = logging.WARNING if log.is_warning else logging.INFO
+    event_log.write_event(log.event, log.message, level)

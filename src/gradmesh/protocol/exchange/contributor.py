@@ -134,6 +134,6 @@ class Contributor:
             attempt = replace(task, step_index=gradient.next_step_index)
         raise DivergenceError(
             f"{_MAX_ATTEMPTS} gradients in a row are non-finite or above {MAX_GRADIENT_VALUE:g} in "
-            f"round {task.position}; lower the learning rate or standardize the features, and "
-            "start a new job"
+            f"round {task.position}; lower training.learning_rate or standardize the features, "
+            "and start a new job"
         )

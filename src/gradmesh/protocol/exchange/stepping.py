@@ -125,7 +125,7 @@ class Stepper:
         if not is_within_limit(step, MAX_SHARE_VALUE):
             raise DivergenceError(
                 f"the optimizer's step in round {position} is non-finite or above "
-                f"{MAX_SHARE_VALUE:g}; lower the learning rate, and start a new job"
+                f"{MAX_SHARE_VALUE:g}; lower training.learning_rate, and start a new job"
             )
         bits = max(MIN_SUM_BITS, self.settings.tracking.share_bits)
         return encode_vector(step, bits, compute_dither(0, parent.header.number)), exact_step
