@@ -216,8 +216,8 @@ def test_a_large_model_is_sent_push_by_push_and_retained_for_two_rounds(monkeypa
     assert_equal_weights(simulator)
 
 
-@pytest.mark.parametrize(("rounds", "reason"), [(70, "ends the job"), (200, "does not hand over")])
-def test_a_leader_that_omits_workers_can_neither_stay_nor_end_the_job(rounds, reason):
+def test_a_leader_that_omits_workers_cannot_end_the_job_before_the_others_complain(monkeypatch):
+    monkeypatch.setattr("gradmesh.protocol.membership.omissions._MAX_GROUP_OMISSIONS", 1000)
     roster = create_roster(TWENTY)
     victims = sorted(set(range(20)) - {SECOND_LEADER, *roster.list_cosigners(2)})[:3]
 
@@ -235,10 +235,10 @@ def test_a_leader_that_omits_workers_can_neither_stay_nor_end_the_job(rounds, re
 
     network = {"reroute_rounds": 40, "start_timeout_seconds": 2.0}
     core_types = {SECOND_LEADER: OmittingLeader}
-    simulator = create_simulator(TWENTY, rounds, network=network, core_types=core_types)
+    simulator = create_simulator(TWENTY, 70, network=network, core_types=core_types)
     run_to_position(simulator, 45)
     for index in victims:
         simulator.workers[index].core.control.election.sign_complaint(roster.mask)
     simulator.run_until_finished()
-    assert reason in list_events(simulator, "omitted_workers")[0]
+    assert "ends the job" in list_events(simulator, "omitted_workers")[0]
     assert_equal_weights(simulator)

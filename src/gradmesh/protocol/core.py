@@ -27,6 +27,7 @@ from gradmesh.protocol.learning import GradientSource, RootOptimizer
 from gradmesh.protocol.membership.admission import Admission
 from gradmesh.protocol.membership.certificates import FinalCertificate, TermCertificate, Verifier
 from gradmesh.protocol.membership.control import ControlPlane
+from gradmesh.protocol.membership.leader_timer import INITIAL_ROUND_SECONDS
 from gradmesh.protocol.membership.links import Link
 from gradmesh.protocol.membership.members import Membership
 from gradmesh.protocol.membership.roster import Rosters, decode_mask, encode_mask, format_term
@@ -37,7 +38,6 @@ from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer
 
 _DURATION_SAMPLE_COUNT = 16
-_INITIAL_ROUND_SECONDS = 0.02
 _RETRY_ROUNDS, _URGENT_RETRY_ROUNDS = 2, 0.1
 _MIN_RETRY_SECONDS = 0.002
 
@@ -84,8 +84,7 @@ class TreeCore:
         self._report_key: tuple[int, VersionId, int] | None = None
         self._reported_total: EncodedTotal | None = None
         self._round_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
-        self._round_seconds = _INITIAL_ROUND_SECONDS
-        self._untrusted_since = math.inf
+        self._round_seconds = INITIAL_ROUND_SECONDS
         self._is_stopping = self._is_releasing_state = False
         self._start_roles(now)
         self.handle_amendments((), now)
@@ -164,6 +163,7 @@ class TreeCore:
             if not self._accepts_import(message.final.header, is_final=True):
                 self._verifier.verify_final(message.final)
             self._handle_final(message.final, now)
+        control.completion.receive_notices(message.notices)
         if message.version:
             self._receive_version(link, message.version)
         if message.push:
@@ -234,6 +234,7 @@ class TreeCore:
         version, contributor, control = self.relay.version, self.contributor, self.control
         round_start = self._inbox.started_at
         self._add_action(contributor.start_gradient(version, self._round_seconds, round_start, now))
+        control.leader_timer.set_computing(contributor.is_computing, now)
         key, total = (self._term, version.id, self.admission.nonce), contributor.get_total(version)
         is_new = key != self._report_key or total is not self._reported_total
         if is_new and contributor.is_ready(version):
@@ -260,6 +261,7 @@ class TreeCore:
         total, share = (encoded.total, encoded.share) if encoded else (None, None)
         entry = Entry(self.index, term, version_id, round_number, self.admission.nonce, total)
         if encoded:
+            self.control.deliveries.pushed_id = version_id
             committer.write_total(encoded, self.relay.version.get_step_index(self.index))
         committer.write(
             partial(self._inbox.add_push, Push((entry,), share)),
@@ -290,7 +292,7 @@ class TreeCore:
                 partial(self._handle_root_result, self._term),
                 self._handle_final,
             )
-            self.root.untrusted_since = self._untrusted_since
+            self.root.untrusted_since = self.control.leader_timer.start_wait_at
             self.root.optimizer_state = self.control.handover.state
             self._outbox.collector = self.root.collector
         elif may_lead and self.index in election.roster.list_cosigners(self._term):
@@ -315,8 +317,6 @@ class TreeCore:
         self._aggregator = Aggregator(self._inbox, signer, roster, self.settings, self._send_push)
 
     def _end_root_role(self) -> None:
-        if self.root:
-            self._untrusted_since = self.root.untrusted_since
         if self.root or self.cosigner:
             self.root = self.cosigner = self._outbox.collector = None
             release_state = partial(self._stepper.optimizer.load_state, None)
@@ -384,7 +384,6 @@ class TreeCore:
         is_inherited = version.id.term < self._term
         self._inbox.pacer.start_round(version, self._round_seconds, now, is_inherited=is_inherited)
         self._inbox.start_round(version)
-        self._untrusted_since = math.inf
         self._add_action(self.admission.handle_version(version))
         self.control.handle_version(self._round_seconds, now)
         self._outbox.note_version()

@@ -13,7 +13,12 @@ from gradmesh.decoding import create_checked_decoder
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import LeaderResult, Receipt, TranscriptPart
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, EncodedVersion, VersionId
-from gradmesh.protocol.membership.certificates import Complaint, FinalCertificate, TermCertificate
+from gradmesh.protocol.membership.certificates import (
+    Complaint,
+    FinalCertificate,
+    FinishNotice,
+    TermCertificate,
+)
 from gradmesh.protocol.membership.members import Mask, WorkerIndex
 from gradmesh.protocol.settings import Count, Unsigned
 from gradmesh.protocol.status import WaitReason
@@ -38,6 +43,7 @@ class LinkState(Struct, frozen=True, array_like=True):
         is_pulling: Whether it asks for the receiver's versions.
         is_handing_over: Whether it offers an optimizer's state, or, as the leader, awaits one.
         excluded: The workers that the receiver must leave out of its sums.
+        awaited: The workers for which the leader keeps an overdue round open.
     """
 
     term: Count
@@ -53,6 +59,7 @@ class LinkState(Struct, frozen=True, array_like=True):
     is_pulling: bool = False
     is_handing_over: bool = False
     excluded: Mask = b""
+    awaited: Mask = b""
 
 
 class Message(Struct, array_like=True, omit_defaults=True):
@@ -86,6 +93,7 @@ class Message(Struct, array_like=True, omit_defaults=True):
     transcript: TranscriptPart | None = None
     leader_result: LeaderResult | None = None
     receipt: Receipt | None = None
+    notices: tuple[FinishNotice, ...] = ()
 
 
 decode_message = create_checked_decoder(msgspec.msgpack.Decoder(Message))

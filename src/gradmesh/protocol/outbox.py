@@ -182,19 +182,23 @@ class Outbox:
         return may_send and own_id > max(peer_id, link.version_id) and not link.state.has_final
 
     def _attach_evidence(self, link: Link, message: Message) -> bool:
-        election, peer_state, final = self._election, link.state, self._completion.final
-        if final and not peer_state.has_final and link.start_transfer("final", True):
+        election, peer_state, completion = self._election, link.state, self._completion
+        final = completion.final
+        has_model = final and final.header.digest == self._relay.version.header.digest
+        if has_model and not peer_state.has_final and link.start_transfer("final", True):
             message.final = final
+        if mask := completion.notice_mask & decode_mask(message.state.finished):
+            indexes = _select_signers(link, "notices", 0, mask, peer_state.finished)
+            message.notices = tuple(completion.notices[i] for i in indexes if i != link.peer)
         if peer_state.term < election.term:
             self._attach_term(link, message)
         elif peer_state.term == election.term and (mask := decode_mask(message.state.complainers)):
-            known_mask, sent = decode_mask(peer_state.complainers), link.find_transfer("complaints")
-            if isinstance(sent, tuple) and sent[0] == election.term:
-                known_mask |= sent[1]
-            if indexes := list_indexes(mask & ~known_mask):
-                link.start_transfer("complaints", (election.term, mask))
-                message.complaints = tuple(election.complaints[index] for index in indexes)
-        return any((message.final, message.amendments, message.certificate, message.complaints))
+            indexes = _select_signers(
+                link, "complaints", election.term, mask, peer_state.complainers
+            )
+            message.complaints = tuple(election.complaints[index] for index in indexes)
+        terms = message.amendments or message.certificate or message.complaints
+        return bool(message.final or message.notices or terms)
 
     def _attach_term(self, link: Link, message: Message) -> None:
         election, certificate = self._election, self._election.certificate
@@ -210,3 +214,13 @@ class Outbox:
         )
         if is_due and link.start_transfer("certificate", election.certified_term):
             message.certificate = certificate
+
+
+def _select_signers(link: Link, kind: str, term: int, own_mask: int, peer_mask: bytes) -> list[int]:
+    """Return those whose statements of `kind` the peer lacks, and that are not on their way."""
+    known_mask, sent = decode_mask(peer_mask), link.find_transfer(kind)
+    if isinstance(sent, tuple) and sent[0] == term:
+        known_mask |= sent[1]
+    if indexes := list_indexes(own_mask & ~known_mask):
+        link.start_transfer(kind, (term, own_mask))
+    return indexes

@@ -52,6 +52,10 @@ class Contributor:
         # An imported tally has the data position of only one worker.
         self.first_step_index = 0
 
+    @property
+    def is_computing(self) -> bool:
+        return self._task_version_id is not None
+
     def get_total(self, version: Version) -> EncodedTotal | None:
         """Return the latest total, if the round of `version` may include it."""
         if self._latest is None or version.header.is_proposal:

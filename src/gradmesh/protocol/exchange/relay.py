@@ -35,8 +35,8 @@ class Relay:
         """The version that this worker will have once it has decoded what has arrived."""
         return self._queue[-1].header.id if self._queue else self._decoding_id or self.version.id
 
-    def require_digest(self, final_digest: bytes) -> None:
-        """From now on, accept only the final version, whether or not it is newer."""
+    def require_digest(self, final_digest: bytes | None) -> None:
+        """Accept only the final version, whether or not it is newer. None ends that rule."""
         self._final_digest = final_digest
         self._queue.clear()
 

@@ -15,16 +15,13 @@ from gradmesh.protocol.exchange.blocks import is_same_step
 from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
 from gradmesh.protocol.exchange.stepping import Stepper, compute_state_digest
-from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
+from gradmesh.protocol.exchange.tally import Presence, get_listed_mask, get_presence_mask
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult, has_sender_signature
 from gradmesh.protocol.exchange.versions import Version, decode_version
 from gradmesh.protocol.exchange.waiting import check_times
 from gradmesh.protocol.membership.roster import Rosters, create_mask, decode_mask
 from gradmesh.protocol.signatures import encode_content, sign_struct
-
-# A leader may need this many times the scheduled length of a term to reach its successor.
-_MAX_TERM_LENGTHS = 2
 
 
 class OmissionError(ValueError):
@@ -42,6 +39,7 @@ class Reviewer:
         self._votes = Votes(term, rosters, stepper.signer)
         self._round_count = self._inherited_mask = 0
         self._sampler = create_sampler(stepper.signer, term)
+        self._successor_terms = range(0)
 
     def repeat_round(
         self, parent: Version, pushes: list[Push], decision: Decision, complaint_mask: int
@@ -53,6 +51,11 @@ class Reviewer:
             raise ValueError(f"this worker signs no successor of version {header.number}")
         if not self._round_count and not header.is_proposal:
             self._inherited_mask = get_presence_mask(parent.state.tally, Presence.CONTRIBUTING)
+        if not self._round_count:
+            listed_mask = get_listed_mask(parent.state.tally)
+            self._successor_terms = self.roster.list_successor_terms(self.term, listed_mask)
+        if decision.next_term is not None and decision.next_term not in self._successor_terms:
+            raise ValueError("its handover skips too many candidates")
         self._round_count += 1
         self._check_pushes(parent, pushes)
         entries = {entry.index: entry for push in pushes for entry in push.entries}
@@ -114,23 +117,7 @@ class Reviewer:
     def _check_omissions(
         self, closed: ClosedRound, complaint_mask: int, *, is_proposal: bool
     ) -> None:
-        """More than f omitted complainers include an honest one, so the leader must rotate.
-
-        It may then not stay, skip a candidate, or end the job without the workers that it has lost.
-        """
-        roster, next_term, listed_mask = self.roster, closed.next_term, create_mask(closed.entries)
-        omitted_mask = complaint_mask & ~listed_mask
-        if omitted_mask.bit_count() <= roster.attacker_count:
-            return
-        if (
-            is_proposal
-            and (omitted_mask & self._inherited_mask).bit_count() > roster.attacker_count
-        ):
+        """The job may not end without more than f complainers, which include an honest one."""
+        omitted_mask = complaint_mask & self._inherited_mask & ~create_mask(closed.entries)
+        if is_proposal and omitted_mask.bit_count() > self.roster.attacker_count:
             raise OmissionError("it ends the job without workers that have complained")
-        max_round_count = _MAX_TERM_LENGTHS * self._stepper.settings.network.reroute_rounds
-        if next_term is None and self._round_count > max_round_count:
-            raise OmissionError("it omits workers that have complained, and does not hand over")
-        for term in range(self.term + 1, min(next_term or 0, self.term + roster.cycle_length)):
-            can_dial = roster.membership.can_dial(self.leader, roster.get_leader(term))
-            if can_dial and roster.can_sign(term, listed_mask):
-                raise OmissionError("it omits workers that have complained, and skips a candidate")

@@ -51,6 +51,7 @@ class Root:
         self._votes = Votes(term, rosters, stepper.signer)
         self.is_quorum = self._votes.is_quorum
         self._roster = rosters.get_roster(term)
+        self._tolerated_count = self._roster.attacker_count * self._roster.is_defended
         self._inbox = inbox
         self._stepper = stepper
         self._settings = stepper.settings
@@ -71,9 +72,20 @@ class Root:
         return self._closed_count > 0
 
     @property
+    def awaited_mask(self) -> int:
+        is_waiting = self.wait_reason == "stragglers"
+        return self._timer.awaited_mask if self._timer and is_waiting else 0
+
+    @property
     def is_duplicate(self) -> bool:
-        """Whether an earlier process of this worker has signed a version of the same term."""
-        return not self.has_stepped and self._inbox.newest_id.term == self._term
+        """Whether an earlier process of this worker has signed a version of the same term.
+
+        An attacker could claim that of every leader, so a defended job lets the term time out.
+        """
+        return (
+            not (self.has_stepped or self._roster.is_defended)
+            and self._inbox.newest_id.term == self._term
+        )
 
     def poll(
         self, version: Version, connected_mask: int, next_term: int | None, now: float
@@ -127,8 +139,13 @@ class Root:
         return [*actions, Compute("optimizer", run, self.collector.add_result)]
 
     def _has_newest_version(self, version: Version, entries: dict[int, Entry]) -> bool:
-        """The first round waits for a newer version that is on its way up the tree."""
-        return self.has_stepped or all(e.version <= version.id for e in entries.values())
+        """The first round waits for a newer version that is on its way up the tree.
+
+        Up to f claims may be false. After a restart, their signers get the start timeout.
+        """
+        if self.has_stepped:
+            return True
+        return sum(e.version > version.id for e in entries.values()) <= self._tolerated_count
 
     def _has_trusted_quorum(self, entries: list[Entry], now: float, actions: list[Action]) -> bool:
         """A process that has not caught up may have an old disk, so its vote does not count.

@@ -104,6 +104,11 @@ def get_presence_mask(tally: Tally, *kinds: Presence) -> int:
     return create_mask(i for i, kind in enumerate(tally["presence"].tolist()) if kind in kinds)
 
 
+def get_listed_mask(tally: Tally) -> int:
+    """Return the workers that reported for the latest step."""
+    return get_presence_mask(tally, Presence.EMPTY, Presence.CONTRIBUTING)
+
+
 def compute_applied_weights(tally: Tally, member_indexes: Iterable[int]) -> dict[int, float]:
     """Return the weight of each member with rows, as a fraction of what the objective gives it.
 

@@ -44,6 +44,13 @@ class FinalCertificate(Struct, frozen=True, array_like=True):
     entries: tuple[Entry, ...]
 
 
+class FinishNotice(Struct, frozen=True, array_like=True):
+    """Worker `index` has synced the final certificate and its model."""
+
+    index: WorkerIndex
+    signature: bytes = b""
+
+
 def list_acknowledgements(
     header: Header, entries: Iterable[Entry], signer: Signer
 ) -> tuple[Entry, ...]:

@@ -8,12 +8,21 @@ import math
 from gradmesh.protocol.exchange.exclusions import Exclusions
 from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.root import Root
-from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
+from gradmesh.protocol.exchange.tally import Presence, get_listed_mask, get_presence_mask
+from gradmesh.protocol.membership import sources
 from gradmesh.protocol.membership.certificates import FinalCertificate, Verifier
 from gradmesh.protocol.membership.completion import Completion
+from gradmesh.protocol.membership.deliveries import DeliveryMonitor
 from gradmesh.protocol.membership.handover import Handover
+from gradmesh.protocol.membership.leader_timer import LeaderTimer
 from gradmesh.protocol.membership.links import Link, LinkTable
-from gradmesh.protocol.membership.roster import create_mask, decode_mask, encode_mask
+from gradmesh.protocol.membership.omissions import OmissionCounter
+from gradmesh.protocol.membership.roster import (
+    TERMS_PER_VERSION,
+    create_mask,
+    decode_mask,
+    encode_mask,
+)
 from gradmesh.protocol.membership.routes import Router
 from gradmesh.protocol.membership.terms import Election
 from gradmesh.protocol.messages import LinkState, Message
@@ -22,9 +31,6 @@ from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.status import WaitReason
 
 TICKS_PER_TIMEOUT = 8
-# A worker complains when no version has arrived for this many liveness timeouts, and this many
-# typical rounds. The leader's disk or optimizer may hang while it still answers.
-_STALL_FACTOR = 10
 # A large job collects changes for a while, or every complaint would cost a message on every link.
 _MEMBERS_PER_BATCH_MILLISECOND = 50
 
@@ -56,15 +62,17 @@ class ControlPlane:
         )
         self.router = Router(index, self.links)
         self.handover = Handover(index, self.election, self.links)
-        self.completion = Completion(index, settings.network, decode_mask(state.finished))
+        finished_mask = decode_mask(state.finished)
+        self.completion = Completion(index, settings.network, verifier.signer, finished_mask)
+        self.leader_timer = LeaderTimer(settings.network, now)
         self.is_leading = False
         self.wait_reason: WaitReason | None = None
         self._exclusions = Exclusions()
         self._kept_links: list[Link] = []
-        self._source: Link | None = None
+        self._reroute_rounds = settings.network.reroute_rounds
         self._inherited_id = relay.version.id
-        self._stall_at = now + _STALL_FACTOR * self._timeout_seconds
         self._tick_seconds = self._timeout_seconds / TICKS_PER_TIMEOUT
+        self.deliveries = DeliveryMonitor(index, self.router, self._tick_seconds)
         # Workers that start together must not probe and dial together.
         self._tick_at = now + self._tick_seconds * index / verifier.rosters.membership.index_count
         self.version_at = self._quorum_at = self._batch_end = now
@@ -73,13 +81,24 @@ class ControlPlane:
     @property
     def deadline(self) -> float:
         change_deadline = self._batch_end if self._has_changed else math.inf
-        return min(change_deadline, self._tick_at, self.election.deadline, self.completion.exit_at)
+        return min(
+            change_deadline,
+            self._tick_at,
+            self.election.deadline,
+            self.deliveries.deadline,
+            self.completion.exit_at,
+        )
 
     def start_term(self, now: float, *, may_lead: bool) -> None:
         election, version = self.election, self._relay.version
         self._update_presence()
         self.router.start_term(election.term, election.roster, self._present_mask)
         self.handover.start_term(now)
+        self.leader_timer.start_term(now, is_defended=election.roster.is_defended)
+        self.deliveries.start_term(now, is_defended=election.roster.is_defended)
+        self._source = sources.SourceSelector()
+        attacker_count = election.roster.attacker_count
+        self._omissions = OmissionCounter(self._present_mask, attacker_count, self._reroute_rounds)
         self.is_leading = may_lead and election.leader == self._index
         self._inherited_id, self._has_changed = version.id, True
         self._quorum_at = self._batch_end = now
@@ -89,9 +108,12 @@ class ControlPlane:
         is_awaited = link is self.handover.successor and self.handover.next_term is None
         may_recover = is_dialed and (is_awaited or not self.router.has_parents)
         has_news = link.receive_message(message, now)
-        if has_news:
+        if self.election.roster.is_defended:
+            has_news |= self._compare_versions(link, message, now)
+        elif has_news:
             self.completion.add_finished_workers(link.state.finished)
-        has_news |= bool(message.complaints) or message.optimizer_state is not None
+        has_news |= bool(message.complaints or message.notices)
+        has_news |= message.optimizer_state is not None
         self._has_changed |= has_news or may_recover
         self.links.recent_links[link] = self.links.due_links[link] = None
         return link
@@ -101,15 +123,24 @@ class ControlPlane:
         self._has_changed = True
 
     def handle_version(self, round_seconds: float, now: float) -> None:
-        self._stall_at = now + _STALL_FACTOR * max(self._timeout_seconds, round_seconds)
-        version_id, self.version_at = self._relay.version.id, now
-        if version_id.term < self.election.term:
-            self._inherited_id, self._has_changed = version_id, True
-        elif not self._relay.version.header.next_term:
+        version, election, self.version_at = self._relay.version, self.election, now
+        self._has_changed |= bool(self.wait_reason or self._source.link)
+        self._has_changed |= self.deliveries.awaited_mask != 0
+        if version.id.term < election.term:
+            self._inherited_id, self._has_changed = version.id, True
+            self._update_presence()
+            self._omissions.inherited_mask = self._present_mask
+            return
+        if not version.header.next_term:
             self.handover.state = None
-        if version_id.term == self.election.term:
-            self.election.note_progress()
-        self._has_changed |= bool(self.wait_reason or self._source)
+        if version.id.term == election.term:
+            election.note_progress()
+        self.leader_timer.handle_version(version.header, round_seconds, now)
+        round_seconds = min(round_seconds, self.leader_timer.max_round_seconds)
+        is_omitted = self.deliveries.handle_version(version, round_seconds, now)
+        self._has_changed |= is_omitted
+        if election.roster.is_defended:
+            self._omissions.count_version(version, election.complaint_mask, is_omitted=is_omitted)
 
     def resign(self) -> None:
         self.is_leading, self._has_changed = False, True
@@ -122,7 +153,7 @@ class ControlPlane:
         self.completion.final, self._has_changed = final, True
 
     def finish(self, now: float) -> None:
-        self.completion.finish(now)
+        self.completion.finish(now, is_defended=self.election.roster.is_defended)
         self._has_changed = True
 
     def poll(self, root: Root | None, now: float) -> None:
@@ -136,7 +167,10 @@ class ControlPlane:
             self._update_presence()
             completion = self.completion
             reached_mask = completion.finished_mask if completion.final else self._present_mask
-            router.probe_peers(~reached_mask, now)
+            # The probes also carry complaints past a leader that does not forward them.
+            router.probe_peers(~0 if self.leader_timer.has_expired else ~reached_mask, now)
+        awaited_mask = root.awaited_mask if root else None
+        is_check = self.deliveries.poll(self._relay.version, awaited_mask, now)
         router.update_routes(now, is_leading=self.is_leading)
         # The next term's handshakes must not delay the first round, which waits for everybody.
         is_term_open = self._relay.version.id.term == self.election.term
@@ -144,27 +178,18 @@ class ControlPlane:
             next_term = self.election.find_next_term(self._present_mask)
             router.prepare_term(next_term, self._present_mask)
         self.handover.update_links(
-            self._stalled_mask, router.subtree_mask, now, is_leading=self.is_leading
+            self._stalled_mask,
+            router.subtree_mask,
+            self._omissions.inherited_mask,
+            now,
+            is_leading=self.is_leading,
         )
         self._update_leadership(root, now)
-        self._source = self._select_source(root)
-        self._kept_links = [*router.list_kept_links(), *filter(None, [self.handover.successor])]
-        links.update_open_links([*self._kept_links, *filter(None, [self._source])])
-        for link in links.open_links if is_tick else ():
-            if link.is_dialed:
-                links.request_probe(link)
+        self._update_source(root, now, is_retry=is_check)
+        self._update_open_links(needs_probes=is_tick or is_check)
         self.completion.update_exit_time(self.election.roster.mask, now)
         self._has_changed = False
-        has_path = bool(self.is_leading or router.push.parent or self.completion.final)
-        # The leader ends these waits by itself.
-        if self.completion.final or self.wait_reason in ("start", "stragglers", "restart"):
-            self._stall_at = max(self._stall_at, now + _STALL_FACTOR * self._timeout_seconds)
-        if now >= self._stall_at:
-            # Each complaint doubles the wait, so that a slow round ends in some term.
-            self._stall_at = now + 2 * (now - self.version_at)
-            self.election.sign_complaint(self._present_mask)
-        else:
-            self.election.check_path(has_path, self._present_mask, now)
+        self._update_complaint(now)
 
     def create_state(self, link: Link) -> LinkState:
         router, completion = self.router, self.completion
@@ -181,11 +206,12 @@ class ControlPlane:
             pull_path=pull_path,
             wait_reason=None if link.is_dialed else self.wait_reason,
             is_kept=link in self._kept_links,
-            is_pulling=link is router.pull.parent or link is self._source,
             excluded=b""
             if link.is_dialed
             else encode_mask(self._exclusions.compute_mask(link.peer)),
+            is_pulling=link is router.pull.parent or link is self._source.link,
             is_handing_over=self.handover.is_active(link),
+            awaited=b"" if link.is_dialed else encode_mask(self.deliveries.awaited_mask),
         )
 
     def find_reachable_workers(self) -> int:
@@ -196,7 +222,7 @@ class ControlPlane:
     def _update_presence(self) -> None:
         tally = self._relay.version.state.tally
         self._stalled_mask = get_presence_mask(tally, Presence.CONNECTED)
-        self._present_mask = get_presence_mask(tally, Presence.EMPTY, Presence.CONTRIBUTING)
+        self._present_mask = get_listed_mask(tally)
 
     def _update_leadership(self, root: Root | None, now: float) -> None:
         """Resign without a quorum, and if an earlier process has signed versions of this term."""
@@ -217,24 +243,50 @@ class ControlPlane:
         else:
             self.wait_reason = parent.state.wait_reason if parent else "quorum"
 
-    def _select_source(self, root: Root | None) -> Link | None:
-        """Return a neighbor with the final or an inherited version that the pull parent lacks."""
-        links, term, own_id = self.links.recent_links, self.election.term, self._relay.received_id
+    def _update_complaint(self, now: float) -> None:
+        election, timer, final = self.election, self.leader_timer, self.completion.final
+        timer.poll(self.wait_reason, now)
+        if not final and (timer.has_expired or self._omissions.needs_complaint):
+            term = election.term
+            election.sign_complaint(self._present_mask)
+            if election.term > term:
+                return
+        has_path = bool(self.is_leading or self.router.push.parent or final)
+        election.check_path(has_path, self._present_mask, now)
+
+    def _update_open_links(self, *, needs_probes: bool) -> None:
+        """A removed worker may dial nobody, so a link stays until its peer has the amendments."""
+        links, first_term = self.links, self.election.term // TERMS_PER_VERSION * TERMS_PER_VERSION
+        outdated = [k for k in links.recent_links if k.is_dialed and k.state.term < first_term]
+        successor = filter(None, [self.handover.successor])
+        self._kept_links = [*self.router.list_kept_links(), *successor, *outdated]
+        links.update_open_links([*self._kept_links, *filter(None, [self._source.link])])
+        for link in links.open_links if needs_probes else ():
+            if link.is_dialed:
+                links.request_probe(link)
+
+    def _compare_versions(self, link: Link, message: Message, now: float) -> bool:
+        """Return whether the peer is ahead. A source that delivers first becomes the parent."""
+        own_id, is_overdue = self._relay.received_id, self.deliveries.is_overdue
+        if link is self.router.pull.parent:
+            return False
+        if link is self._source.link and message.version and message.version.header.id > own_id:
+            self.router.pull.adopt_parent(link, now)
+        return bool(sources.list_current_sources([link], own_id, is_overdue=is_overdue))
+
+    def _update_source(self, root: Root | None, now: float, *, is_retry: bool) -> None:
+        links, parent, relay = self.links.recent_links, self.router.pull.parent, self._relay
+        own_id, offers = relay.received_id, []
         if final := self.completion.final:
-            if self._relay.version.header.digest == final.header.digest:
-                return None
-            sources = [link for link in links if decode_mask(link.state.finished) >> link.peer & 1]
-        elif root and root.has_stepped:
-            return None
-        else:
-            ids = [
-                k.version_id for k in links if k.version_id.term < term and k.version_id > own_id
-            ]
-            newest_id = max(ids, default=None)
-            sources = [link for link in links if link.version_id == newest_id]
-            parent = self.router.pull.parent
-            if parent and newest_id and parent.version_id > newest_id:
-                return None
-        if self.router.pull.parent in sources:
-            return None
-        return self._source if self._source in sources else next(iter(sources), None)
+            if relay.version.header.digest != final.header.digest:
+                offers = sources.list_final_sources(links)
+                self.completion.expire_final(now, has_source=bool(offers))
+            if not self.completion.final:
+                relay.require_digest(None)
+        elif not (root and root.has_stepped):
+            offers = sources.list_inherited_sources(links, own_id, self.election.term)
+            offers += [parent] if parent and parent.version_id > own_id else []
+            if self.election.roster.is_defended and not root:
+                is_overdue = self.deliveries.is_overdue
+                offers += sources.list_current_sources(links, own_id, is_overdue=is_overdue)
+        self._source.select_link(offers, parent, is_retry=is_retry)

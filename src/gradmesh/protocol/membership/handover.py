@@ -41,7 +41,13 @@ class Handover:
             self.predecessor = self._links.get_link(previous_leader, is_dialed=False)
 
     def update_links(
-        self, stalled_mask: int, connected_mask: int, now: float, *, is_leading: bool
+        self,
+        stalled_mask: int,
+        connected_mask: int,
+        inherited_mask: int,
+        now: float,
+        *,
+        is_leading: bool,
     ) -> None:
         """`stalled_mask` has the workers that are connected, but push nothing."""
         election, links = self._election, self._links
@@ -56,7 +62,7 @@ class Handover:
             and (link.state.is_handing_over or link.state.term < election.term)
         ):
             self.predecessor = None
-        for term in election.list_next_terms():
+        for term in election.roster.list_successor_terms(election.term, inherited_mask):
             leader = election.roster.get_leader(term)
             if not election.roster.can_sign(term, connected_mask & ~stalled_mask | 1 << leader):
                 continue

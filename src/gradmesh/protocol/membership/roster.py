@@ -7,6 +7,7 @@ A set of workers is a bit mask of their indexes.
 import random
 from collections.abc import Iterable
 from functools import partial
+from itertools import islice
 
 from gradmesh.protocol.membership.members import Membership
 
@@ -17,6 +18,7 @@ _MAX_SPARE_ROOTS = 2
 # With fewer candidates, each takes turns with several sets of co-signers. More sets survive more
 # absent workers, and give attackers more chances to hold one. journal/co-signing.md
 _MIN_ROOT_SET_COUNT = 16
+_MAX_SKIPPED_TERMS = 2
 
 
 def create_mask(indexes: Iterable[int]) -> int:
@@ -129,6 +131,22 @@ class Roster:
         if not mask >> self.get_leader(term) & 1:
             return False
         return self.signature_count == 1 or self._count_roots(term, mask) >= self.signature_count
+
+    def list_successor_terms(self, term: int, inherited_mask: int) -> range:
+        """Return the terms to which `term` may hand over. A free choice would favor colluders.
+
+        Args:
+            inherited_mask: The workers that the previous term listed. Its own leader could omit
+                the candidates that it wants to skip.
+        """
+        terms, leader = range(term + 1, term + 1 + self.cycle_length), self.get_leader(term)
+        available = (
+            other
+            for other in (terms if self.is_defended else ())
+            if self.membership.can_dial(leader, self.get_leader(other))
+            and self.can_sign(other, inherited_mask or self.mask)
+        )
+        return range(term + 1, 1 + next(islice(available, _MAX_SKIPPED_TERMS, None), terms[-1]))
 
     def is_quorum(self, mask: int) -> bool:
         return is_quorum_of(mask, self.mask)

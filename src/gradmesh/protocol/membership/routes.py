@@ -14,6 +14,10 @@ from gradmesh.protocol.membership.roster import Roster, decode_mask
 from gradmesh.protocol.messages import Path
 
 _SEARCH_WIDTH = 3
+# After a leader's failure, outdated paths would otherwise be tried in every order.
+_MAX_REROUTES_PER_TICK = 2
+# A worker waits longer than its parent does, because the omitting worker may be above both.
+_OMISSIONS_PER_LEVEL = 3
 
 
 class Route:
@@ -35,17 +39,45 @@ class Route:
         self._links = links
         self._is_pull = is_pull
         self._lost_at = -math.inf
+        self._leader = roster.get_leader(term)
+        self._suspects: set[int] = set()
+        self._omission_count = self.reroute_count = 0
         ancestors = TreePlan(roster, term, present_mask, is_pull=is_pull).list_ancestors(index)
+        self._planned_path = ancestors
         self.ancestors = [peer for peer in ancestors if roster.membership.can_dial(index, peer)]
         self.parent: Link | None = None
         self.path: Path = None
 
+    @property
+    def is_settled(self) -> bool:
+        return self.parent is not None and self.parent.peer not in self._suspects
+
     def update_parent(self, now: float) -> None:
-        if self.parent is None or self._get_path(self.parent, now) is None:
-            if self.parent:
-                self._lost_at = now
-            self.parent = self._find_planned_parent(now) or self._find_other_parent(now)
+        """A suspected parent is kept until there is another."""
+        if self.parent and self._get_path(self.parent, now) is None:
+            self.parent, self._lost_at = None, now
+        if not self.is_settled:
+            other = self._find_planned_parent(now) or self._find_other_parent(now)
+            self.parent = other or self.parent
         self.path = self._get_path(self.parent, now) if self.parent else None
+
+    def adopt_parent(self, link: Link, now: float) -> None:
+        if self._offers_path(link, now):
+            self.parent = link
+
+    def count_omission(self) -> None:
+        """The depth is taken from the plan, because an announced path may be false."""
+        if self.parent and (peer := self.parent.peer) != self._leader:
+            self._omission_count += 1
+            ancestors = self._planned_path
+            depth = len(ancestors) - (ancestors.index(peer) if peer in ancestors else 0)
+            if self._omission_count >= _OMISSIONS_PER_LEVEL * (depth - 1):
+                self._suspects.add(peer)
+                self._omission_count = 0
+
+    def _offers_path(self, link: Link, now: float) -> bool:
+        is_current = link.is_dialed and link.state.term == self._term and link.peer in self._members
+        return is_current and self._get_path(link, now) is not None
 
     def _get_path(self, link: Link, now: float) -> Path:
         if not self._links.is_responsive(link.peer, now):
@@ -58,21 +90,28 @@ class Route:
     def _find_planned_parent(self, now: float) -> Link | None:
         """An ancestor that answers has tried those above it, so their timeouts do not add up."""
         for peer in self.ancestors:
-            if self._links.is_responsive(peer, now):
+            if peer not in self._suspects and self._links.is_responsive(peer, now):
                 link = self._links.get_link(peer)
                 return link if self._get_path(link, now) else None
         return None
 
     def _find_other_parent(self, now: float) -> Link | None:
         """A path that was announced before the own one broke has probably broken with it."""
-        site = self._members[self._index].site
+        site, suspects = self._members[self._index].site, self._suspects
         ranks = {
-            link: (self._members[link.peer].site != site, len(path))
+            link: (
+                len(suspects.intersection(path)),
+                self._members[link.peer].site != site,
+                len(path),
+            )
             for link in self._links.recent_links
-            if link.is_dialed and link.state.term == self._term and link.heard_at > self._lost_at
-            if link.peer in self._members and (path := self._get_path(link, now))
+            if link.heard_at > self._lost_at and self._offers_path(link, now)
+            if not (self.parent and link.peer in suspects) and (path := self._get_path(link, now))
         }
-        return min(ranks, key=ranks.__getitem__, default=None)
+        if not ranks or self.reroute_count >= _MAX_REROUTES_PER_TICK:
+            return None
+        self.reroute_count += 1
+        return min(ranks, key=ranks.__getitem__)
 
 
 class Router:
@@ -117,7 +156,7 @@ class Router:
             self.push.update_parent(now)
             self.pull.update_parent(now)
         self.parents = [*filter(None, (self.push.parent, self.pull.parent))]
-        self.has_parents = is_leading or bool(self.push.parent and self.pull.parent)
+        self.has_parents = is_leading or (self.push.is_settled and self.pull.is_settled)
         if self.has_parents:
             self._searched_peers = []
         elif not self._searched_peers:
@@ -138,6 +177,7 @@ class Router:
 
         Those probes bring terms and the final version to workers that can dial nobody.
         """
+        self.push.reroute_count = self.pull.reroute_count = 0
         if self._searched_peers:
             self._search_parents()
         for peer in islice(self._probe_order, 1):
@@ -157,6 +197,8 @@ class Router:
         return [*peers, self._roster.get_leader(term)] if is_cosigner else peers
 
     def _search_parents(self) -> None:
-        self._searched_peers = list(islice(self._search_order, _SEARCH_WIDTH))
+        """The grandparents are asked too, because a parent may deny its path."""
+        grandparents = self.push.ancestors[1:2] + self.pull.ancestors[1:2]
+        self._searched_peers = [*grandparents, *islice(self._search_order, _SEARCH_WIDTH)]
         for link in self.list_kept_links():
             self._links.request_probe(link)

@@ -8,11 +8,12 @@ import math
 from collections.abc import Iterable
 
 from gradmesh.protocol.membership.certificates import Complaint, TermCertificate, Verifier
-from gradmesh.protocol.membership.roster import TERMS_PER_VERSION
+from gradmesh.protocol.membership.roster import TERMS_PER_VERSION, create_mask
 from gradmesh.protocol.signatures import sign_struct
 
 # After this many terms in a row without a version, the delay of a complaint stops doubling.
 _MAX_BACKOFF_STEPS = 6
+_MAX_INFORMED_RETRIES = 2
 
 
 class Election:
@@ -32,7 +33,7 @@ class Election:
         self._index = index
         self._verifier = verifier
         self._max_delay_seconds = max_delay_seconds
-        self._failed_term_count = 0
+        self._failed_term_count = self._earlier_complainer_mask = 0
         self.certificate = certificate
         self.term = -1
         self.update_term()
@@ -53,14 +54,20 @@ class Election:
         return range(self.term + 1, self.term + 1 + self.roster.cycle_length)
 
     def find_next_term(self, present_mask: int) -> int:
-        """Skip absent leaders, unless that has failed before: `present_mask` may be outdated."""
-        mask = 0 if self._failed_term_count > 1 else present_mask & ~(1 << self.leader)
+        """Skip absent leaders, unless that has failed before: `present_mask` may be outdated.
+
+        Few terms may have enough co-signers, so the first retries go by who has complained since.
+        """
+        mask = 0 if self._failed_term_count > 1 else present_mask
+        if self.roster.signature_count > 1 and 0 < self._failed_term_count <= _MAX_INFORMED_RETRIES:
+            mask = self._earlier_complainer_mask | self.complaint_mask
+        mask &= ~(1 << self.leader)
         terms = (t for t in self.list_next_terms() if self.roster.can_sign(t, mask))
         return next(terms, self.term + 1)
 
     def note_progress(self) -> None:
         """A version of the current term has arrived."""
-        self._failed_term_count = 0
+        self._failed_term_count = self._earlier_complainer_mask = 0
 
     def check_path(self, has_path: bool, present_mask: int, now: float) -> None:
         """Complain if there is no path now, and there was none one back-off delay ago."""
@@ -93,6 +100,8 @@ class Election:
         """Take a certificate whose signatures have been verified."""
         if certificate.term > self.term:
             self._failed_term_count += certificate.handover is None
+            signer_mask = create_mask(complaint.index for complaint in certificate.complaints)
+            self._earlier_complainer_mask |= signer_mask | self.complaint_mask
             self.certificate = certificate
             self.update_term()
 

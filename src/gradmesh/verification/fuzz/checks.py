@@ -40,7 +40,7 @@ def check_trial(trial: Trial) -> HistoryReport:
     )
     report.violations += trial.findings
     report.violations += [Finding("audit", text) for text in trial.simulator.audit().violations]
-    for event in ("invalid_message", "invalid_version"):
+    for event in ("invalid_message", "invalid_version", "refused_version"):
         report.violations += [Finding(event, text) for text in trial.list_log_messages(event)]
     report.counts["faults"] = len(trial.injector.injections) + len(
         trial.case.scenario.faults.faults

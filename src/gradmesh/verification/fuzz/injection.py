@@ -14,7 +14,16 @@ from gradmesh.verification.history.events import Write
 
 Trigger = Literal["start", "round", "handover", "new_term", "last_round", "proposal", "final"]
 Role = Literal[
-    "leader", "next_leader", "aggregator", "relay", "leader_site", "followers", "half", "all"
+    "leader",
+    "next_leader",
+    "cosigners",
+    "next_cosigners",
+    "aggregator",
+    "relay",
+    "leader_site",
+    "followers",
+    "half",
+    "all",
 ]
 
 
@@ -113,8 +122,15 @@ class FaultInjector:
         return {
             "leader": [leader],
             "next_leader": [election.roster.get_leader(election.term + 1)],
+            "cosigners": self._sample_subset(election.roster.list_cosigners(election.term)),
+            "next_cosigners": self._sample_subset(
+                election.roster.list_cosigners(election.term + 1)
+            ),
             "leader_site": [i for i in members if members[i].site == members[leader].site],
             "followers": [index for index in indexes if index != leader],
             "half": self._rng.sample(indexes, (len(indexes) + 1) // 2),
             "all": indexes,
         }.get(role) or [self._rng.choice(parents or indexes)]
+
+    def _sample_subset(self, indexes: list[int]) -> list[int]:
+        return self._rng.sample(indexes, self._rng.randint(1, len(indexes))) if indexes else []

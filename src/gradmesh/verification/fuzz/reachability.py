@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from gradmesh.protocol import list_term_members
+from gradmesh.protocol import Roster, list_term_members
 from gradmesh.simulation.faults import BlockedDial, CrashPoints
 from gradmesh.simulation.tree_cluster import TreeSimulator
 
@@ -30,6 +30,8 @@ def find_connected_workers(simulator: TreeSimulator, leader: int) -> set[int]:
 def has_connected_quorum(simulator: TreeSimulator, empty_workers: frozenset[int]) -> bool:
     """Return whether a quorum that computes, and has rows, can reach a candidate that can step."""
     members, is_stalled = simulator.membership.members, simulator.schedule.is_stalled
+    settings = simulator.scenario.settings
+    roster = Roster(simulator.membership, settings.seed, is_defended=settings.influence.enabled)
     for leader in simulator.membership.find_candidates():
         connected = find_connected_workers(simulator, leader)
         group = {index for index in connected if not is_stalled(index, "gradients")}
@@ -38,9 +40,25 @@ def has_connected_quorum(simulator: TreeSimulator, empty_workers: frozenset[int]
             and is_quorum(group, members)
             and is_quorum(group, _find_remaining_members(simulator, group))
             and not is_stalled(leader, "optimizer")
+            and _has_cosigners(simulator, roster, leader)
         ):
             return True
     return False
+
+
+def _has_cosigners(simulator: TreeSimulator, roster: Roster, leader: int) -> bool:
+    """Return whether enough co-signers of one of its terms can step, and can dial `leader`."""
+    available = {
+        index
+        for index in roster.members
+        if _is_running(simulator, index) and _can_connect(simulator, index, leader)
+        if not simulator.schedule.is_stalled(index, "optimizer")
+    }
+    return any(
+        1 + len(available.intersection(roster.list_cosigners(term))) >= roster.signature_count
+        for term in range(roster.cycle_length)
+        if roster.get_leader(term) == leader
+    )
 
 
 def _find_remaining_members(simulator: TreeSimulator, group: set[int]) -> set[int]:

@@ -1,0 +1,95 @@
+"""When a leader that answers its probes has been too slow to keep its term.
+
+The timer runs only while the worker has no gradient to compute, so a long minibatch, a validation
+or a pause of the user's loop is not charged to the leader.
+"""
+
+import math
+
+from gradmesh.protocol.exchange.versions import Header
+from gradmesh.protocol.settings import NetworkConfig
+from gradmesh.protocol.status import WaitReason
+
+INITIAL_ROUND_SECONDS = 0.02
+# The limit on a term's delay is a number of liveness timeouts, and a number of reference rounds.
+_DEFENDED_TIMEOUTS, _TRUSTED_TIMEOUTS, _DELAY_ROUNDS = 1, 5, 5
+# Each late term raises the limit, so that a slow step ends in some term.
+_BACKOFF_FACTOR = math.sqrt(2)
+_ROUNDS_PER_VERSION = 2
+_MAX_REFERENCE_GROWTH = 4
+
+
+class LeaderTimer:
+    """Without attackers, each version clears the delay. With them, slow rounds add up.
+
+    Attributes:
+        reference_seconds: What a round should take. Only a late term raises it, so a slow leader
+            cannot prepare a slower one without an election in between.
+        start_wait_at: When a leader began to wait for members to start, since the latest version.
+    """
+
+    def __init__(self, network: NetworkConfig, now: float) -> None:
+        self._network = network
+        self.reference_seconds = INITIAL_ROUND_SECONDS
+        self.start_wait_at = math.inf
+        self._is_defended = self._is_computing = False
+        self._delay_seconds = 0.0
+        self._late_term_count = self._version_count = 0
+        self._term_started_at = self._updated_at = now
+
+    @property
+    def max_round_seconds(self) -> float:
+        """The time that each version pays for, in a defended job."""
+        return _ROUNDS_PER_VERSION * self.reference_seconds
+
+    @property
+    def has_expired(self) -> bool:
+        return self._delay_seconds >= self._max_delay_seconds
+
+    def start_term(self, now: float, *, is_defended: bool) -> None:
+        """Other workers' complaints can end a late term just before this timer expires."""
+        self._add_delay(now)
+        was_late = 2 * self._delay_seconds >= self._max_delay_seconds
+        self._late_term_count += was_late
+        if self._version_count:
+            max_seconds = self.reference_seconds * (_MAX_REFERENCE_GROWTH if was_late else 1)
+            mean_seconds = (now - self._term_started_at) / self._version_count
+            self.reference_seconds = min(mean_seconds, max_seconds)
+        self._is_defended, self._term_started_at = is_defended, now
+        self._delay_seconds, self._version_count = 0.0, 0
+
+    def set_computing(self, is_computing: bool, now: float) -> None:
+        self._add_delay(now)
+        self._is_computing = is_computing
+
+    def handle_version(self, header: Header, round_seconds: float, now: float) -> None:
+        """`header` is of the current term."""
+        self._add_delay(now)
+        self._version_count, self.start_wait_at = self._version_count + 1, math.inf
+        if self._is_defended:
+            self.reference_seconds = max(self.reference_seconds, header.compute_seconds)
+            self._delay_seconds -= self.max_round_seconds
+        else:
+            self.reference_seconds, self._delay_seconds = round_seconds, 0.0
+        if self._delay_seconds <= 0:
+            self._delay_seconds, self._late_term_count = 0.0, 0
+
+    def poll(self, wait_reason: WaitReason | None, now: float) -> None:
+        """A wait for the start is no delay. A defended job believes only a second leader's."""
+        if wait_reason == "start":
+            self.start_wait_at = min(self.start_wait_at, now)
+            is_believed = self._late_term_count or not self._is_defended
+            if is_believed and now < self.start_wait_at + self._network.start_timeout_seconds:
+                self._updated_at = now
+        self._add_delay(now)
+
+    @property
+    def _max_delay_seconds(self) -> float:
+        timeout_count = _DEFENDED_TIMEOUTS if self._is_defended else _TRUSTED_TIMEOUTS
+        seconds = timeout_count * self._network.liveness_timeout_seconds
+        seconds += _DELAY_ROUNDS * self.reference_seconds
+        return seconds * _BACKOFF_FACTOR**self._late_term_count
+
+    def _add_delay(self, now: float) -> None:
+        self._delay_seconds += 0.0 if self._is_computing else now - self._updated_at
+        self._updated_at = now

@@ -1,0 +1,53 @@
+"""A second neighbor to pull from, when the pull parent does not deliver what a worker needs.
+
+What a neighbor says that it has is only a hint. One that does not deliver makes way for the next.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from gradmesh.protocol.exchange.versions import VersionId
+from gradmesh.protocol.membership.links import Link
+from gradmesh.protocol.membership.roster import decode_mask
+
+# A neighbor can be one version ahead only because its own parent is nearer.
+_MIN_LAG_ROUNDS = 2
+
+
+def list_final_sources(links: Iterable[Link]) -> list[Link]:
+    return [link for link in links if decode_mask(link.state.finished) >> link.peer & 1]
+
+
+def list_inherited_sources(links: Iterable[Link], own_id: VersionId, term: int) -> list[Link]:
+    return [link for link in links if link.version_id > own_id and link.version_id.term < term]
+
+
+def list_current_sources(
+    links: Iterable[Link], own_id: VersionId, *, is_overdue: bool
+) -> list[Link]:
+    """A version of the current term travels only toward the worker that has dialed."""
+    newer = (link for link in links if link.is_dialed and link.version_id > own_id)
+    min_number = 0 if is_overdue else own_id.number + _MIN_LAG_ROUNDS
+    return [link for link in newer if link.version_id.number >= min_number]
+
+
+class SourceSelector:
+    """The source of one worker in one term.
+
+    Attributes:
+        link: The neighbor to pull from, which may be the pull parent.
+    """
+
+    def __init__(self) -> None:
+        self.link: Link | None = None
+        self._attempt_counts: Counter[int] = Counter()
+
+    def select_link(self, sources: list[Link], parent: Link | None, *, is_retry: bool) -> None:
+        """Prefer the neighbor that was tried least, then the newest version, then the parent."""
+        if self.link in sources and not is_retry:
+            return
+        counts = self._attempt_counts
+        ranks = {link: (-counts[link.peer], link.version_id, link is parent) for link in sources}
+        self.link = max(ranks, key=ranks.__getitem__, default=None)
+        if self.link:
+            counts[self.link.peer] += 1
