@@ -12,10 +12,14 @@
 #error "gradmesh supports little-endian processors only"
 #endif
 
-#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+/* Tests define SINGLE_TARGET, to compare the results of the instruction sets. */
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12 && !defined(SINGLE_TARGET)
 #define KERNEL static __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#define VECTOR_BYTES \
+    (__builtin_cpu_supports("x86-64-v4") ? 64 : __builtin_cpu_supports("x86-64-v3") ? 32 : 16)
 #else
 #define KERNEL static
+#define VECTOR_BYTES __BIGGEST_ALIGNMENT__
 #endif
 #define INLINE static inline __attribute__((always_inline))
 

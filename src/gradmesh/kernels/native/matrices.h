@@ -4,9 +4,9 @@
 
 #include "blocks.h"
 
-/* A tile's sums and operands fill the 16 registers of AVX2. */
+/* Two vectors of sums for each row, and their operands, fill the 16 registers of AVX2. */
 #define TILE_ROWS 6
-#define TILE_COLUMNS 16
+#define TILE_COLUMNS 32
 #define PANEL_DEPTH 256
 #define FOR_EACH_TILE_ROW(i) _Pragma("GCC unroll 6") for (int i = 0; i < TILE_ROWS; i++)
 #define FOR_EACH_TILE_COLUMN(j) _Pragma("GCC unroll 4") for (int j = 0; j < TILE_COLUMNS; j++)
@@ -37,6 +37,39 @@ INLINE void pack_panel(
     }
 }
 
+typedef struct {
+    const UnalignedFloat **factors;
+    ptrdiff_t factor_stride;
+    float (*panel)[TILE_COLUMNS];
+    int depth, width;
+} Tile;
+
+/* The compiler keeps the sums in registers only if their type has the processor's vector width. */
+#define DEFINE_MULTIPLY_TILE(byte_count)                                                       \
+    INLINE void multiply_tile_##byte_count(float (*output)[TILE_COLUMNS], Tile tile) {         \
+        typedef float Lanes __attribute__((vector_size(byte_count), may_alias));               \
+        for (int column = 0; column < tile.width; column += 2 * byte_count / sizeof(float)) {  \
+            Lanes sums[TILE_ROWS][2];                                                          \
+            FOR_EACH_TILE_ROW(i) sums[i][0] = sums[i][1] = (Lanes){0};                         \
+            for (int k = 0; k < tile.depth; k++) {                                             \
+                const Lanes *pair = (Lanes *)&tile.panel[k][column];                           \
+                Lanes first = pair[0], second = pair[1];                                       \
+                FOR_EACH_TILE_ROW(i) {                                                         \
+                    float factor = tile.factors[i][k * tile.factor_stride];                    \
+                    sums[i][0] += factor * first;                                              \
+                    sums[i][1] += factor * second;                                             \
+                }                                                                              \
+            }                                                                                  \
+            FOR_EACH_TILE_ROW(i) {                                                             \
+                Lanes *pair = (Lanes *)&output[i][column];                                     \
+                pair[0] = sums[i][0], pair[1] = sums[i][1];                                    \
+            }                                                                                  \
+        }                                                                                      \
+    }
+DEFINE_MULTIPLY_TILE(16)
+DEFINE_MULTIPLY_TILE(32)
+DEFINE_MULTIPLY_TILE(64)
+
 /* Each sum adds its terms in order, in groups of `PANEL_DEPTH`. `output` is zero on entry. */
 KERNEL void multiply_matrices(UnalignedFloat *output, Matrix left, Matrix right) {
     _Alignas(64) float panel[PANEL_DEPTH][TILE_COLUMNS];
@@ -51,15 +84,11 @@ KERNEL void multiply_matrices(UnalignedFloat *output, Matrix left, Matrix right)
                 FOR_EACH_TILE_ROW(i) {
                     factors[i] = left.data + MIN(row + i, left.row_count - 1) * left.row_stride +
                                  start * left.column_stride;
-                    float factor = factors[i][0];
-                    FOR_EACH_TILE_COLUMN(j) sums[i][j] = factor * panel[0][j];
                 }
-                for (int k = 1; k < depth; k++) {
-                    FOR_EACH_TILE_ROW(i) {
-                        float factor = factors[i][k * left.column_stride];
-                        FOR_EACH_TILE_COLUMN(j) sums[i][j] += factor * panel[k][j];
-                    }
-                }
+                Tile tile = {factors, left.column_stride, panel, depth, width};
+                if (VECTOR_BYTES == 64) multiply_tile_64(sums, tile);
+                else if (VECTOR_BYTES == 32) multiply_tile_32(sums, tile);
+                else multiply_tile_16(sums, tile);
                 for (int i = 0; i < MIN(TILE_ROWS, left.row_count - row); i++) {
                     UnalignedFloat *target = output + (row + i) * right.column_count + column;
                     if (width == TILE_COLUMNS) {
