@@ -17,8 +17,6 @@ from gradmesh.provisioning.kit import read_manifest
 ROW_COUNT = 256
 SHARED_FEATURE_COUNT = 40
 L2_TIMES_WORKER_COUNT = 0.2
-# At the default rate, a short job with many tables misses the optimum even without faults.
-KEY_COLUMN_LEARNING_RATE = 0.03
 # Each site has its worker count and the sites that it dials.
 LAYOUTS = {
     "single_site": {"a": (5, "a")},
@@ -37,12 +35,11 @@ def create_job(directory, layout, addresses, rounds, network_keys, key_column_co
         pq.write_table(
             create_shard(index, worker_count, key_columns), get_shard_path(directory, index)
         )
-    rate_key = f"learning_rate = {KEY_COLUMN_LEARNING_RATE}" if key_columns else ""
     text = (
         f'[data]\nshards = "shards/*"\nstandardize = false\n'
         f'categorical = {json.dumps(key_columns)}\n[tracking]\nengine = "trees"\n'
         f"[model]\nl2 = {L2_TIMES_WORKER_COUNT / worker_count}\n"
-        f"[training]\nrounds = {rounds}\nbatch_size = {ROW_COUNT}\n{rate_key}\n"
+        f"[training]\nrounds = {rounds}\nbatch_size = {ROW_COUNT}\n"
         f"[network]\n{network_keys}\n"
     )
     for name, (count, dials) in layout.items():

@@ -8,6 +8,7 @@ from gradmesh.training.layout import ParameterLayout, TensorSpec
 
 SHAPES = [(), (0, 4), (5,), (1, 7), (130, 3), (4, 2, 3), (9000, 2)]
 LAYOUT = ParameterLayout(TensorSpec(f"tensor{index}", shape) for index, shape in enumerate(SHAPES))
+SUMMARY_BYTES = 4 + 8 * len(SHAPES)
 
 
 def create_config(**settings):
@@ -132,7 +133,7 @@ def test_only_the_default_rate_is_scaled_by_the_width(settings, expected):
     layout = ParameterLayout(TensorSpec(*item) for item in shapes.items())
     model, config = create_zeros(layout), create_config(rounds=900, schedule="constant", **settings)
     layout.split_vector(model)["unit_table"][:] = 1
-    optimizer = create_root_optimizer(layout, config, ["unit_table", "zero_table"], model)
+    optimizer = create_root_optimizer(layout, config, ["unit_table", "zero_table"])
     *steps, _ = layout.split_vector(optimizer.compute_step(model, np.ones_like(model), 0)).values()
     np.testing.assert_allclose([step.mean() for step in steps], expected, rtol=1e-4)
 
@@ -155,11 +156,11 @@ def test_tiny_gradient_after_a_failover_causes_a_tiny_step(name):
     assert 0 < np.abs(models[-1]).max() < 1e-4
 
 
-@pytest.mark.parametrize("summary", [b"abc", b"\xff" * 4 * len(SHAPES), b"\xbf" * 4 * len(SHAPES)])
+@pytest.mark.parametrize("summary", [b"abc", b"\xff" * SUMMARY_BYTES, b"\xbf" * SUMMARY_BYTES])
 def test_malformed_summary_is_discarded(summary):
     optimizer = create_root_optimizer(LAYOUT, create_config())
     optimizer.load_summary(summary)
-    assert not any(optimizer.export_summary())
+    assert optimizer.export_summary() == bytes(SUMMARY_BYTES)
 
 
 def test_only_an_identical_state_matches():
@@ -171,3 +172,20 @@ def test_only_an_identical_state_matches():
     assert second.matches_state(memoryview(state))
     state[100] ^= 1
     assert not second.matches_state(state)
+
+
+@pytest.mark.parametrize("rounds", [64, 200])
+def test_logistic_regression_with_60_key_columns_converges(rounds):
+    generator, l2 = np.random.default_rng(0), 0.04
+    features, keys = generator.normal(size=(256, 5)), generator.permutation(256 * 60)
+    labels = features.sum(1) > generator.logistic(size=256)
+    layout = ParameterLayout([TensorSpec("dense", (5,)), TensorSpec("table", keys.shape)])
+
+    def compute_gradient(model, position):
+        logits = features @ model[:5] + model[5:][keys].reshape(256, 60).sum(1)
+        residuals = (1 / (1 + np.exp(-logits)) - labels) / 256
+        return np.r_[residuals @ features, np.bincount(keys, residuals.repeat(60))] + l2 * model
+
+    optimizer = create_root_optimizer(layout, create_config(rounds=rounds), ["table"])
+    model = run_steps(optimizer, create_zeros(layout), range(rounds), compute_gradient)[-1]
+    assert np.abs(compute_gradient(model, rounds) / (l2 * model))[:5].max() < 0.01

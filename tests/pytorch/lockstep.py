@@ -21,6 +21,7 @@ def run_rounds(trainer, batch_sources, config, term_rounds=3):
         model = model - step
         if (position + 1) % term_rounds == 0:
             follower.load_state(leader.export_state())
+            follower.load_summary(leader.export_summary())
             leader.load_state(None)
             leader, follower = follower, leader
     return model

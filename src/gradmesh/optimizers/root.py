@@ -2,6 +2,7 @@
 
 All state is recomputable: after a failover, the leader starts with only each tensor's mean
 squared gradient. Without that, Adam's step would have full size however small the gradient is.
+Co-signers repeat every step, so its bits must not depend on the processor or on a library's build.
 journal/root-optimizer.md has the gain of each choice.
 """
 
@@ -12,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.kernels.matrices import sum_squares
 from gradmesh.optimizers.averaging import ModelAverager
 from gradmesh.optimizers.handover import decode_state, encode_state
 from gradmesh.optimizers.moments import (
@@ -47,19 +49,14 @@ _VECTOR_RULES: dict[str, type[UpdateRule]] = {
 
 
 def create_root_optimizer(
-    layout: ParameterLayout,
-    config: TrainingConfig,
-    table_names: Collection[str] = (),
-    initial_model: FloatVector | None = None,
+    layout: ParameterLayout, config: TrainingConfig, table_names: Collection[str] = ()
 ) -> RootOptimizer:
     """Create the optimizer that `config` names. It allocates its state in its first step.
 
     Args:
         table_names: The tensors whose rows are looked up by key. "soap" applies Adam to them.
-        initial_model: Exempts tables with large initial values, as PyTorch's have, from
-            `config.width_scaling`, because those values must move far.
     """
-    return _Optimizer(layout, config, table_names, initial_model)
+    return _Optimizer(layout, config, table_names)
 
 
 def compute_width_factor(config: TrainingConfig, shapes: Iterable[tuple[int, ...]]) -> float:
@@ -73,6 +70,13 @@ def _get_matrix_shape(shape: tuple[int, ...]) -> tuple[int, int] | None:
     return (sizes[0], math.prod(sizes[1:])) if len(sizes) > 1 and all(sizes) else None
 
 
+def _estimate_mean_square(values: FloatVector) -> float:
+    """Round to five bits, because the roots' initial models can differ in their last bits."""
+    mantissa, exponent = math.frexp(sum_squares(values) / max(1, values.size))
+    # With an irrational offset, no normalized initialization lies on a rounding boundary.
+    return math.ldexp(int(32 * mantissa + math.pi / 6), exponent - 5)
+
+
 class _Part(NamedTuple):
     view: FloatVector
     rule_type: type[UpdateRule]
@@ -82,35 +86,43 @@ class _Part(NamedTuple):
 
 class _Optimizer:
     _step_count: int
+    _job_step_count: int
 
     def __init__(
         self,
         layout: ParameterLayout,
         config: TrainingConfig,
         table_names: Collection[str],
-        initial_model: FloatVector | None,
     ) -> None:
         self._layout = layout
         self._config = config
         shapes = [tensor.shape for tensor in layout.tensors if tensor.name not in table_names]
         self._width_factor = compute_width_factor(config, shapes)
         self._table_factors = dict.fromkeys(table_names, math.sqrt(self._width_factor))
-        if initial_model is not None:
-            for name, factor in self._table_factors.items():
-                values = layout.split_vector(initial_model)[name].reshape(-1)
-                deviation = math.sqrt(values @ values / max(1, len(values)))
-                self._table_factors[name] = min(1.0, max(factor, deviation))
+        # A table with one value a key moves the logit by its rate times the number of key columns.
+        # So its default rate decays with the square of the schedule, and it settles in time.
+        self._offset_tables = {
+            index
+            for index, tensor in enumerate(layout.tensors)
+            if tensor.name in table_names and not _get_matrix_shape(tensor.shape)
+        }
         self.load_state(None)
         self.load_summary(b"")
 
     def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
         config, step = self._config, np.ascontiguousarray(gradient)
+        if self._job_step_count == 0:
+            self._initial_squares[:] = [
+                _estimate_mean_square(tensor) if name in self._table_factors else 0
+                for name, tensor in self._layout.split_vector(model).items()
+            ]
         if self._step_count == 0:
             self._allocate_state()
             weight = min(1, _SUMMARY_HORIZON_ROUNDS**4 / (config.rounds - position) ** 4)
             weight *= 1 - compute_power(config.beta2, self._job_step_count)
             self._summary_weight[:] = weight
         self._step_count += 1
+        self._job_step_count += 1
         rate = compute_learning_rate(config, position)
         if config.optimizer == "sgd":
             step *= rate
@@ -148,14 +160,17 @@ class _Optimizer:
         return self.export_state() == bytes(state)
 
     def export_summary(self) -> bytes:
-        return np.array([self._job_step_count, *self._mean_squares], "<f4").tobytes()
+        """Encode the job's step count, and the mean squares of gradients and initial tables."""
+        values = [self._job_step_count, *self._mean_squares, *self._initial_squares]
+        return np.array(values, "<f4").tobytes()
 
     def load_summary(self, summary: bytes) -> None:
-        values = np.zeros(1 + len(self._layout.tensors), np.float32)
+        values = np.zeros(1 + 2 * len(self._layout.tensors), np.float32)
         if len(summary) == values.nbytes:
             decoded = np.frombuffer(summary, "<f4")
             np.copyto(values, decoded, where=np.isfinite(decoded) & (decoded > 0))
-        self._job_step_count, self._mean_squares = int(values[0]), values[1:]
+        self._job_step_count = int(values[0])
+        self._mean_squares, self._initial_squares = np.split(values[1:], 2)
 
     def _allocate_state(self) -> None:
         size = self._layout.parameter_count
@@ -177,14 +192,15 @@ class _Optimizer:
         if config.optimizer == "soap":
             horizon = _MOMENTUM_HORIZON_FRACTION * (config.rounds - position)
             momentum = min(momentum, 1 - 1 / max(horizon, 1))
-        self._job_step_count += 1
         first = compute_unbiased_decay(momentum, count)
         second = compute_unbiased_decay(config.beta2, count, self._summary_weight.item())
         pairs = zip(self._rules, self._split_parts(gradient), strict=True)
         tensors = self._layout.tensors
         mean_squares = np.zeros(len(tensors))
         for phase, (rule, (view, _, factor, index)) in enumerate(pairs, count):
-            mean_squares[index] += np.square(view).sum() / math.prod(tensors[index].shape)
+            mean_squares[index] += sum_squares(view) / math.prod(tensors[index].shape)
+            if config.width_scaling and index in self._offset_tables:
+                factor *= self.get_rate_factor(position)
             settings = StepSettings(count, phase, factor * rate, first, second, config.epsilon)
             view[:] = rule.compute_step(view.astype(np.float32, copy=False), settings)
             flush_small_values(rule, phase)
@@ -197,6 +213,9 @@ class _Optimizer:
         for index, (name, tensor) in enumerate(self._layout.split_vector(vector).items()):
             is_table = name in self._table_factors
             factor = self._table_factors.get(name, self._width_factor)
+            if is_table:
+                # Large initial values, as PyTorch's tables have, must move far.
+                factor = max(factor, min(1.0, math.sqrt(self._initial_squares[index])))
             if optimizer == "soap" and not is_table and (shape := _get_matrix_shape(tensor.shape)):
                 for tile in split_tiles(tensor.reshape(shape)):
                     yield _Part(tile, Soap, factor, index)

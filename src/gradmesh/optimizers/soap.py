@@ -3,6 +3,7 @@
 import numpy as np
 
 from gradmesh.arrays import FloatVector
+from gradmesh.kernels.matrices import decompose_symmetric, multiply_matrices
 from gradmesh.optimizers.moments import Adam, StepSettings
 
 # The cost of a step for each parameter is proportional to this. journal/root-optimizer.md
@@ -22,7 +23,7 @@ def split_tiles(matrix: FloatVector) -> list[FloatVector]:
 
 
 class Soap:
-    """The covariances of one tile, their eigenbases, and Adam's moments in those bases."""
+    """The covariances of one tile, their eigenvectors as rows, and Adam's rotated moments."""
 
     def __init__(self, shape: tuple[int, ...], mean_square: float) -> None:
         self._adam = Adam(shape, mean_square)
@@ -31,20 +32,23 @@ class Soap:
         self.arrays: list[FloatVector] = [*self._adam.arrays, *self._covariances, *self._bases]
 
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
+        gradient = np.ascontiguousarray(gradient)
         for covariance, factor in zip(self._covariances, (gradient, gradient.T), strict=True):
-            covariance += (1 - settings.second_decay) * (factor @ factor.T - covariance)
+            product = multiply_matrices(factor, factor.T)
+            covariance += (1 - settings.second_decay) * (product - covariance)
         is_initial = settings.step_count <= _INITIAL_REFRESH_COUNT
         if is_initial or settings.phase % _REFRESH_INTERVAL_STEPS == 0:
             self._refresh_bases()
         left, right = self._bases
-        return left @ self._adam.compute_step(left.T @ gradient @ right, settings) @ right.T
+        step = self._adam.compute_step(multiply_matrices(left, gradient, right.T), settings)
+        return multiply_matrices(left.T, step, right)
 
     def _refresh_bases(self) -> None:
         rotations = []
         for covariance, basis in zip(self._covariances, self._bases, strict=True):
-            eigenvectors = np.linalg.eigh(covariance).eigenvectors
-            rotations.append(eigenvectors.T @ basis)
+            eigenvectors = decompose_symmetric(covariance)[1]
+            rotations.append(multiply_matrices(eigenvectors, basis.T))
             basis[:] = eigenvectors
         (left, right), (first, second) = rotations, self._adam.arrays
-        first[:] = left @ first @ right.T
-        second[:] = left**2 @ second @ right.T**2
+        first[:] = multiply_matrices(left, first, right.T)
+        second[:] = multiply_matrices(left * left, second, (right * right).T)

@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from gradmesh.errors import InputError
@@ -61,7 +62,9 @@ class ClockSchedule:
         """Return the learning rate of round `position`, as a fraction of the highest one so far."""
         if position >= len(self._rates):
             self.set_round(position)
-        return self._rates[position] / self._peak_rate if self._peak_rate else 1.0
+        factor = self._rates[position] / self._peak_rate if self._peak_rate else 1.0
+        # All roots need the same tally, and the last bits of a scheduler's cosine can differ.
+        return float(np.float32(factor))
 
     def _advance_round(self) -> None:
         for scheduler in self._schedulers:

@@ -99,8 +99,8 @@ class TorchTrainer:
             optimizers, schedulers = self._create_torch_optimizers(flat_module.module, config)
             optimizer = TorchRootOptimizer(flat_module, optimizers, schedulers)
         else:
-            table_names, model = _find_table_names(flat_module.module), self.create_parameters(0)
-            optimizer = create_root_optimizer(self.layout, config, table_names, model)
+            table_names = _find_table_names(flat_module.module)
+            optimizer = create_root_optimizer(self.layout, config, table_names)
         return BufferAveragingOptimizer(flat_module, optimizer)
 
     def create_solver(

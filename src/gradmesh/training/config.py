@@ -84,7 +84,8 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
             trees, it defaults to whether the job file omits `rounds`. Unset, so false, with gossip.
         validation_fraction: The fraction of each shard that is never trained on.
         width_scaling: Whether the rate is divided by the square root of the model's width, and
-            for tables by the fourth root. With trees, the default rate of "soap" has it.
+            for tables by the fourth root. A table with one value a key then follows the square of
+            the schedule. With trees, the default rate of "soap" has it.
     """
 
     rounds: _PositiveInt = 2000

@@ -95,8 +95,7 @@ def _create_step_optimizer(trainer: Trainer, training_config: TrainingConfig) ->
         return trainer.create_optimizer(training_config)
     long_names = [t.name for t in trainer.layout.tensors if t.shape >= (_MIN_TABLE_ROW_COUNT,)]
     table_names = getattr(trainer, "table_names", long_names)
-    model = trainer.create_parameters(training_config.seed)
-    return create_root_optimizer(trainer.layout, training_config, table_names, model)
+    return create_root_optimizer(trainer.layout, training_config, table_names)
 
 
 def _create_training_source(

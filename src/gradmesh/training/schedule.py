@@ -1,4 +1,7 @@
-"""The learning rate as a pure function of the round."""
+"""The learning rate as a pure function of the round.
+
+It calls neither `pow` nor `sin`, whose last bits depend on the C library and the processor.
+"""
 
 import math
 
@@ -28,10 +31,19 @@ def compute_schedule_factor(config: TrainingConfig, schedule_round: int) -> floa
         return 1.0
     warmup = min(1.0, (schedule_round + 1) / (config.warmup_fraction * config.rounds + 1))
     remaining = max(0.0, 1 - schedule_round / config.rounds)
+    square, sine = remaining * remaining, _compute_sine(remaining * math.pi / 2)
     decays = {
-        "quadratic": remaining**2,
-        "quartic": remaining**4,
+        "quadratic": square,
+        "quartic": square * square,
         "linear": remaining,
-        "cosine": math.sin(remaining * math.pi / 2) ** 2,
+        "cosine": sine * sine,
     }
     return warmup * decays[config.schedule]
+
+
+def _compute_sine(angle: float) -> float:
+    """Sum the Taylor series, for an `angle` from 0 to pi / 2."""
+    result = 1.0
+    for order in range(22, 0, -2):
+        result = 1 - result * angle * angle / (order * (order + 1))
+    return min(1.0, angle * result)
