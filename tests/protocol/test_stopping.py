@@ -4,10 +4,13 @@ import dataclasses
 import math
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gradmesh.protocol.exchange.stopping import sum_loss_changes
 from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     assert_equal_weights,
     create_settings,
@@ -18,10 +21,10 @@ from tests.protocol.cluster import (
 ROUNDS = 400
 
 
-def run_job(compute_loss, faults=()):
+def run_job(compute_loss, faults=(), topology="flat"):
     """Return the simulator, and the model of each validated position at its first validation."""
     settings = replace(create_settings(ROUNDS), validation_rounds=10)
-    scenario, models = create_simulator("flat", faults=faults, settings=settings).scenario, {}
+    scenario, models = create_simulator(topology, faults=faults, settings=settings).scenario, {}
 
     def create_learner(index):
         source, optimizer = scenario.create_learner(index)
@@ -88,3 +91,39 @@ def test_late_loss_of_the_optimizer_state_leaves_equal_weights(start):
     simulator = create_simulator("flat", 40, faults)
     simulator.run_until_finished()
     assert_equal_weights(simulator)
+
+
+@pytest.mark.parametrize(
+    "compute_lie",
+    [lambda p: 1e30 * p, lambda p: -1e30 * p, lambda p: math.nan if p > 10 else -math.inf],
+    ids=["early", "never_stop", "non_finite"],
+)
+def test_a_false_loss_does_not_change_the_selected_version(compute_lie):
+    def compute_loss(index, position):
+        return compute_lie(position) if index == 7 else 1 + abs(position - 40) / 400
+
+    simulator, models = run_job(compute_loss, topology=create_topology([20]))
+    assert get_final_bytes(simulator) == models[40]
+    assert get_final_header(simulator).number < 170
+
+
+@pytest.mark.parametrize("worker_count", [20, 100, 900])
+@pytest.mark.parametrize("weight", [0.0, 0.5, 0.97])
+def test_a_version_that_neglects_one_worker_is_worse(worker_count, weight):
+    def compute_losses(model):
+        return np.square(model - np.eye(worker_count)).sum(axis=1) / 2
+
+    models = np.ones((2, worker_count))
+    models[0, 0] = weight
+    losses = (compute_losses(model / model.sum()) for model in models)
+    change, outlier_change = sum_loss_changes(*losses, worker_count // 20)
+    assert change < 0 < change + outlier_change
+
+
+def test_a_worker_that_keeps_missing_rounds_cannot_keep_an_early_version_the_best():
+    faults = [
+        {"kind": "kill", "workers": [4], "start": start, "end": start + 0.01}
+        for start in np.arange(0.03, 0.9, 0.04).tolist()
+    ]
+    simulator, _ = run_job(lambda index, position: 1 + abs(position - 150) / 100, faults)
+    assert get_final_header(simulator).progress.best_position == 150

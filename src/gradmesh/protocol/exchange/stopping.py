@@ -21,7 +21,8 @@ from gradmesh.protocol.settings import ProtocolSettings
 _PLATEAU_VALIDATION_COUNT = 5
 # The part of the loss that equal weights are worth. Absences can cost the result no more.
 _WEIGHT_ERROR_PENALTY = 0.01
-_CLIP_FACTOR = 2.0
+# One worker's change of loss is clipped at a size that this many workers for each attacker reach.
+_CLIPPED_WORKERS_PER_ATTACKER = 3
 
 
 class Validation(NamedTuple):
@@ -43,44 +44,66 @@ def judge_version(settings: ProtocolSettings, closed: ClosedRound, budget: Budge
     is_result = closed.parent.is_restored and not remaining_rounds
     if is_result or not is_validation_due(settings, progress.position):
         return Validation()
-    losses, is_better = _compare_losses(closed, budget)
+    losses, weights = _collect_losses(closed)
+    change, outlier_change = _compare_losses(closed, budget, losses, weights)
     if not remaining_rounds:
-        return Validation(Delta(losses, restores_best=not is_better))
-    is_improving = progress.position - progress.best_position < _PLATEAU_VALIDATION_COUNT * interval
-    if is_better or is_improving or progress.is_repeating or settings.runs_all_rounds:
-        return Validation(Delta(losses, keeps_parent=is_better))
+        return Validation(Delta(losses.tobytes(), restores_best=change + outlier_change > 0))
+    # Outliers can only keep the best version here. Otherwise liars could worsen it step by step.
+    delta = Delta(losses.tobytes(), keeps_parent=change + max(0.0, outlier_change) <= 0)
+    is_recent = progress.position - progress.best_position < _PLATEAU_VALIDATION_COUNT * interval
+    if change <= 0 or is_recent or progress.is_repeating or settings.runs_all_rounds:
+        return Validation(delta)
     skippable_rounds = max(0, remaining_rounds - RECOVERY_ROUNDS)
-    return Validation(Delta(losses), skippable_rounds // (2 * interval) * interval)
+    return Validation(delta, skippable_rounds // (2 * interval) * interval)
 
 
 @np.errstate(invalid="ignore")
-def sum_loss_changes(changes: NDArray[np.float64], attacker_count: int) -> float:
-    """Clip each change at a size that as many honest workers reach as there are attackers."""
-    changes = np.where(np.isnan(changes), 0, changes)
-    limit = _CLIP_FACTOR * np.sort(np.abs(changes))[-2 * attacker_count - 1]
-    return float(changes.clip(-limit, limit).sum())
+def sum_loss_changes(
+    losses: NDArray[np.float64], best_losses: NDArray[np.float64], attacker_count: int
+) -> tuple[float, float]:
+    """Return the sum of the clipped changes, and the bounded sum of what the clip has removed.
+
+    A version that neglects one of n workers is slightly better for all others. So that worker's
+    change counts in full up to 2 / n of a typical loss, which is 2 / n**2 of the objective.
+    """
+    changes = (losses - best_losses)[is_compared := ~np.isnan(losses - best_losses)]
+    if len(changes) <= 2 * attacker_count:
+        return 0.0, 0.0
+    rank = min(_CLIPPED_WORKERS_PER_ATTACKER * attacker_count, len(changes) // 2)
+    limit = np.sort(np.abs(changes))[-1 - rank]
+    outlier_limit = max(limit, 2 * np.median(np.abs(best_losses[is_compared])) / len(losses))
+    change, wide_change = (float(changes.clip(-x, x).sum()) for x in (limit, outlier_limit))
+    return change, wide_change - change if limit < outlier_limit else 0.0
 
 
-@np.errstate(over="ignore", invalid="ignore")
-def _compare_losses(closed: ClosedRound, budget: Budget) -> tuple[bytes, bool]:
-    """Return the losses, with NaN for a worker without one, and whether they are the best yet."""
-    header, best, tally = closed.parent.header, closed.parent.best, budget.tally.copy()
-    losses, weights = tally["validation_loss"], np.zeros(len(tally))
-    losses[:] = np.nan
+@np.errstate(over="ignore")
+def _collect_losses(closed: ClosedRound) -> tuple[NDArray[np.float32], NDArray[np.float64]]:
+    """Return each row's loss and weight. A loss of NaN becomes infinite, and a missing one NaN."""
+    losses, weights = np.full(closed.row_count, np.nan, "<f4"), np.zeros(closed.row_count)
     for index, total in closed.totals.items():
-        if total.validation_loss is not None and header.has_model_of(total.version_number):
-            # This counts a loss of NaN as infinite.
+        is_fresh = closed.parent.header.has_model_of(total.version_number)
+        if is_fresh and total.validation_loss is not None:
             losses[index], weights[index] = np.fmin(total.validation_loss, np.inf), total.weight
-    if best is None or not header.progress.best_position:
-        return losses.tobytes(), True
+    return losses, weights
+
+
+@np.errstate(invalid="ignore")
+def _compare_losses(
+    closed: ClosedRound, budget: Budget, losses: NDArray[np.float32], weights: NDArray[np.float64]
+) -> tuple[float, float]:
+    best, tally, roster = closed.parent.best, budget.tally.copy(), closed.roster
+    if best is None or not closed.parent.header.progress.best_position:
+        return 0.0, 0.0
 
     def compute_penalty(tally: Tally) -> float:
         ratios = closed.compute_error_ratios(tally)[:, budget.count_affordable_rounds() > 0]
         return _WEIGHT_ERROR_PENALTY if (ratios > 1).any() else 0.0
 
+    tally["validation_loss"] = losses
     penalty = compute_penalty(tally) - compute_penalty(restore_tally(tally, best.tally))
     best_losses = np.full(len(tally), np.nan)
     best_losses[: len(best.tally)] = best.tally["validation_loss"]
-    changes = losses - best_losses + penalty * np.abs(np.nan_to_num(best_losses))
-    attacker_count = closed.roster.attacker_count * closed.roster.is_defended
-    return losses.tobytes(), sum_loss_changes(weights * changes, attacker_count) <= 0
+    best_losses *= weights * (1 - penalty * np.sign(best_losses))
+    return sum_loss_changes(
+        weights * losses, best_losses, roster.attacker_count * roster.is_defended
+    )
