@@ -101,9 +101,10 @@ def find_crossing_time(losses, target):
     return min((at for at, _ in losses if at > last_miss), default=np.inf)
 
 
-def run_trial(directory, trial, keys, worker_count, targets):
+def run_trial(arguments, trial, keys):
+    directory, worker_count, targets = arguments.directory, arguments.workers, arguments.targets
     job_path, listener = write_job(directory, keys, worker_count), StartListener()
-    faults_path = write_faults(trial / "faults.toml", worker_count)
+    faults_path = arguments.faults or write_faults(trial / "faults.toml", worker_count)
     has_ended = multiprocessing.Event()
     exporters = [
         multiprocessing.Process(target=export_repeatedly, args=(trial, part.tolist(), has_ended))
@@ -137,13 +138,14 @@ def main():
     parser.add_argument("--jobs", nargs="+", default=["training.rounds=256"])
     parser.add_argument("--workers", type=int, default=24)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--faults", type=Path, help="replaces the standard mix")
     arguments = parser.parse_args()
     threadpool_limits(1)
     if not (directory := arguments.directory).exists():
         write_long_task(directory, arguments.workers, ROW_COUNT, arguments.seed)
     for keys in arguments.jobs:
         with tempfile.TemporaryDirectory(dir=directory) as trial:
-            run_trial(directory, Path(trial), keys, arguments.workers, arguments.targets)
+            run_trial(arguments, Path(trial), keys)
 
 
 if __name__ == "__main__":
