@@ -81,3 +81,32 @@ def test_added_parameter_outside_the_module_is_refused():
     sgd.add_param_group({"params": [nn.Parameter(torch.zeros(1))]})
     with pytest.raises(InputError, match="not in the module"):
         leader.record_step(set(), False)
+
+
+@pytest.mark.parametrize(
+    ("own_rate", "proposed_rate", "expected_rate"),
+    [(0.5, 0.0625, 0.0625), (0.5, 0.01, 0.5), (0.5, 4, 0.5), (0.5, np.nan, 0.5), (1.0, 0.5, 1.0)],
+)
+def test_cosigner_follows_a_nearby_rate_if_its_loop_sets_rates(
+    own_rate, proposed_rate, expected_rate
+):
+    (_, leader_sgd, leader), (_, sgd, cosigner) = create_leader(), create_leader()
+    leader_sgd.param_groups[0]["lr"], sgd.param_groups[0]["lr"] = proposed_rate, own_rate
+    for root in (leader, cosigner):
+        root.record_step(set(), False)
+    cosigner.load_settings(leader.propose_settings())
+    assert compute_step(cosigner, 0) == [expected_rate, 0, 0]
+    with pytest.raises(ValueError, match="truncated"):
+        cosigner.load_settings(leader.propose_settings()[:-1])
+
+
+def test_cosigner_without_rows_steps_the_parameters_that_the_leader_uses():
+    (module, _, leader), (_, _, cosigner) = create_leader(), create_leader()
+    leader.record_step({module[0]}, False)
+    cosigner.record_step(set(), True)
+    zeros = np.zeros(3, np.float32)
+    for root in (leader, cosigner):
+        root.load_settings(leader.propose_settings())
+        compute_step(root, 0)
+        assert root.compute_step(zeros, zeros, 1)[0] == 0.25
+    assert cosigner.matches_state(leader.export_state())

@@ -172,6 +172,12 @@ class _Optimizer:
         self._job_step_count = int(values[0])
         self._mean_squares, self._initial_squares = np.split(values[1:], 2)
 
+    def propose_settings(self) -> bytes:
+        return b""
+
+    def load_settings(self, proposal: bytes) -> None:
+        """Do nothing, because the job determines all settings."""
+
     def _allocate_state(self) -> None:
         size = self._layout.parameter_count
         if self._config.optimizer != "sgd":

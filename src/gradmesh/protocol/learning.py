@@ -88,6 +88,14 @@ class RootOptimizer(Protocol):
         """Continue from a version's summary. That of the initial version is empty."""
         ...
 
+    def propose_settings(self) -> bytes:
+        """Return what the leader's own training loop decides about its next step. Never blocks."""
+        ...
+
+    def load_settings(self, proposal: bytes) -> None:
+        """Follow the leader's `propose_settings`, within limits. Raise ValueError if malformed."""
+        ...
+
 
 @runtime_checkable
 class ExactStepOptimizer(Protocol):

@@ -40,6 +40,8 @@ class BufferAveragingOptimizer:
         self.matches_state = optimizer.matches_state
         self.export_summary = optimizer.export_summary
         self.load_summary = optimizer.load_summary
+        self.propose_settings = optimizer.propose_settings
+        self.load_settings = optimizer.load_settings
 
     # `optimizer` may compute NaN for an infinite buffer.
     @np.errstate(invalid="ignore")
@@ -101,7 +103,7 @@ class TorchRootOptimizer:
         self.load_state(None)
 
     def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
-        flat_module, settings = self._flat_module, self.settings
+        flat_module, settings = self._flat_module, self._select_settings()
         result = allocate_like(model)
         result[:] = model
         values, gradients = map(flat_module.convert_vector, (result, gradient))
@@ -154,6 +156,15 @@ class TorchRootOptimizer:
 
     def load_summary(self, summary: bytes) -> None:
         """Do nothing, because the meaning of a user's optimizer state is unknown."""
+
+    def propose_settings(self) -> bytes:
+        return b""
+
+    def load_settings(self, proposal: bytes) -> None:
+        """Do nothing, because the job determines all settings."""
+
+    def _select_settings(self) -> LoopSettings:
+        return self.settings
 
     def _step_optimizer(self, index: int, edits: Sequence[Group]) -> None:
         optimizer, groups = self._optimizers[index], list[Group]()

@@ -86,6 +86,8 @@ class RestartAdapter:
         self.matches_state = optimizer.matches_state
         self.export_summary = optimizer.export_summary
         self.load_summary = optimizer.load_summary
+        self.propose_settings = optimizer.propose_settings
+        self.load_settings = optimizer.load_settings
         if isinstance(optimizer, ExactStepOptimizer):
             self.exact_indexes = optimizer.exact_indexes
 

@@ -70,7 +70,14 @@ class SignatureCollector:
             self._expected_mask = closed.connected_mask
             self.deadline = now + self._link_table.timeout_seconds
         header, connected = closed.parent.header, encode_mask(closed.connected_mask)
-        decision = Decision(header, connected, closed.times, closed.next_term, inherited_state)
+        decision = Decision(
+            header,
+            connected,
+            closed.times,
+            closed.next_term,
+            inherited_state,
+            closed.optimizer_settings,
+        )
         items = [*map(Item, closed.pushes), Item(None, decision)]
         byte_count = sum(item.byte_count for item in items)
         self._rounds.append(_Round(header.number + 1, self._item_count, items, byte_count))

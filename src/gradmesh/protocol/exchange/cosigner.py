@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from gradmesh.errors import DivergenceError
+from gradmesh.errors import GradmeshError
 from gradmesh.protocol.actions import Compute, Log
 from gradmesh.protocol.exchange.review import OmissionError, Reviewer
 from gradmesh.protocol.exchange.transcripts import (
@@ -119,7 +119,7 @@ class Cosigner:
     def _try_review(self, run: Callable[[], Version]) -> Version | Log:
         try:
             return run()
-        except (ValueError, ArithmeticError, DivergenceError) as error:
+        except (ValueError, ArithmeticError, GradmeshError) as error:
             message = f"not signing the version of leader {self._reviewer.leader}: {error}"
             event = "omitted_workers" if isinstance(error, OmissionError) else "refused_version"
             return Log(event, message, is_warning=True)

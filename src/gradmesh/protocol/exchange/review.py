@@ -72,6 +72,7 @@ class Reviewer:
             self.roster,
             decision.times,
             decision.next_term,
+            decision.optimizer_settings,
         )
         check_times(self._stepper.settings, closed)
         version = self._stepper.compute_result(closed, decision.inherited_state).version

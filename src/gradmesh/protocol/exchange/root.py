@@ -132,6 +132,7 @@ class Root:
             self._timer.measure_times(now),
             # A restarted worker needs two versions of one term to catch up.
             next_term if is_last and self._closed_count > 1 else None,
+            self._stepper.optimizer.propose_settings(),
         )
         self.collector.add_round(closed, self.optimizer_state, now)
         run = partial(self._stepper.compute_result, closed, self.optimizer_state)

@@ -23,6 +23,7 @@ class ClosedRound:
     Attributes:
         entries: Those of `pushes`, by worker index.
         connected_mask: The workers that have a path to the leader.
+        optimizer_settings: The result of the leader's `RootOptimizer.propose_settings`.
     """
 
     term: int
@@ -33,6 +34,7 @@ class ClosedRound:
     roster: Roster
     times: RoundTimes
     next_term: int | None
+    optimizer_settings: bytes = b""
 
     @property
     def member_mask(self) -> int:

@@ -75,6 +75,7 @@ class Stepper:
         """Return the version without its digests, and its input if it took a step."""
         parent, totals, root_input = closed.parent, closed.totals, None
         self.optimizer.load_summary(parent.header.optimizer_summary)
+        self.optimizer.load_settings(closed.optimizer_settings)
         plan = plan_round(self.settings, self.optimizer, closed)
         delta = plan.delta
         if plan.step:

@@ -33,6 +33,7 @@ class Decision(Struct, frozen=True, array_like=True):
     times: RoundTimes
     next_term: Count | None
     inherited_state: Buffer | None
+    optimizer_settings: bytes = b""
 
 
 class Item(Struct, frozen=True, array_like=True):
