@@ -50,7 +50,7 @@ def describe_rounds(versions):
         "idle": is_idle,
     }
     parts = (
-        f"{mask.sum()} {kind} {seconds[mask].sum():.1f} s ({1000 * np.median(seconds[mask]):.0f} ms)"
+        f"{mask.sum()} {kind} {seconds[mask].sum():.1f} s ({np.median(seconds[mask]):.3f} each)"
         for kind, mask in kinds.items()
         if mask.any()
     )

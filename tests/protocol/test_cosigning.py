@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import InfluenceConfig, Membership, Send, TreeCore
-from gradmesh.protocol.exchange import collector, cosigner
+from gradmesh.protocol import InfluenceConfig, Membership, Send, TreeCore, outbox
+from gradmesh.protocol.exchange import collector, copies
 from gradmesh.protocol.exchange.blocks import encode_vector, is_same_step
 from gradmesh.protocol.membership.certificates import Verifier
 from gradmesh.protocol.membership.roster import Roster, Rosters, create_mask
@@ -16,6 +16,7 @@ from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     assert_equal_weights,
+    block_messages,
     create_settings,
     create_simulator,
     find_leader,
@@ -45,9 +46,10 @@ def create_roster(topology):
 SECOND_LEADER = create_roster(TWENTY).get_leader(2)
 
 
-def create_core_type(change_step=None, change_state=None):
+def create_core_type(change_step=None, change_state=None, is_reproducible=True):
     def create_core(settings, membership, state, source, optimizer, *arguments):
         compute_step, export_state = optimizer.compute_step, optimizer.export_state
+        optimizer.is_reproducible = lambda: is_reproducible
         if change_step:
             optimizer.compute_step = lambda *a: change_step(compute_step(*a), state.owner.index)
         if change_state:
@@ -105,10 +107,10 @@ def test_a_long_job_gives_attackers_no_further_sets_of_roots():
 @pytest.mark.parametrize(
     ("core_type", "reason"),
     [
-        (create_core_type(lambda step, _: 1.1 * step), "is not the result of its input"),
+        (create_core_type(lambda step, _: 1.002 * step), "is not the result of its input"),
         (create_core_type(change_state=lambda s: s[:4] + bytes(len(s) - 4)), "optimizer state"),
-        (create_input_forger(replace_last_share), ""),
-        (create_input_forger(lambda pushes: [*pushes, pushes[-1]]), "counts a worker twice"),
+        (create_input_forger(replace_last_share), "is not the result"),
+        (create_input_forger(lambda pushes: [*pushes, pushes[-1]]), "is not the result"),
         (create_input_forger(lambda pushes: pushes[:1]), "no quorum"),
     ],
     ids=["step", "state", "changed_push", "doubled_push", "no_quorum"],
@@ -122,6 +124,42 @@ def test_a_leader_that_cheats_loses_its_term(core_type, reason):
     assert_equal_weights(simulator)
 
 
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_a_forwarded_push_counts_only_if_it_is_unchanged(is_changed):
+    core_types = {SECOND_LEADER: create_input_forger(replace_last_share)} if is_changed else {}
+    simulator = create_simulator(TWENTY, 200, core_types=core_types)
+    # The co-signers then have only the leader's copies.
+    cosigners = create_roster(TWENTY).list_cosigners(2)
+    run_to_position(simulator, 59)
+    block_messages(
+        simulator,
+        lambda dialer, listener: (
+            listener in cosigners
+            and dialer not in cosigners
+            and get_term(simulator.workers[listener].core) == 2
+        ),
+    )
+    terms = set()
+    while max(terms, default=0) < 3:
+        simulator.step()
+        terms.update(core.relay.version.id.term for core in list_cores(simulator))
+    assert (2 in terms) != is_changed
+
+
+def test_a_false_copy_does_not_turn_the_cosigners_against_the_leader():
+    class FalseCopier(TreeCore):
+        def poll(self, now):
+            for action in (actions := super().poll(now)):
+                if isinstance(action, Send) and action.message.copies:
+                    action.message.copies = tuple(replace_last_share(action.message.copies))
+            return actions
+
+    simulator = run_simulator(TWENTY, 60, core_types={0: FalseCopier})
+    assert not list_events(simulator, "refused_version")
+    assert len(set(list_events(simulator, "election"))) == 1
+    assert_equal_weights(simulator)
+
+
 def test_without_cosigners_a_leader_ruins_the_model():
     settings = replace(create_settings(130), influence=InfluenceConfig(enabled=False))
     core_types = {SECOND_LEADER: create_core_type(lambda step, _: -step)}
@@ -132,7 +170,9 @@ def test_without_cosigners_a_leader_ruins_the_model():
 
 @pytest.mark.parametrize("messages", [{}, {"loss_rate": 0.05, "duplicate_rate": 0.02}])
 def test_roots_with_different_rounding_errors_sign_the_version_of_the_leader(messages):
-    core_type = create_core_type(lambda step, index: step * np.float32(1 + index / 4000))
+    core_type = create_core_type(
+        lambda step, index: step * np.float32(1 + index / 4000), is_reproducible=False
+    )
     simulator = run_simulator(TWENTY, 130, messages=messages, core_type=core_type)
     assert not list_events(simulator, "refused_version")
     assert len(set(list_events(simulator, "election"))) == 1
@@ -160,8 +200,9 @@ def test_the_tolerance_is_relative_to_each_block():
     for index, change, expected in [(0, 0.01, True), (64, 0.01, False), (128, 1e-6, False)]:
         other = own.copy()
         other[index] += change
-        assert is_same_step(parent, own, other) == expected
-    assert not is_same_step(parent, own, np.where(own == 1, np.float32("nan"), own))
+        assert is_same_step(parent, own, other, 2**-6) == expected
+    assert not is_same_step(parent, own, np.where(own == 1, np.float32("nan"), own), 2**-6)
+    assert not is_same_step(parent, own, 1.02 * own, 2**-6)
 
 
 def test_a_version_needs_distinct_signatures_of_its_own_roots():
@@ -206,10 +247,10 @@ def test_a_false_signature_is_replaced_by_the_spare_cosigner():
 
 
 def test_a_large_model_is_sent_push_by_push_and_retained_for_two_rounds(monkeypatch):
-    monkeypatch.setattr(collector, "_PART_BYTES", 0)
-    for module in (collector, cosigner):
+    monkeypatch.setattr(outbox, "_MAX_COPY_BYTES", 0)
+    for module in (collector, copies):
         monkeypatch.setattr(module, "MAX_BACKLOG_BYTES", 0)
-    simulator = create_simulator(TWENTY, 100)
+    simulator = create_simulator(create_topology([20], outbound_only=range(1, 20)), 100)
     run_to_position(simulator, 30)
     assert len(simulator.workers[find_leader(simulator)].core.root.collector._rounds) <= 2
     simulator.run_until_finished()

@@ -156,6 +156,9 @@ class _Optimizer:
             except ValueError:
                 self.load_state(None)
 
+    def is_reproducible(self) -> bool:
+        return True
+
     def matches_state(self, state: Buffer) -> bool:
         return self.export_state() == bytes(state)
 

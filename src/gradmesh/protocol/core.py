@@ -168,11 +168,8 @@ class TreeCore:
             self._receive_version(link, message.version)
         if message.push:
             self._receive_push(link, message.push, now)
-        if self.cosigner and is_dialed and peer == control.election.leader:
-            if message.transcript:
-                link.needs_answer |= not self.cosigner.receive_part(message.transcript)
-            if message.leader_result:
-                self.cosigner.receive_result(message.leader_result)
+        if self.cosigner:
+            self.cosigner.receive_message(link, message)
         state = message.optimizer_state
         if self.root and state is not None and control.handover.accept_state(link):
             self.root.optimizer_state = state
@@ -195,7 +192,8 @@ class TreeCore:
             if self._is_exchanging:
                 self._poll_roles(now)
             if self.cosigner:
-                self._add_action(self.cosigner.poll(self.control.election.complaint_mask, now))
+                complaint_mask = self.control.election.complaint_mask
+                self._actions += self.cosigner.poll(self._outbox.push, complaint_mask, now)
             self._outbox.set_receipt(self.cosigner.receipt if self.cosigner else None)
             retry_seconds = self._compute_retry_seconds()
             self._actions += self._outbox.poll(self.control.create_state, retry_seconds, now)

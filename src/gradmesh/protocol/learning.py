@@ -76,6 +76,10 @@ class RootOptimizer(Protocol):
         """Continue from another worker's `export_state`, or release all state if given None."""
         ...
 
+    def is_reproducible(self) -> bool:
+        """Return whether its steps have the same bits on every processor."""
+        ...
+
     def matches_state(self, state: Buffer) -> bool:
         """Return whether another root's `export_state` equals this one's, within rounding."""
         ...

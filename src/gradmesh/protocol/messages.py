@@ -11,7 +11,12 @@ from gradmesh.arrays import Buffer
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks, encode_payload
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.protocol.exchange.totals import Push
-from gradmesh.protocol.exchange.transcripts import LeaderResult, Receipt, TranscriptPart
+from gradmesh.protocol.exchange.transcripts import (
+    Decision,
+    LeaderResult,
+    Receipt,
+    count_vector_bytes,
+)
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, EncodedVersion, VersionId
 from gradmesh.protocol.membership.certificates import (
     Complaint,
@@ -90,7 +95,8 @@ class Message(Struct, array_like=True, omit_defaults=True):
     amendments: tuple[bytes, ...] = ()
     final: FinalCertificate | None = None
     optimizer_state: Buffer | None = None
-    transcript: TranscriptPart | None = None
+    decision: Decision | None = None
+    copies: tuple[Push, ...] = ()
     leader_result: LeaderResult | None = None
     receipt: Receipt | None = None
     notices: tuple[FinishNotice, ...] = ()
@@ -103,8 +109,9 @@ def encode_message(message: Message) -> bytes | Chunks:
     push, version = message.push, message.version
     byte_count = len((push and push.share) or b"") + len(message.optimizer_state or b"")
     byte_count += version.vector_bytes if version else 0
-    if part := message.transcript:
-        byte_count += sum(item.byte_count for item in part.items)
+    byte_count += count_vector_bytes(message.copies)
+    if decision := message.decision:
+        byte_count += len(decision.own_push.share or b"") + len(decision.inherited_state or b"")
     if result := message.leader_result:
         byte_count += result.version.vector_bytes + len(result.optimizer_state or b"")
     return encode_payload(message, is_large=byte_count >= MIN_CHUNK_BYTES)

@@ -9,7 +9,7 @@ from gradmesh.protocol.actions import Send
 from gradmesh.protocol.exchange.collector import SignatureCollector
 from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.totals import Push
-from gradmesh.protocol.exchange.transcripts import Receipt
+from gradmesh.protocol.exchange.transcripts import Receipt, count_vector_bytes
 from gradmesh.protocol.exchange.versions import VersionId, encode_version
 from gradmesh.protocol.membership.completion import Completion
 from gradmesh.protocol.membership.handover import Handover
@@ -20,6 +20,8 @@ from gradmesh.protocol.messages import LinkState, Message
 
 # A slow link carries at most this many unacknowledged vectors, and skips those in between.
 _WINDOW_SIZE = 4
+# A message takes further copies of pushes until they exceed this.
+_MAX_COPY_BYTES = 2**21
 
 
 class Outbox:
@@ -47,9 +49,10 @@ class Outbox:
         self._handover = handover
         self._completion = completion
         self._nonce = nonce
-        self._push: Push | None = None
+        self.push: Push | None = None
         self._receipt: Receipt | None = None
-        self._sent_signature: bytes | None = None
+        self._sent_receipt: tuple[bytes, bytes] | None = None
+        self._copy_links: set[Link] = set()
         self.collector: SignatureCollector | None = None
         self.deadline = math.inf
 
@@ -57,8 +60,14 @@ class Outbox:
         """A sum of the previous term can finish after the first push of this one."""
         if push.entries[0].term != self._election.term:
             return
-        self._push = replace(push, sequence=self._push.sequence + 1 if self._push else 1)
+        self.push = replace(push, sequence=self.push.sequence + 1 if self.push else 1)
         self._links.due_links[self._links.get_link(push.entries[0].parent)] = None
+        election, self._copy_links = self._election, set()
+        if push.entries[0].parent == election.leader:
+            for link in map(self._links.get_link, election.roster.list_cosigners(election.term)):
+                if link in self._links.open_links:
+                    self._copy_links.add(link)
+                    self._links.due_links[link] = None
 
     def set_receipt(self, receipt: Receipt | None) -> None:
         if receipt != self._receipt and self._election.roster.signature_count > 1:
@@ -85,7 +94,7 @@ class Outbox:
                     link.retry_seconds, link.retry_at = retry_seconds, now + retry_seconds
                     self.deadline = min(self.deadline, link.retry_at)
                 yield Send(link.peer, link.is_dialed, message)
-                if not message.transcript:
+                if not (message.decision or message.copies):
                     break
 
     def _probe_unacknowledged_links(self, now: float) -> None:
@@ -129,7 +138,7 @@ class Outbox:
     def _attach_vectors(self, link: Link, message: Message) -> bool:
         if len(link.vector_sequences) >= _WINDOW_SIZE:
             return False
-        if message.state.subtree and (push := self._push) and push.sequence != link.push_receipt:
+        if message.state.subtree and (push := self.push) and push.sequence != link.push_receipt:
             entry = push.entries[0]
             is_current = (entry.term, entry.parent) == (self._election.term, link.peer)
             if is_current and link.start_transfer("push", push.sequence):
@@ -143,7 +152,7 @@ class Outbox:
         is_handover = link.is_dialed and link.state.is_handing_over & message.state.is_handing_over
         if is_handover and link.start_transfer("optimizer", self._election.term):
             message.optimizer_state = self._handover.state
-        has_vectors = self._attach_transcript(link, message) or message.optimizer_state is not None
+        has_vectors = self._attach_root_inputs(link, message) or message.optimizer_state is not None
         if not (has_vectors or message.push or message.version):
             return False
         link.vector_sequences.append(message.sequence)
@@ -151,27 +160,35 @@ class Outbox:
         return True
 
     def _attach_receipt(self, link: Link, message: Message) -> bool:
-        """Return whether this co-signer has signed or withdrawn since its previous message."""
+        """Return whether this co-signer has signed, asks for pushes, or has withdrawn."""
         if not link.is_dialed or link.peer != self._election.leader:
             return False
-        message.receipt = self._receipt
-        signature = self._receipt.signature if self._receipt else None
-        is_new, self._sent_signature = signature != self._sent_signature, signature
+        message.receipt = receipt = self._receipt
+        news = (receipt.signature, receipt.missing) if receipt else None
+        is_new, self._sent_receipt = news != self._sent_receipt, news
         return is_new
 
-    def _attach_transcript(self, link: Link, message: Message) -> bool:
-        if not (self.collector and link.receipt):
-            return False
-        if result := self.collector.find_differing_result(link):
-            is_due = link.start_transfer("result", result.version.header.id)
-            message.leader_result = result if is_due else None
-        sent, start = link.find_transfer("transcript"), link.receipt.item_count
-        if isinstance(sent, tuple) and sent[0] == link.receipt.term:
-            start = max(start, sent[1])
-        if part := self.collector.create_part(link, start):
-            link.start_transfer("transcript", (part.term, start + len(part.items)))
-            message.transcript = part
-        return bool(message.transcript or message.leader_result)
+    def _attach_root_inputs(self, link: Link, message: Message) -> bool:
+        """A child sends its copy only once, because the leader replaces a lost one."""
+        if self.push and link in self._copy_links:
+            self._copy_links.remove(link)
+            message.copies = (self.push,)
+        if self.collector and link.receipt:
+            if result := self.collector.find_differing_result(link):
+                is_due = link.start_transfer("result", result.version.header.id)
+                message.leader_result = result if is_due else None
+            sent = link.find_transfer("decision")
+            sent_number = sent[1] if isinstance(sent, tuple) and sent[0] == link.receipt.term else 0
+            if decision := self.collector.find_next_decision(link, sent_number):
+                link.start_transfer("decision", (decision.term, decision.parent.number + 1))
+                message.decision = decision
+            for push in self.collector.list_missing_pushes(link, decision):
+                has_room = count_vector_bytes(message.copies) <= _MAX_COPY_BYTES
+                if has_room and link.start_transfer(
+                    f"copy {push.entries[0].index}", push.signature
+                ):
+                    message.copies += (push,)
+        return bool(message.decision or message.copies or message.leader_result)
 
     def _lacks_version(self, link: Link, peer_id: VersionId) -> bool:
         own_id = self._relay.version.id

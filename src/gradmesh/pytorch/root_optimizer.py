@@ -37,6 +37,7 @@ class BufferAveragingOptimizer:
         self.get_rate_factor = optimizer.get_rate_factor
         self.export_state = optimizer.export_state
         self.load_state = optimizer.load_state
+        self.is_reproducible = optimizer.is_reproducible
         self.matches_state = optimizer.matches_state
         self.export_summary = optimizer.export_summary
         self.load_summary = optimizer.load_summary
@@ -147,6 +148,9 @@ class TorchRootOptimizer:
             optimizer.param_groups[:] = [optimizer.defaults | {"params": list(parameters)}]
             indexed_states = {index: items for index, items in enumerate(states) if items}
             optimizer.load_state_dict(optimizer.state_dict() | {"state": indexed_states})
+
+    def is_reproducible(self) -> bool:
+        return False
 
     def matches_state(self, state: Buffer) -> bool:
         return are_states_close(self._optimizers, self.export_state(), state)

@@ -83,6 +83,7 @@ class RestartAdapter:
         self.get_rate_factor = optimizer.get_rate_factor
         self.export_state = optimizer.export_state
         self.load_state = optimizer.load_state
+        self.is_reproducible = optimizer.is_reproducible
         self.matches_state = optimizer.matches_state
         self.export_summary = optimizer.export_summary
         self.load_summary = optimizer.load_summary

@@ -14,8 +14,8 @@ from gradmesh.kernels.support import DENSE
 MIN_SUM_BITS = 16
 _GOLDEN_RATIO = (5**0.5 - 1) / 2
 _BLOCKS_PER_SLICE = 1024
-# Fractions of the largest step and the largest value of a block. The first allows for bfloat16.
-_STEP_TOLERANCE, _VALUE_TOLERANCE = 2.0**-5, 2.0**-20
+# The error of a float32 after a few operations, and that of a block relative to the whole step.
+_VALUE_TOLERANCE, _BLOCK_TOLERANCE_FACTOR = 2.0**-20, 16
 _EXACT_VALUE_TYPE = np.dtype([("index", "<u4"), ("value", "<f4")])
 
 
@@ -81,18 +81,27 @@ def subtract_exact_values(values: FloatVector, encoded: bytes) -> None:
 
 
 @np.errstate(invalid="ignore", over="ignore")
-def is_same_step(parent: FloatVector, own: FloatVector, other: FloatVector) -> bool:
-    """Return whether two successors of `parent` differ only as much as two processors may."""
+def is_same_step(
+    parent: FloatVector, own: FloatVector, other: FloatVector, tolerance: float
+) -> bool:
+    """Return whether two successors of `parent` differ by at most `tolerance` of the step.
+
+    Each block has a limit too, or the whole difference could be in one value.
+    """
+    slack = 0.0
     for _, part in _iterate_slices(compute_padded_size(len(parent)) // BLOCK_SIZE):
-        limits = _STEP_TOLERANCE * np.abs(own[part] - parent[part])
-        limits += _VALUE_TOLERANCE * np.abs(parent[part])
+        limits = tolerance * np.abs(own[part] - parent[part]) + _VALUE_TOLERANCE * np.abs(
+            parent[part]
+        )
         # A buffer may have infinite values, and then allows no difference.
         limits = np.nan_to_num(limits, posinf=0)
-        starts = np.arange(0, len(limits), BLOCK_SIZE)
-        limits = np.maximum.reduceat(limits, starts).repeat(BLOCK_SIZE)[: len(limits)]
-        if not np.allclose(other[part], own[part], rtol=0, atol=limits, equal_nan=True):
+        maxima = np.maximum.reduceat(limits, np.arange(0, len(limits), BLOCK_SIZE))
+        block_limits = _BLOCK_TOLERANCE_FACTOR * maxima.repeat(BLOCK_SIZE)[: len(limits)]
+        if not np.allclose(other[part], own[part], rtol=0, atol=block_limits, equal_nan=True):
             return False
-    return True
+        errors = np.nan_to_num(other[part] - own[part])
+        slack += float(limits @ limits - errors @ errors)
+    return slack >= 0
 
 
 def _iterate_slices(block_count: int) -> Iterator[tuple[slice, slice]]:

@@ -1,9 +1,7 @@
-"""The leader's side of co-signing: it keeps the transcript, and collects the signatures."""
+"""The leader's side of co-signing: it keeps its recent rounds, and collects the signatures."""
 
 import dataclasses
 import math
-from collections import deque
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -11,31 +9,26 @@ from msgspec.structs import replace
 from gradmesh.arrays import Buffer
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.stepping import RootResult
+from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import (
     MAX_BACKLOG_BYTES,
+    MAX_BACKLOG_ROUNDS,
     MIN_BACKLOG_ROUNDS,
     Decision,
-    Item,
     LeaderResult,
     Receipt,
-    TranscriptPart,
+    count_vector_bytes,
 )
 from gradmesh.protocol.exchange.versions import encode_version
 from gradmesh.protocol.membership.links import Link, LinkTable
-from gradmesh.protocol.membership.roster import Roster, encode_mask
+from gradmesh.protocol.membership.roster import Roster, decode_mask, encode_mask
 from gradmesh.protocol.signatures import Signer, has_valid_signature
-
-# A message has one item of any size, and further ones up to this.
-_PART_BYTES = 2**22
 
 
 @dataclass(slots=True)
 class _Round:
-    """`start` is the index of its first item in the transcript."""
-
-    number: int
-    start: int
-    items: list[Item]
+    decision: Decision
+    pushes: list[Push]
     byte_count: int
     result: LeaderResult | None = None
 
@@ -54,8 +47,9 @@ class SignatureCollector:
         self._link_table = links
         self._links = [links.get_link(i, is_dialed=False) for i in roster.list_cosigners(term)]
         self._signer = signer
-        self._rounds: deque[_Round] = deque()
-        self._item_count = 0
+        self._can_dial = roster.membership.can_dial
+        self._rounds: dict[int, _Round] = {}
+        self._discarded_number = 0
         self._result: RootResult | None = None
         self._signatures: dict[int, bytes] = {}
         self._expected_mask = 0
@@ -66,30 +60,32 @@ class SignatureCollector:
         """Send the input at once, so that the co-signers compute while the leader does."""
         if not self._links:
             return
-        if not self._item_count:
+        if not self._rounds:
             self._expected_mask = closed.connected_mask
             self.deadline = now + self._link_table.timeout_seconds
         header, connected = closed.parent.header, encode_mask(closed.connected_mask)
+        own_push, *pushes = closed.pushes
         decision = Decision(
+            self._term,
             header,
+            own_push,
+            {push.entries[0].index: push.signature for push in pushes},
             connected,
             closed.times,
             closed.next_term,
             inherited_state,
             closed.optimizer_settings,
         )
-        items = [*map(Item, closed.pushes), Item(None, decision)]
-        byte_count = sum(item.byte_count for item in items)
-        self._rounds.append(_Round(header.number + 1, self._item_count, items, byte_count))
-        self._item_count += len(items)
+        byte_count = count_vector_bytes(closed.pushes) + len(inherited_state or b"")
+        self._rounds[header.number + 1] = _Round(decision, pushes, byte_count)
         self._discard_old_rounds()
         self._link_table.due_links.update(dict.fromkeys(self._list_active_links()))
 
     def add_result(self, result: RootResult, _: float) -> None:
         self._result, self._signatures = result, {}
-        if self._rounds:
+        if latest := self._rounds.get(result.version.id.number):
             encoded = encode_version(result.version, result.version.header.parent)
-            self._rounds[-1].result = LeaderResult(encoded, result.optimizer_state)
+            latest.result = LeaderResult(encoded, result.optimizer_state)
             self._link_table.due_links.update(dict.fromkeys(self._list_active_links()))
 
     def poll(self, now: float) -> RootResult | None:
@@ -112,38 +108,46 @@ class SignatureCollector:
         self.has_failed = len(self._list_active_links() + awaited) < self._required_count
         return None
 
-    def create_part(self, link: Link, start: int) -> TranscriptPart | None:
-        """Return the items from index `start` that fit in a message to the peer of `link`."""
-        items: list[Item] = []
-        free_bytes = _PART_BYTES
-        for item in self._iterate_items(start) if self._get_receipt(link) else ():
-            free_bytes -= item.byte_count if items else 0
-            if free_bytes < 0:
-                break
-            items.append(item)
-        return TranscriptPart(self._term, start, tuple(items)) if items else None
+    def find_next_decision(self, link: Link, sent_number: int) -> Decision | None:
+        """`sent_number` is the latest version whose decision is on its way to the peer, or 0."""
+        if not (receipt := self._get_receipt(link)):
+            return None
+        number = max(sent_number, receipt.decided_number)
+        next_round = self._rounds.get(number + 1 if number else min(self._rounds, default=0))
+        return next_round.decision if next_round else None
+
+    def list_missing_pushes(self, link: Link, decision: Decision | None) -> list[Push]:
+        """Return those that the peer asks for, and those of `decision` that it cannot have."""
+        receipt, pushes = self._get_receipt(link), []
+        if receipt and receipt.missing and (requested := self._rounds.get(receipt.number + 1)):
+            mask = decode_mask(receipt.missing)
+            pushes = [push for push in requested.pushes if mask >> push.entries[0].index & 1]
+        for push in self._rounds[decision.parent.number + 1].pushes if decision else ():
+            sender = push.entries[0].index
+            if sender != link.peer and not self._can_dial(sender, link.peer):
+                pushes.append(push)
+        return pushes
 
     def find_differing_result(self, link: Link) -> LeaderResult | None:
         """Return the result that the peer of `link` has computed with other rounding errors."""
         receipt = self._get_receipt(link)
-        result = receipt and self._find_result(receipt.number)
+        result = (
+            self._rounds[receipt.number].result
+            if receipt and receipt.number in self._rounds
+            else None
+        )
         return result if receipt and result and not receipt.matches(result.version.header) else None
 
     def _get_receipt(self, link: Link) -> Receipt | None:
-        """Return None unless the peer is a co-signer that can still follow the transcript."""
-        receipt, start = link.receipt, self._rounds[0].start if self._rounds else 0
-        is_current = receipt and receipt.term == self._term and receipt.item_count >= start
-        return receipt if is_current and link in self._links else None
+        """Return None unless the peer is a co-signer whose next round has not been discarded."""
+        receipt = link.receipt
+        if not (receipt and receipt.term == self._term and link in self._links):
+            return None
+        complete_number = receipt.number if receipt.missing else receipt.decided_number
+        return receipt if complete_number >= self._discarded_number else None
 
     def _list_active_links(self) -> list[Link]:
         return list(filter(self._get_receipt, self._links))
-
-    def _find_result(self, number: int) -> LeaderResult | None:
-        return next((r.result for r in reversed(self._rounds) if r.number == number), None)
-
-    def _iterate_items(self, start: int) -> Iterator[Item]:
-        for round_ in self._rounds if start < self._item_count else ():
-            yield from round_.items[max(0, start - round_.start) :]
 
     def _collect_signatures(self, result: RootResult) -> None:
         header = result.version.header
@@ -159,10 +163,14 @@ class SignatureCollector:
 
     def _discard_old_rounds(self) -> None:
         rounds = self._rounds
-        byte_count = sum(round_.byte_count for round_ in rounds)
-        while byte_count > MAX_BACKLOG_BYTES and (result := rounds[0].result):
-            receipts = filter(None, map(self._get_receipt, self._links))
-            is_signed_by_all = all(receipt.matches(result.version.header) for receipt in receipts)
+        byte_count = sum(retained.byte_count for retained in rounds.values())
+        while byte_count > MAX_BACKLOG_BYTES or len(rounds) > MAX_BACKLOG_ROUNDS:
+            result, receipts = (
+                rounds[min(rounds)].result,
+                filter(None, map(self._get_receipt, self._links)),
+            )
+            is_signed_by_all = result and all(r.matches(result.version.header) for r in receipts)
             if len(rounds) <= MIN_BACKLOG_ROUNDS and not is_signed_by_all:
                 return
-            byte_count -= rounds.popleft().byte_count
+            self._discarded_number = min(rounds)
+            byte_count -= rounds.pop(self._discarded_number).byte_count

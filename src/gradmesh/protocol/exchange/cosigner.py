@@ -5,22 +5,19 @@ overlap, so a leader can neither take a wrong step nor give different workers di
 """
 
 import dataclasses
-from collections import deque
 from collections.abc import Callable
 from functools import partial
 
 from gradmesh.errors import GradmeshError
-from gradmesh.protocol.actions import Compute, Log
+from gradmesh.protocol.actions import Action, Compute, Log
+from gradmesh.protocol.exchange.copies import Copies
 from gradmesh.protocol.exchange.review import OmissionError, Reviewer
-from gradmesh.protocol.exchange.transcripts import (
-    MAX_BACKLOG_BYTES,
-    MIN_BACKLOG_ROUNDS,
-    Item,
-    LeaderResult,
-    Receipt,
-    TranscriptPart,
-)
+from gradmesh.protocol.exchange.totals import Push
+from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult, Receipt
 from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.membership.links import Link
+from gradmesh.protocol.membership.roster import create_mask, encode_mask
+from gradmesh.protocol.messages import Message
 from gradmesh.protocol.signatures import encode_content
 
 # One honest root's clock may run at twice the true rate, and another's at half of it.
@@ -38,9 +35,9 @@ class Cosigner:
         self._log = log
         self._parent = self._version = inherited
         self._pulled_id = inherited.id
-        # The last round has no decision yet.
-        self._rounds: deque[list[Item]] = deque([[]])
-        self._item_count = 0
+        self._copies = Copies(reviewer.signer)
+        self._decided_number = 0
+        self._own_push: Push | None = None
         self._leader_result: LeaderResult | None = None
         self._is_active = True
         self._is_computing = False
@@ -53,7 +50,8 @@ class Cosigner:
         header = self._version.header
         signature = header.signature if header.term == self._term else b""
         digests = header.digest, header.state_digest
-        return Receipt(self._term, self._item_count, header.number, digests, signature)
+        missing = encode_mask(create_mask(self._copies.list_missing_senders()))
+        return Receipt(self._term, self._decided_number, header.number, digests, signature, missing)
 
     def handle_version(self, version: Version) -> None:
         """The parent of the first round comes from the pull tree."""
@@ -61,44 +59,64 @@ class Cosigner:
         if version.id.term < self._term and self._version.id.term < self._term:
             self._version = version
 
-    def receive_part(self, part: TranscriptPart) -> bool:
-        """Return False if an earlier part is missing."""
-        if part.term != self._term or not self._is_active:
-            return True
-        if part.start > self._item_count:
+    def receive_message(self, link: Link, message: Message) -> None:
+        is_leader = link.peer == self._reviewer.leader
+        for push in message.copies:
+            if is_leader or push.entries[0].index == link.peer:
+                self._receive_copy(link.peer, push)
+        if is_leader and message.decision:
+            link.needs_answer |= not self._receive_decision(message.decision)
+        if is_leader and message.leader_result:
+            self._receive_result(message.leader_result)
+
+    def _receive_copy(self, peer: int, push: Push) -> None:
+        own = push.entries[0]
+        if self._is_active and (own.term, own.parent) == (self._term, self._reviewer.leader):
+            self._copies.add_push(peer, push)
+
+    def poll(self, own_push: Push | None, complaint_mask: int, now: float) -> list[Action]:
+        if own_push and own_push is not self._own_push:
+            self._own_push = own_push
+            self._receive_copy(own_push.entries[0].index, own_push)
+        return [
+            action
+            for action in (self._copies.poll(), self._start_review(complaint_mask, now))
+            if action
+        ]
+
+    def _receive_decision(self, decision: Decision) -> bool:
+        """Return False unless it is the next one."""
+        parent = decision.parent
+        previous_number = parent.number if parent.term == self._term else 0
+        if (decision.term, previous_number) != (self._term, self._decided_number):
             return False
-        rounds = self._rounds
-        for item in part.items[self._item_count - part.start :]:
-            self._item_count += 1
-            rounds[-1].append(item)
-            if item.decision:
-                rounds.append([])
-        byte_count = sum(item.byte_count for items in rounds for item in items)
-        is_behind = len(rounds) > MIN_BACKLOG_ROUNDS + 1 and byte_count > MAX_BACKLOG_BYTES
-        if is_behind or len(rounds[-1]) > len(self._reviewer.roster.members):
+        self._decided_number = parent.number + 1
+        self._copies.add_decision(decision)
+        if self._copies.is_too_far_behind:
             self._withdraw()
         return True
 
-    def receive_result(self, result: LeaderResult) -> None:
+    def _receive_result(self, result: LeaderResult) -> None:
         own, other = self._version.header, result.version.header
         is_latest = (own.term, own.number) == (other.term, other.number) and own.term == self._term
         if is_latest and not self._is_computing and encode_content(own) != encode_content(other):
             self._leader_result = result
 
-    def poll(self, complaint_mask: int, now: float) -> Compute[Version | Log] | None:
+    def _start_review(self, complaint_mask: int, now: float) -> Compute[Version | Log] | None:
         if self._is_computing or not self._is_active:
             return None
         if result := self._leader_result:
             self._leader_result = None
             compare = partial(self._reviewer.adopt_result, self._parent, self._version, result)
             return self._start_computation(compare)
-        if len(self._rounds) == 1:
+        if not self._copies.rounds:
             return None
-        decision = self._rounds[0][-1].decision
-        assert decision is not None
+        decision, copies = self._copies.rounds[0].decision, self._copies.rounds[0].pushes
         if encode_content(decision.parent) != encode_content(self._version.header):
             if self._version.id.term < self._term and self._pulled_id > decision.parent.id:
                 self._withdraw()
+            return None
+        if len(copies) < len(decision.push_signatures):
             return None
         # The leader's times set the budget for late workers, so they must have passed here too.
         if self._pulled_id <= decision.parent.id:
@@ -106,7 +124,8 @@ class Cosigner:
             if now < claimed_until:
                 return None
             self._claimed_until = claimed_until
-        pushes = [item.push for item in self._rounds.popleft() if item.push]
+        self._copies.rounds.popleft()
+        pushes = [decision.own_push, *(copies[index] for index in decision.push_signatures)]
         self._parent = dataclasses.replace(self._version, header=decision.parent)
         return self._start_computation(
             partial(self._reviewer.repeat_round, self._parent, pushes, decision, complaint_mask)
@@ -133,4 +152,4 @@ class Cosigner:
             self._withdraw()
 
     def _withdraw(self) -> None:
-        self._is_active, self._rounds = False, deque([[]])
+        self._is_active, self._copies = False, Copies(self._reviewer.signer)

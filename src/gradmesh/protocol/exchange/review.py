@@ -17,11 +17,15 @@ from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
 from gradmesh.protocol.exchange.stepping import Stepper, compute_state_digest
 from gradmesh.protocol.exchange.tally import Presence, get_listed_mask, get_presence_mask
 from gradmesh.protocol.exchange.totals import Push
-from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult, has_sender_signature
+from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult
 from gradmesh.protocol.exchange.versions import Version, decode_version
 from gradmesh.protocol.exchange.waiting import check_times
 from gradmesh.protocol.membership.roster import Rosters, create_mask, decode_mask
 from gradmesh.protocol.signatures import encode_content, sign_struct
+
+# Fractions of a step. The first allows for bfloat16, and the second for initial models that differ
+# in their last bits.
+_TOLERANCE, _EXACT_TOLERANCE = 2.0**-6, 2.0**-14
 
 
 class OmissionError(ValueError):
@@ -35,6 +39,7 @@ class Reviewer:
         self.term = term
         self.roster = rosters.get_roster(term)
         self.leader = self.roster.get_leader(term)
+        self.signer = stepper.signer
         self._stepper = stepper
         self._votes = Votes(term, rosters, stepper.signer)
         self._round_count = self._inherited_mask = 0
@@ -87,33 +92,35 @@ class Reviewer:
         digest = dataclasses.replace(own, state=model_state).compute_digest()
         header = replace(own.header, digest=digest, state_digest=state_digest)
         models = parent.state.model, own.state.model, version.state.model
+        tolerance = _EXACT_TOLERANCE if self._stepper.optimizer.is_reproducible() else _TOLERANCE
         has_step = own.delta is not None and own.delta.step is not None
         if encode_content(header) != encode_content(version.header) or not (
-            digest == own.header.digest or (has_step and is_same_step(*models))
+            digest == own.header.digest or (has_step and is_same_step(*models, tolerance))
         ):
-            raise ValueError(f"version {header.number} is not the result of its input")
+            raise ValueError(
+                f"version {header.number} is not the result of its input. One of the two "
+                "workers is faulty, or the optimizer or the initial model is not deterministic"
+            )
         if state_digest != own.header.state_digest and not (
             state is not None and self._stepper.optimizer.matches_state(state)
         ):
             raise ValueError("the optimizer state that it hands over differs from this worker's")
-        return dataclasses.replace(version, header=sign_struct(self._stepper.signer, header))
+        return dataclasses.replace(version, header=sign_struct(self.signer, header))
 
     def _check_pushes(self, parent: Version, pushes: list[Push]) -> None:
+        """All but the first have their sender's signature."""
+        if [entry.index for entry in pushes[0].entries] != [self.leader]:
+            raise ValueError("its own push has the entry of another worker")
         inbox = Inbox(self.leader, parent, Pacer(parent, 0.0, 0.0, is_bounded=False))
         for push in pushes:
             sender = push.entries[0].index
             check_push(push, sender, self.leader, self.roster, parent)
-            verify_push(push, self.roster, parent, self._stepper.signer)
-            is_own_total = sender == self.leader and len(push.entries) == 1
-            if not is_own_total and (
-                sender == self.leader or not has_sender_signature(self._stepper.signer, push)
-            ):
-                raise ValueError(f"worker {sender} has not sent the push in its name")
+            verify_push(push, self.roster, parent, self.signer)
             if push.entries[0].term == self.term:
                 inbox.add_push(push, 0.0)
         if sorted(map(id, inbox.select_pushes()[0])) != sorted(map(id, pushes)):
             raise ValueError("its input has an outdated push, or counts a worker twice")
-        sample_entries(pushes, self.roster, self._stepper.signer, self._sampler)
+        sample_entries(pushes, self.roster, self.signer, self._sampler)
 
     def _check_omissions(
         self, closed: ClosedRound, complaint_mask: int, *, is_proposal: bool

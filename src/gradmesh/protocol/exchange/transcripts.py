@@ -1,8 +1,11 @@
 """What the roots of a term exchange.
 
-The leader writes a transcript: for each round its input pushes, and then its decision. Every
-co-signer reads the transcript in order, repeats the computation, and answers with a signature.
+The leader's children send a copy of each push to the co-signers that they can dial. The leader
+sends its decisions, which name the pushes, and any push that a co-signer lacks. Each co-signer
+repeats the decisions in order, and answers with its signature.
 """
+
+from collections.abc import Iterable
 
 import msgspec
 from msgspec import Struct
@@ -11,42 +14,32 @@ from msgspec.structs import replace
 from gradmesh.arrays import Buffer
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.versions import EncodedVersion, Header, RoundTimes
-from gradmesh.protocol.membership.members import Mask
+from gradmesh.protocol.membership.members import Mask, WorkerIndex
 from gradmesh.protocol.settings import Count
 from gradmesh.protocol.signatures import Signer, compute_digest
 
-# A co-signer that is further behind than both of these takes no further part in the term.
-MIN_BACKLOG_ROUNDS = 2
+# A co-signer that falls further behind takes no further part in the term.
+MIN_BACKLOG_ROUNDS, MAX_BACKLOG_ROUNDS = 2, 32
 MAX_BACKLOG_BYTES = 2**25
-_ENTRY_BYTES = 200
 
 
 class Decision(Struct, frozen=True, array_like=True):
-    """Closes a round with the pushes since the previous decision. See `ClosedRound`.
+    """Closes a round. See `ClosedRound`.
 
     Attributes:
+        push_signatures: Identify the pushes that follow `own_push`, by their senders.
         inherited_state: The optimizer's state from the previous term, in the first decision.
     """
 
+    term: Count
     parent: Header
+    own_push: Push
+    push_signatures: dict[WorkerIndex, bytes]
     connected: Mask
     times: RoundTimes
     next_term: Count | None
     inherited_state: Buffer | None
     optimizer_settings: bytes = b""
-
-
-class Item(Struct, frozen=True, array_like=True):
-    """Has a push or a decision."""
-
-    push: Push | None
-    decision: Decision | None = None
-
-    @property
-    def byte_count(self) -> int:
-        push, state = self.push, self.decision.inherited_state if self.decision else None
-        push_bytes = len(push.share or b"") + _ENTRY_BYTES * len(push.entries) if push else 0
-        return push_bytes + len(state or b"")
 
 
 class LeaderResult(Struct, frozen=True, array_like=True):
@@ -56,28 +49,28 @@ class LeaderResult(Struct, frozen=True, array_like=True):
     optimizer_state: Buffer | None
 
 
-class TranscriptPart(Struct, frozen=True, array_like=True):
-    term: Count
-    start: Count
-    items: tuple[Item, ...]
-
-
 class Receipt(Struct, frozen=True, array_like=True):
     """Is in each message of a co-signer to its leader, for as long as it can sign.
 
     Attributes:
-        item_count: The items of the transcript that it has received without a gap.
+        decided_number: The latest version whose decision it has received, or 0.
+        missing: The senders whose pushes it lacks for version `number + 1`.
         digests: Those in its own header of version `number`, for which `signature` is valid.
     """
 
     term: Count
-    item_count: Count = 0
+    decided_number: Count = 0
     number: Count = 0
     digests: tuple[bytes, bytes] = (b"", b"")
     signature: bytes = b""
+    missing: Mask = b""
 
     def matches(self, header: Header) -> bool:
         return (self.number, *self.digests) == (header.number, header.digest, header.state_digest)
+
+
+def count_vector_bytes(pushes: Iterable[Push]) -> int:
+    return sum(len(push.share or b"") for push in pushes)
 
 
 def sign_push(signer: Signer, push: Push) -> Push:

@@ -190,11 +190,15 @@ class Router:
         return [Route(*arguments, is_pull=is_pull) for is_pull in (False, True)]
 
     def _list_peers(self, term: int, routes: list[Route]) -> list[int]:
-        """Return the planned parents, and the leader if this worker is one of its co-signers."""
+        """Return the planned parents, and the roots that get this worker's signatures or copies."""
         assert self._roster is not None
         peers = [peer for route in routes for peer in route.ancestors[:1]]
-        is_cosigner = self._index in self._roster.list_cosigners(term)
-        return [*peers, self._roster.get_leader(term)] if is_cosigner else peers
+        leader, cosigners = self._roster.get_leader(term), self._roster.list_cosigners(term)
+        if peers[:1] == [leader]:
+            peers += [
+                peer for peer in cosigners if self._roster.membership.can_dial(self._index, peer)
+            ]
+        return [*peers, leader] if self._index in cosigners else peers
 
     def _search_parents(self) -> None:
         """The grandparents are asked too, because a parent may deny its path."""

@@ -51,19 +51,17 @@ class BlindSigner:
 
     def read_message(self, message: Message) -> Message:
         """Return `message` as a probe, without what the honest co-signer would check."""
-        if not (message.transcript or message.leader_result):
+        if not (message.decision or message.leader_result):
             return message
         receipt = self.get_receipt()
         if result := message.leader_result:
             header = sign_header(self._attacker, result.version.header)
             digests = header.digest, header.state_digest
             receipt = replace(receipt, digests=digests, signature=header.signature)
-        if part := message.transcript:
-            for decision in filter(None, (item.decision for item in part.items)):
-                item_count = part.start + len(part.items)
-                receipt = Receipt(part.term, item_count, decision.parent.number + 1)
+        if decision := message.decision:
+            receipt = Receipt(decision.term, decision.parent.number + 1, decision.parent.number + 1)
         self._receipt = receipt
-        return replace(message, is_probe=True, transcript=None, leader_result=None)
+        return replace(message, is_probe=True, decision=None, leader_result=None)
 
     def get_receipt(self) -> Receipt:
         term = self._attacker.core.control.election.term

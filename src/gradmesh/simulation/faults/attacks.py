@@ -246,7 +246,8 @@ class WithheldMessage(Attack, frozen=True, kw_only=True, tag="withheld_message")
         "complaints",
         "final",
         "optimizer_state",
-        "transcript",
+        "decision",
+        "copies",
         "receipt",
     ] = "version"
 
