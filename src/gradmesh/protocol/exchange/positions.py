@@ -1,8 +1,8 @@
 """How a job ends with equal weights: whether a closed round takes a step, and at which position.
 
 Each worker needs a number of final rounds in which the model forgets its absence, its departure
-or, if it leads, the loss of the optimizer's state. If fewer remain in the last part, the schedule
-goes back as far as that worker's budget allows.
+or, if it leads, the loss of the optimizer's state. If fewer remain, the schedule goes back as far
+as that worker's budget allows.
 """
 
 from typing import NamedTuple
@@ -16,6 +16,7 @@ from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.budget import Budget
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.stopping import judge_version
+from gradmesh.protocol.exchange.tally import Presence
 from gradmesh.protocol.exchange.versions import Delta, Progress, RoundTimes
 from gradmesh.protocol.learning import RestartableOptimizer, RootOptimizer
 from gradmesh.protocol.membership.roster import create_mask, encode_mask
@@ -82,7 +83,8 @@ class _Planner(NamedTuple):
         late_mask &= late_mask and budget.select_members(budget.spare_seconds > timeout)
         if not late_mask:
             return None
-        times = RoundTimes(max(closed.times.seconds, timeout), timeout, encode_mask(late_mask))
+        seconds = max(closed.times.seconds, timeout)
+        times = RoundTimes(seconds, seconds, encode_mask(late_mask))
         progress = replace(progress, idle_count=progress.idle_count + 1)
         return RoundPlan(Delta(times=times), None, progress, closed.parent.header.max_age + 1)
 
@@ -116,11 +118,12 @@ class _Planner(NamedTuple):
         """Return the rounds to repeat for each value of `compute_error_ratios`."""
         settings, budget = self.settings, self.budget
         lacking_rounds = np.zeros((2, len(budget.tally)), np.int64)
-        if not schedule.is_last_part(settings, progress.position):
-            return lacking_rounds
         remaining_rounds = settings.rounds - progress.position
         is_funded = budget.count_affordable_rounds() > 0
         ratios = self.closed.compute_error_ratios(budget.tally, is_final=not remaining_rounds)
+        if not schedule.is_last_part(settings, progress.position):
+            # A repeat waits for a stalled worker, which can still recover while the others train.
+            ratios *= budget.tally["presence"] != Presence.CONNECTED.value
         if (ratios := ratios * is_funded).max() > 1:
             # A repeat aims at half the limit.
             ratios = np.stack([ratios, 2 * ratios], axis=-1)

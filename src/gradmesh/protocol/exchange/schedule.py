@@ -1,6 +1,7 @@
 """The last part of a job's schedule, and how fast the model forgets a round."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from itertools import accumulate, repeat, takewhile
 
 import numpy as np
 from numpy.typing import NDArray
@@ -48,13 +49,15 @@ def count_decay_rounds(
     """
     stride = -(-settings.rounds // _SEARCH_STEP_COUNT)
     factors = map(get_rate_factor, range(settings.rounds - stride, -1, -stride))
-    discounts = [stride * compute_discount(settings, factor) for factor in factors]
-    recent_counts = _count_steps([RECENT_DISCOUNT] * _MAX_AGE_ROUNDS, ratios[1])
+    discounts = (stride * compute_discount(settings, factor) for factor in factors)
+    recent_counts = _count_steps(repeat(RECENT_DISCOUNT), ratios[1])
     return np.stack([stride * _count_steps(discounts, ratios[0]), recent_counts])
 
 
-def _count_steps(discounts: list[float], ratios: NDArray[np.float64]) -> NDArray[np.int64]:
-    return np.searchsorted(1 / np.cumprod(1 - np.array([0, *discounts])), ratios)
+def _count_steps(discounts: Iterable[float], ratios: NDArray[np.float64]) -> NDArray[np.int64]:
+    divisors = accumulate(discounts, lambda divisor, x: divisor / (1 - x), initial=1.0)
+    max_ratio = float(ratios.max())
+    return np.searchsorted([*takewhile(lambda divisor: divisor < max_ratio, divisors)], ratios)
 
 
 def _count_last_part_rounds(settings: ProtocolSettings) -> int:

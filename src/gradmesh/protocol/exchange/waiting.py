@@ -17,6 +17,8 @@ from gradmesh.protocol.membership.roster import (
 )
 from gradmesh.protocol.settings import ProtocolSettings
 
+_REPAIR_ROUNDS = 20
+
 
 class RoundTimer:
     """Times the round of `version`, from the moment `ready_at` at which it could close.
@@ -55,6 +57,10 @@ class RoundTimer:
         if awaited_mask := budget.find_stragglers(totals) & expected_mask | restarting_mask:
             self.awaited_mask = awaited_mask
             seconds = float(budget.seconds[list_indexes(awaited_mask)].max())
+            is_departed = not (awaited_mask & connected_mask or restarting_mask)
+            if is_departed and entries[self._inbox.index].term == version.id.term:
+                # They may be dead, and a round without them costs no more than this to repair.
+                seconds = min(seconds, _REPAIR_ROUNDS * budget.round_seconds)
             return self._grace_end + min(seconds, self._timeout_seconds)
         reported_mask = create_mask(i for i in entries if entries[i].version == version.id)
         return self._grace_end if expected_mask & ~reported_mask else now
@@ -63,7 +69,7 @@ class RoundTimer:
         """A delay of the whole job counts neither as its regular time nor against any worker."""
         inbox, max_overtime = self._inbox, self._timeout_seconds if self.awaited_mask else 0.0
         overtime_seconds = min(max(0.0, now - self._grace_end), max_overtime)
-        seconds = min(now - inbox.started_at, inbox.pacer.grace_seconds) + overtime_seconds
+        seconds = min(now - inbox.started_at, inbox.pacer.grace_seconds + overtime_seconds)
         return RoundTimes(seconds, overtime_seconds, encode_mask(self.awaited_mask))
 
 
