@@ -76,6 +76,10 @@ class RootOptimizer(Protocol):
         """Continue from another worker's `export_state`, or release all state if given None."""
         ...
 
+    def is_reproducible(self) -> bool:
+        """Return whether its steps have the same bits on every processor."""
+        ...
+
     def matches_state(self, state: Buffer) -> bool:
         """Return whether another root's `export_state` equals this one's, within rounding."""
         ...
@@ -86,6 +90,14 @@ class RootOptimizer(Protocol):
 
     def load_summary(self, summary: bytes) -> None:
         """Continue from a version's summary. That of the initial version is empty."""
+        ...
+
+    def propose_settings(self) -> bytes:
+        """Return what the leader's own training loop decides about its next step. Never blocks."""
+        ...
+
+    def load_settings(self, proposal: bytes) -> None:
+        """Follow the leader's `propose_settings`, within limits. Raise ValueError if malformed."""
         ...
 
 

@@ -11,9 +11,19 @@ from gradmesh.arrays import Buffer
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks, encode_payload
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.protocol.exchange.totals import Push
-from gradmesh.protocol.exchange.transcripts import LeaderResult, Receipt, TranscriptPart
+from gradmesh.protocol.exchange.transcripts import (
+    Decision,
+    LeaderResult,
+    Receipt,
+    count_vector_bytes,
+)
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, EncodedVersion, VersionId
-from gradmesh.protocol.membership.certificates import Complaint, FinalCertificate, TermCertificate
+from gradmesh.protocol.membership.certificates import (
+    Complaint,
+    FinalCertificate,
+    FinishNotice,
+    TermCertificate,
+)
 from gradmesh.protocol.membership.members import Mask, WorkerIndex
 from gradmesh.protocol.settings import Count, Unsigned
 from gradmesh.protocol.status import WaitReason
@@ -38,6 +48,7 @@ class LinkState(Struct, frozen=True, array_like=True):
         is_pulling: Whether it asks for the receiver's versions.
         is_handing_over: Whether it offers an optimizer's state, or, as the leader, awaits one.
         excluded: The workers that the receiver must leave out of its sums.
+        awaited: The workers for which the leader keeps an overdue round open.
     """
 
     term: Count
@@ -53,6 +64,7 @@ class LinkState(Struct, frozen=True, array_like=True):
     is_pulling: bool = False
     is_handing_over: bool = False
     excluded: Mask = b""
+    awaited: Mask = b""
 
 
 class Message(Struct, array_like=True, omit_defaults=True):
@@ -83,9 +95,11 @@ class Message(Struct, array_like=True, omit_defaults=True):
     amendments: tuple[bytes, ...] = ()
     final: FinalCertificate | None = None
     optimizer_state: Buffer | None = None
-    transcript: TranscriptPart | None = None
+    decision: Decision | None = None
+    copies: tuple[Push, ...] = ()
     leader_result: LeaderResult | None = None
     receipt: Receipt | None = None
+    notices: tuple[FinishNotice, ...] = ()
 
 
 decode_message = create_checked_decoder(msgspec.msgpack.Decoder(Message))
@@ -95,8 +109,9 @@ def encode_message(message: Message) -> bytes | Chunks:
     push, version = message.push, message.version
     byte_count = len((push and push.share) or b"") + len(message.optimizer_state or b"")
     byte_count += version.vector_bytes if version else 0
-    if part := message.transcript:
-        byte_count += sum(item.byte_count for item in part.items)
+    byte_count += count_vector_bytes(message.copies)
+    if decision := message.decision:
+        byte_count += len(decision.own_push.share or b"") + len(decision.inherited_state or b"")
     if result := message.leader_result:
         byte_count += result.version.vector_bytes + len(result.optimizer_state or b"")
     return encode_payload(message, is_large=byte_count >= MIN_CHUNK_BYTES)

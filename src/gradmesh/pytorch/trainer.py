@@ -95,8 +95,8 @@ class TorchTrainer:
         if self._has_torch_optimizer:
             optimizer = self._create_torch_optimizer(flat_module, config)
         else:
-            table_names, model = _find_table_names(flat_module.module), self.create_parameters(0)
-            optimizer = create_root_optimizer(self.layout, config, table_names, model)
+            table_names = _find_table_names(flat_module.module)
+            optimizer = create_root_optimizer(self.layout, config, table_names)
         return BufferAveragingOptimizer(flat_module, optimizer)
 
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:

@@ -83,9 +83,12 @@ class RestartAdapter:
         self.get_rate_factor = optimizer.get_rate_factor
         self.export_state = optimizer.export_state
         self.load_state = optimizer.load_state
+        self.is_reproducible = optimizer.is_reproducible
         self.matches_state = optimizer.matches_state
         self.export_summary = optimizer.export_summary
         self.load_summary = optimizer.load_summary
+        self.propose_settings = optimizer.propose_settings
+        self.load_settings = optimizer.load_settings
         if isinstance(optimizer, ExactStepOptimizer):
             self.exact_indexes = optimizer.exact_indexes
 
@@ -95,8 +98,7 @@ def _create_step_optimizer(trainer: Trainer, training_config: TrainingConfig) ->
         return trainer.create_optimizer(training_config)
     long_names = [t.name for t in trainer.layout.tensors if t.shape >= (_MIN_TABLE_ROW_COUNT,)]
     table_names = getattr(trainer, "table_names", long_names)
-    model = trainer.create_parameters(training_config.seed)
-    return create_root_optimizer(trainer.layout, training_config, table_names, model)
+    return create_root_optimizer(trainer.layout, training_config, table_names)
 
 
 def _create_training_source(

@@ -15,16 +15,17 @@ from gradmesh.protocol.exchange.blocks import is_same_step
 from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
 from gradmesh.protocol.exchange.stepping import Stepper, compute_state_digest
-from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
+from gradmesh.protocol.exchange.tally import Presence, get_listed_mask, get_presence_mask
 from gradmesh.protocol.exchange.totals import Push
-from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult, has_sender_signature
+from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult
 from gradmesh.protocol.exchange.versions import Version, decode_version
 from gradmesh.protocol.exchange.waiting import check_times
 from gradmesh.protocol.membership.roster import Rosters, create_mask, decode_mask
 from gradmesh.protocol.signatures import encode_content, sign_struct
 
-# A leader may need this many times the scheduled length of a term to reach its successor.
-_MAX_TERM_LENGTHS = 2
+# Fractions of a step. The first allows for bfloat16, and the second for initial models that differ
+# in their last bits.
+_TOLERANCE, _EXACT_TOLERANCE = 2.0**-6, 2.0**-14
 
 
 class OmissionError(ValueError):
@@ -38,10 +39,12 @@ class Reviewer:
         self.term = term
         self.roster = rosters.get_roster(term)
         self.leader = self.roster.get_leader(term)
+        self.signer = stepper.signer
         self._stepper = stepper
         self._votes = Votes(term, rosters, stepper.signer)
         self._round_count = self._inherited_mask = 0
         self._sampler = create_sampler(stepper.signer, term)
+        self._successor_terms = range(0)
 
     def repeat_round(
         self, parent: Version, pushes: list[Push], decision: Decision, complaint_mask: int
@@ -53,6 +56,11 @@ class Reviewer:
             raise ValueError(f"this worker signs no successor of version {header.number}")
         if not self._round_count and not header.is_proposal:
             self._inherited_mask = get_presence_mask(parent.state.tally, Presence.CONTRIBUTING)
+        if not self._round_count:
+            listed_mask = get_listed_mask(parent.state.tally)
+            self._successor_terms = self.roster.list_successor_terms(self.term, listed_mask)
+        if decision.next_term is not None and decision.next_term not in self._successor_terms:
+            raise ValueError("its handover skips too many candidates")
         self._round_count += 1
         self._check_pushes(parent, pushes)
         entries = {entry.index: entry for push in pushes for entry in push.entries}
@@ -69,6 +77,7 @@ class Reviewer:
             self.roster,
             decision.times,
             decision.next_term,
+            decision.optimizer_settings,
         )
         check_times(self._stepper.settings, closed)
         version = self._stepper.compute_result(closed, decision.inherited_state).version
@@ -83,54 +92,40 @@ class Reviewer:
         digest = dataclasses.replace(own, state=model_state).compute_digest()
         header = replace(own.header, digest=digest, state_digest=state_digest)
         models = parent.state.model, own.state.model, version.state.model
+        tolerance = _EXACT_TOLERANCE if self._stepper.optimizer.is_reproducible() else _TOLERANCE
         has_step = own.delta is not None and own.delta.step is not None
         if encode_content(header) != encode_content(version.header) or not (
-            digest == own.header.digest or (has_step and is_same_step(*models))
+            digest == own.header.digest or (has_step and is_same_step(*models, tolerance))
         ):
-            raise ValueError(f"version {header.number} is not the result of its input")
+            raise ValueError(
+                f"version {header.number} is not the result of its input. One of the two "
+                "workers is faulty, or the optimizer or the initial model is not deterministic"
+            )
         if state_digest != own.header.state_digest and not (
             state is not None and self._stepper.optimizer.matches_state(state)
         ):
             raise ValueError("the optimizer state that it hands over differs from this worker's")
-        return dataclasses.replace(version, header=sign_struct(self._stepper.signer, header))
+        return dataclasses.replace(version, header=sign_struct(self.signer, header))
 
     def _check_pushes(self, parent: Version, pushes: list[Push]) -> None:
+        """All but the first have their sender's signature."""
+        if [entry.index for entry in pushes[0].entries] != [self.leader]:
+            raise ValueError("its own push has the entry of another worker")
         inbox = Inbox(self.leader, parent, Pacer(parent, 0.0, 0.0, is_bounded=False))
         for push in pushes:
             sender = push.entries[0].index
             check_push(push, sender, self.leader, self.roster, parent)
-            verify_push(push, self.roster, parent, self._stepper.signer)
-            is_own_total = sender == self.leader and len(push.entries) == 1
-            if not is_own_total and (
-                sender == self.leader or not has_sender_signature(self._stepper.signer, push)
-            ):
-                raise ValueError(f"worker {sender} has not sent the push in its name")
+            verify_push(push, self.roster, parent, self.signer)
             if push.entries[0].term == self.term:
                 inbox.add_push(push, 0.0)
         if sorted(map(id, inbox.select_pushes()[0])) != sorted(map(id, pushes)):
             raise ValueError("its input has an outdated push, or counts a worker twice")
-        sample_entries(pushes, self.roster, self._stepper.signer, self._sampler)
+        sample_entries(pushes, self.roster, self.signer, self._sampler)
 
     def _check_omissions(
         self, closed: ClosedRound, complaint_mask: int, *, is_proposal: bool
     ) -> None:
-        """More than f omitted complainers include an honest one, so the leader must rotate.
-
-        It may then not stay, skip a candidate, or end the job without the workers that it has lost.
-        """
-        roster, next_term, listed_mask = self.roster, closed.next_term, create_mask(closed.entries)
-        omitted_mask = complaint_mask & ~listed_mask
-        if omitted_mask.bit_count() <= roster.attacker_count:
-            return
-        if (
-            is_proposal
-            and (omitted_mask & self._inherited_mask).bit_count() > roster.attacker_count
-        ):
+        """The job may not end without more than f complainers, which include an honest one."""
+        omitted_mask = complaint_mask & self._inherited_mask & ~create_mask(closed.entries)
+        if is_proposal and omitted_mask.bit_count() > self.roster.attacker_count:
             raise OmissionError("it ends the job without workers that have complained")
-        max_round_count = _MAX_TERM_LENGTHS * self._stepper.settings.network.reroute_rounds
-        if next_term is None and self._round_count > max_round_count:
-            raise OmissionError("it omits workers that have complained, and does not hand over")
-        for term in range(self.term + 1, min(next_term or 0, self.term + roster.cycle_length)):
-            can_dial = roster.membership.can_dial(self.leader, roster.get_leader(term))
-            if can_dial and roster.can_sign(term, listed_mask):
-                raise OmissionError("it omits workers that have complained, and skips a candidate")
