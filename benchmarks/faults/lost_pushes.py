@@ -17,7 +17,13 @@ from msgspec.structs import replace
 
 from gradmesh.kernels.shares import BLOCK_SIZE, FIXED_POINT_SCALE, decode_share
 from gradmesh.optimizers import create_root_optimizer
-from gradmesh.protocol import NetworkConfig, ProtocolSettings, Send, TrackingConfig, TreeCore
+from gradmesh.protocol import (
+    InfluenceConfig,
+    NetworkConfig,
+    ProtocolSettings,
+    Send,
+    TreeCore,
+)
 from gradmesh.simulation.faults import FaultPlan, MessageFaults
 from gradmesh.simulation.scenario import Timing, TreeScenario
 from gradmesh.simulation.tree_cluster import TreeSimulator
@@ -100,10 +106,11 @@ def run_variant(worker_count, round_count, name):
     centers = np.random.default_rng(0).normal(1, 1, (worker_count, BLOCK_SIZE))
     optimum = centers.mean(axis=0)
     # The job is longer than the measurement, which therefore excludes the synchronous last part.
-    tracking = TrackingConfig(share_bits=16)
+    # The defense would refuse every plain push, whose checksum is not that of its entries.
+    influence = InfluenceConfig(enabled=core_type is not PlainCore)
     simulator = TreeSimulator(
         TreeScenario(
-            ProtocolSettings(rounds=2 * round_count, network=NETWORK, tracking=tracking),
+            ProtocolSettings(rounds=2 * round_count, network=NETWORK, influence=influence),
             *create_topology([len(site) for site in np.array_split(centers, SITE_COUNT)]),
             np.zeros_like(optimum),
             lambda i: (QuadraticSource(centers[i]), create_root_optimizer(LAYOUT, TRAINING)),

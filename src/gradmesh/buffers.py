@@ -19,23 +19,19 @@ _MIN_FINE_BYTES = 2**25
 # malloc aligns to 16 bytes, so that each 64-byte load of a kernel would span two cache lines.
 _ALIGNMENT_BYTES = 64
 
-# Each block and its last owner, by identity, oldest first. Any thread may change it, so each access
-# is one atomic operation.
-_free_blocks: dict[int, tuple[NDArray[np.uint8], object]] = {}
+# By identity, oldest first. Any thread may change it, so each access is one atomic operation.
+_free_blocks: dict[int, NDArray[np.uint8]] = {}
 
 
-def allocate_array(size: int, dtype: np.dtype[Any], owner: object = None) -> NDArray[Any]:
-    """Return an uninitialized vector. Its memory is reused once no view of it is left.
-
-    With an `owner`, each byte is zero or as an earlier vector of that owner left it.
-    """
+def allocate_array(size: int, dtype: np.dtype[Any]) -> NDArray[Any]:
+    """Return an uninitialized vector. Its memory is reused once no view of it is left."""
     byte_count = size * dtype.itemsize
     if byte_count < MIN_POOLED_BYTES:
-        return np.empty(size, dtype) if owner is None else np.zeros(size, dtype)
-    block = _take_block(_compute_capacity(byte_count), owner)
+        return np.empty(size, dtype)
+    block = _take_block(_compute_capacity(byte_count))
     # Views of an array that wraps a memoryview refer to that array, and not to `block`.
     array = np.frombuffer(block.data, dtype, size)
-    weakref.finalize(array, _return_block, block, owner).atexit = False
+    weakref.finalize(array, _return_block, block).atexit = False
     return array
 
 
@@ -47,37 +43,29 @@ def allocate_bytes(byte_count: int) -> memoryview:
     return allocate_array(byte_count, np.dtype(np.uint8)).data
 
 
-def release_free_blocks() -> None:
-    """Return unused memory to the kernel, before an allocation that sets the process's peak."""
-    _free_blocks.clear()
-
-
 def _compute_capacity(byte_count: int) -> int:
     """Round up, so that buffers of similar sizes share blocks. Unwritten pages occupy no memory."""
     shift = byte_count.bit_length() - (1 if byte_count < _MIN_FINE_BYTES else 3)
     return ((byte_count >> shift) + 1) << shift
 
 
-def _take_block(capacity: int, owner: object) -> NDArray[np.uint8]:
-    newest_first = reversed(_free_blocks.copy().values())
-    for block, _ in sorted(newest_first, key=lambda item: item[1] is not owner):
-        # Another thread may have used the block since the copy, so its entry decides.
-        if len(block) == capacity and (entry := _free_blocks.pop(id(block), None)):
-            if owner is not None and entry[1] is not owner:
-                block.fill(0)
+def _take_block(capacity: int) -> NDArray[np.uint8]:
+    for key, block in reversed(_free_blocks.copy().items()):
+        # Another thread may have taken the block since the copy.
+        if len(block) == capacity and _free_blocks.pop(key, None) is not None:
             return block
     _release_old_blocks()
-    block = (np.empty if owner is None else np.zeros)(capacity + _ALIGNMENT_BYTES, np.uint8)
+    block = np.empty(capacity + _ALIGNMENT_BYTES, np.uint8)
     return block[-block.ctypes.data % _ALIGNMENT_BYTES :][:capacity]
 
 
 def _release_old_blocks() -> None:
     total_bytes = 0
-    for key, (block, _) in reversed(_free_blocks.copy().items()):
+    for key, block in reversed(_free_blocks.copy().items()):
         total_bytes += len(block)
         if total_bytes > _MAX_FREE_BYTES:
             _free_blocks.pop(key, None)
 
 
-def _return_block(block: NDArray[np.uint8], owner: object) -> None:
-    _free_blocks[id(block)] = block, owner
+def _return_block(block: NDArray[np.uint8]) -> None:
+    _free_blocks[id(block)] = block

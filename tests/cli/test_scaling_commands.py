@@ -22,8 +22,10 @@ def test_a_smoke_test_on_an_ordinary_topology_is_accepted(workspace, sizes, dial
     sites = "".join(
         f'[[sites]]\nname = "{i}"\nworkers = {size}\n{dials}\n' for i, size in enumerate(sizes)
     )
-    job_path = workspace.create_weight_job([2] * sum(sizes), rounds=50, tables=sites)
-    assert len(check_job(job_path).shards) == sum(sizes)
+    job_path = workspace.create_weight_job(
+        [2] * sum(sizes), rounds=50, tables=sites, column_count=2
+    )
+    assert len(check_job(job_path, allows_duplicates=True).shards) == sum(sizes)
 
 
 def test_a_chain_of_sites_has_the_full_effective_node_count(workspace):
@@ -41,4 +43,4 @@ def test_speedup_measures_real_workers(workspace):
     assert "of 4 workers" in workspace.run("speedup", "run")
     assert "is a kit" in workspace.run("speedup", "run/kits/worker-0", exit_code=2)
     shutil.rmtree(workspace.path / "run/workers")
-    assert "no round is durable" in workspace.run("speedup", "run", exit_code=1)
+    assert "no weights are durable" in workspace.run("speedup", "run", exit_code=1)

@@ -3,9 +3,7 @@
 import numpy as np
 
 from gradmesh.kernels.hashing import generate_integers
-from gradmesh.kernels.residues import EXPONENT_BIAS, GROUP_SIZE
 from gradmesh.kernels.shares import BLOCK_SIZE, FIXED_POINT_SCALE, MAX_SHARE_VALUE
-from gradmesh.kernels.vectors import PROJECTION_SIZE
 
 
 def split_blocks(values, block_size=BLOCK_SIZE):
@@ -40,35 +38,7 @@ def compute_checksum(values):
 
 def compute_projection(values):
     blocks = split_blocks(values)
-    column_sums = (get_signs(3, len(blocks)) @ blocks) * get_signs(4, BLOCK_SIZE)
-    return column_sums.reshape(-1, PROJECTION_SIZE).sum(axis=0)
-
-
-def encode_delta(target, base):
-    blocks = split_blocks(target.astype(np.float64) - base)
-    magnitudes = np.abs(blocks).max(axis=1) * (1 / 127)
-    exponents = np.frexp(np.maximum(magnitudes, 2.0 ** -(EXPONENT_BIAS + 1)))[1][:, None]
-    mantissas = np.rint(np.ldexp(blocks, -exponents))
-    encoded = np.hstack((exponents + EXPONENT_BIAS, mantissas.astype(np.int64))).astype(np.uint8)
-    rounded = base + np.ldexp(mantissas, exponents).ravel()[: len(base)]
-    return encoded.tobytes(), rounded.astype(base.dtype)
-
-
-def transfer_residues(model, own_model, exponents, bits=8):
-    """Return what the receiver decodes, if no hash collides and no exponent is raised."""
-    steps = np.ldexp(1.0, np.frombuffer(exponents, np.uint8).astype(int) - EXPONENT_BIAS)
-    steps = steps.repeat(GROUP_SIZE // BLOCK_SIZE)[: -(-len(model) // BLOCK_SIZE), None]
-    blocks, own_blocks = split_blocks(model.astype(np.float64)), split_blocks(own_model)
-    limit, magnitudes = 2 ** (bits - 1) - 1, np.abs(blocks).max(axis=1, keepdims=True)
-    whole_steps = np.ldexp(1.0, np.frexp(magnitudes * (1 / limit))[1])
-    is_whole, steps = whole_steps < steps, np.minimum(whole_steps, steps)
-    cells = np.rint(blocks / steps)
-    offsets = cells - np.rint(own_blocks / steps)
-    is_in_range = ((offsets >= -limit - 1) & (offsets <= limit)).all(axis=1, keepdims=True)
-    is_far = np.abs(cells * steps - own_blocks) > steps / 2
-    is_decoded = np.where(is_whole, is_far, is_in_range & (offsets != 0))
-    decoded = np.where(is_decoded, cells * steps, own_blocks)
-    return decoded.ravel()[: len(model)].astype(model.dtype)
+    return (get_signs(3, len(blocks)) @ blocks) * get_signs(4, BLOCK_SIZE)
 
 
 def embed_inputs(numeric, table, keys):
@@ -82,7 +52,7 @@ def compute_log_loss(logits, labels):
     return losses.mean(), (np.exp(-np.logaddexp(0, -logits)) - labels) / len(labels)
 
 
-def apply_adam(model, moments, direction, squared_correction, decays, epsilon, rate):
+def apply_adam(model, moments, direction, decays, epsilon, rate):
     first = moments[0] * decays[0] + (1 - decays[0]) * direction
-    second = moments[1] * decays[1] + (1 - decays[1]) * (direction**2 + squared_correction)
+    second = moments[1] * decays[1] + (1 - decays[1]) * direction**2
     return model - first / (np.sqrt(second) + epsilon) * rate, first, second

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gradmesh.arrays import view_bytes
-from gradmesh.buffers import MIN_POOLED_BYTES, allocate_array, release_free_blocks
+from gradmesh.buffers import MIN_POOLED_BYTES, allocate_array
 
 VIEWS = [
     lambda array: array[5:][1:].reshape(-1, 1),
@@ -14,11 +14,11 @@ VIEWS = [
 
 
 @pytest.mark.parametrize("create_view", VIEWS)
-def test_memory_is_reused_only_after_its_last_view(create_view):
+def test_memory_is_reused_only_after_its_last_view(monkeypatch, create_view):
     def allocate():
         return allocate_array(MIN_POOLED_BYTES, np.dtype(np.float32))
 
-    release_free_blocks()
+    monkeypatch.setattr("gradmesh.buffers._free_blocks", {})
     array = allocate()
     address, view = array.ctypes.data, create_view(array)
     del array

@@ -5,7 +5,6 @@ import pytest
 
 from gradmesh import packing
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks
-from gradmesh.kernels.zeros import gather_table_rows, mark_nonzero_rows, scatter_table_rows
 from gradmesh.packing import UnpackedRecords, pack_payload, unpack_payload
 
 
@@ -52,22 +51,3 @@ def test_malformed_payloads_are_refused():
     for payload in damaged:
         with pytest.raises(ValueError, match=r"packed|expected"):
             unpack_payload(payload, 2**24)
-
-
-@pytest.mark.parametrize("row_size", [1, 3, 16, 32, 64, 100])
-def test_nonzero_rows_are_added_to_the_flags(row_size):
-    values, flags = np.zeros((6, row_size), np.float32), np.arange(6) == 0
-    values[2, -1], values[4, 0], values[5, row_size // 2] = 1e-45, np.nan, -0.0
-    mark_nonzero_rows(flags, values.ravel())
-    assert np.flatnonzero(flags).tolist() == [0, 2, 4, 5]
-
-
-def test_table_rows_are_copied_within_bounds():
-    table, indexes = np.arange(300, dtype=np.float32).reshape(100, 3), np.array([99, 0, 7])
-    expected = table.copy()
-    expected[indexes] *= 2
-    scatter_table_rows(table, indexes, 2 * gather_table_rows(table, indexes))
-    assert np.array_equal(table, expected)
-    for index in (-1, 100):
-        with pytest.raises(ValueError, match="row_count"):
-            gather_table_rows(table, np.array([index]))

@@ -11,10 +11,8 @@ from gradmesh.kernels.shares import (
     FIXED_POINT_SCALE,
     MAX_SHARE_BITS,
     MAX_SHARE_VALUE,
-    WHOLE_FRACTION,
     decode_share,
     encode_share,
-    take_fraction,
 )
 from tests.hypothesis_settings import seeded
 
@@ -86,18 +84,6 @@ def test_out_of_range_exponent_and_wrong_size_are_refused(mantissa_bits):
         decode_share(share[:1] + bytes([50]) + share[2:], SIZE)
     with pytest.raises(ValueError, match="does not encode 64 values"):
         decode_share(share, BLOCK_SIZE)
-
-
-@seeded
-@given(
-    arrays(np.int64, 8, elements=st.integers(-(2**MAX_SHARE_BITS), 2**MAX_SHARE_BITS)),
-    st.integers(0, WHOLE_FRACTION),
-)
-def test_fraction_is_within_rounding_of_the_exact_product(values, fraction):
-    taken = take_fraction(values, fraction).tolist()
-    for value, part in zip(values.tolist(), taken, strict=True):
-        error_bound = 0 if fraction == WHOLE_FRACTION else fraction
-        assert abs(part * WHOLE_FRACTION - value * fraction) <= error_bound * WHOLE_FRACTION
 
 
 def test_stored_encoding_is_stable():

@@ -22,8 +22,7 @@ def test_generator_matches_the_splitmix64_reference_outputs():
 def test_stored_sketch_is_stable():
     sketch = compute_sketch((np.arange(SIZE, dtype=np.int64) - 70) ** 3)
     assert sketch.checksum == 7330753905221166558
-    assert sketch.values[[0, 1, 63, 64]].tolist() == [-342784, 328384, -185536, 195112]
-    assert sketch.fold_values() == 8703069402019829144
+    assert sketch.values[[0, 1, 63]].tolist() == [-537896, 533763, -1957097]
 
 
 @seeded
@@ -44,13 +43,11 @@ def test_checksum_detects_every_single_bit_error(values, index, bit):
 def test_projection_estimates_the_squared_norm_without_bias():
     samples = np.random.default_rng(0).normal(size=(500, SIZE))
     sketches = map(compute_sketch, (samples * FIXED_POINT_SCALE).astype(np.int64))
-    estimates = [np.square(sketch.convert_values()[:-1]).sum() for sketch in sketches]
-    # The last block has the push-sum weight, which is not projected.
-    assert abs(np.mean(estimates) / (SIZE - 64) - 1) < 0.1
+    estimates = [np.square(sketch.convert_values()).sum() for sketch in sketches]
+    assert abs(np.mean(estimates) / SIZE - 1) < 0.1
 
 
 def test_sketch_arithmetic_wraps_like_numpy():
     left, right = np.random.default_rng(0).integers(2**64, size=(2, SKETCH_SIZE), dtype=np.uint64)
     first, second = Sketch(1, left.tobytes()), Sketch(2, right.tobytes())
     assert first + -second == Sketch(2**64 - 1, (left - right).tobytes())
-    assert first.fold_values() == int((generate_integers(5, SKETCH_SIZE) | np.uint64(1)) @ left)

@@ -70,16 +70,10 @@ def test_non_finite_logit_gives_a_non_finite_loss(value):
 
 @parametrize_dtypes
 @parametrize_widths
-def test_corrected_adam_step_is_bit_identical(dtype, width):
-    model, gradient, correction, gradient_sum, first, second = create_values((6, width), dtype)
+def test_adam_step_is_bit_identical(dtype, width):
+    model, direction, first, second = create_values((4, width), dtype)
     np.abs(second, out=second)
-    expected_direction, expected_sum = (gradient + correction) * 0.7, gradient_sum + gradient
-    expected_square = (expected_direction - gradient) ** 2
-    direction = steps.correct_gradient(gradient, correction, 0.7, gradient_sum)
-    assert_array_equal(
-        [direction, gradient, gradient_sum], [expected_direction, expected_square, expected_sum]
-    )
-    arguments = (model, (first, second), direction, gradient, (0.8, 0.95), 1e-3, 0.1)
+    arguments = (model, (first, second), direction, (0.8, 0.95), 1e-3, 0.1)
     expected = reference.apply_adam(*arguments)
     steps.apply_adam(*arguments)
     assert_array_equal([model, first, second], expected)
@@ -87,15 +81,6 @@ def test_corrected_adam_step_is_bit_identical(dtype, width):
     expected_model = model - expected_mean * 0.1
     steps.apply_momentum(model, first, direction, 0.8, 0.1)
     assert_array_equal([model, first], [expected_model, expected_mean])
-
-
-@pytest.mark.parametrize("value", [np.nan, np.inf, 1e30])
-@pytest.mark.parametrize("index", [0, 40, 69])
-@pytest.mark.parametrize("vector_index", [0, 1])
-def test_direction_without_a_finite_square_is_refused(value, index, vector_index):
-    vectors = create_values((3, 70), np.float32)
-    vectors[vector_index, index] = value
-    assert steps.correct_gradient(vectors[0], vectors[1], 1.0, vectors[2]) is None
 
 
 @pytest.mark.parametrize("numeric_count", [0, 2, 5])
@@ -127,7 +112,6 @@ def test_index_out_of_range_is_refused(index):
         lambda vector, other: steps.apply_relu(vector, other),
         lambda vector, other: steps.backpropagate_relu(vector, other, vector),
         lambda vector, other: steps.add_to_table(vector, np.zeros((1, 2)), other),
-        lambda vector, other: steps.correct_gradient(vector, other, 1.0, vector),
         lambda vector, other: steps.apply_momentum(vector, other, vector, 0.5, 1.0),
     ],
 )

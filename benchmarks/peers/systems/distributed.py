@@ -11,7 +11,6 @@ from torch.nn.parallel import DistributedDataParallel
 
 from benchmarks.peers.learner import ShardLearner
 from benchmarks.peers.trial import Trial, Worker
-from gradmesh.kernels.zeros import gather_table_rows, mark_nonzero_rows, scatter_table_rows
 
 RESTARTS_ALL_WORKERS = True
 _MAX_GATHERED_VALUES = 50_000

@@ -8,42 +8,18 @@ Encoding: one byte with the mantissa width in bits, one exponent byte for each b
 4-bit mantissas, the first is in the low bits of their byte.
 """
 
-from typing import NamedTuple
-
 import numpy as np
 
 from gradmesh.arrays import BLOCK_SIZE as BLOCK_SIZE
 from gradmesh.arrays import Buffer, FixedVector, FloatVector
-from gradmesh.buffers import MIN_POOLED_BYTES, allocate_bytes
+from gradmesh.buffers import MIN_POOLED_BYTES, allocate_bytes, allocate_like
 from gradmesh.kernels import _native
-from gradmesh.kernels.support import DENSE, Support
 
 FIXED_POINT_SCALE = 2.0**36
-# The denominator of an accepted fraction.
-WHOLE_FRACTION = 256
 # Shares stay below 2**56, which leaves an int64 balance room for 128 of the largest.
 MAX_SHARE_BITS = 56
 MAX_SHARE_VALUE = 2.0 ** (MAX_SHARE_BITS - 2) / FIXED_POINT_SCALE
 _MANTISSA_TYPES = {4: "<i1", 8: "<i1", 16: "<i2", 64: "<i8"}
-
-
-class Part(NamedTuple):
-    """Selects `whole * v + take_fraction(v, fraction)` of each value `v` of a share."""
-
-    whole: int
-    fraction: int = 0
-
-
-WHOLE_SHARE = Part(1)
-NEGATED_SHARE = Part(-1)
-
-
-def get_accepted_part(fraction: int) -> Part:
-    return WHOLE_SHARE if fraction == WHOLE_FRACTION else Part(0, fraction)
-
-
-def get_refunded_part(fraction: int) -> Part:
-    return Part(0) if fraction == WHOLE_FRACTION else Part(1, -fraction)
 
 
 def encode_share(
@@ -51,7 +27,6 @@ def encode_share(
     mantissa_bits: int,
     balance: FixedVector | None = None,
     scale: float = 1.0,
-    support: Support = DENSE,
     dither: float = 0.0,
 ) -> Buffer:
     """Encode `scale * (values + balance)`, rounding to nearest and clipping to `MAX_SHARE_VALUE`.
@@ -60,13 +35,13 @@ def encode_share(
     mantissa before it is rounded. It must be within (-0.5, 0.5), so that zeros stay zero.
     """
     share = allocate_bytes(count_share_bytes(len(values), mantissa_bits))
-    _native.encode_share(share, values, balance, scale, mantissa_bits, dither, support.flags)
+    _native.encode_share(share, values, balance, scale, mantissa_bits, dither)
     return share if len(share) >= MIN_POOLED_BYTES else bytes(share)
 
 
-def add_share(balance: FixedVector, share: Buffer, part: Part, support: Support = DENSE) -> int:
-    """Add `part` of `share` and extend `support`. Return the largest balance value's bit length."""
-    return _native.add_share(balance, share, *part, support.flags).bit_length()
+def add_share(balance: FixedVector, share: Buffer, factor: int = 1) -> int:
+    """Add `factor` times `share`. Return the largest balance value's bit length."""
+    return _native.add_share(balance, share, factor).bit_length()
 
 
 def add_scaled_share(
@@ -109,15 +84,8 @@ def count_share_bytes(size: int, mantissa_bits: int) -> int:
     return 1 + size // BLOCK_SIZE + size * mantissa_bits // 8
 
 
-def take_fraction(values: FixedVector, fraction: int) -> FixedVector:
-    """Return `fraction / WHOLE_FRACTION` of `values`, rounded the same way at both link ends."""
-    return values if fraction == WHOLE_FRACTION else values // WHOLE_FRACTION * fraction
-
-
-def convert_balance(
-    balance: FixedVector, gradient: FloatVector, support: Support = DENSE
-) -> FloatVector:
+def convert_balance(balance: FixedVector, gradient: FloatVector) -> FloatVector:
     """Return `balance` in gradient units, with the type and size of `gradient`."""
-    output = support.allocate_like(gradient)
-    _native.convert_balance(output, balance, support.flags)
+    output = allocate_like(gradient)
+    _native.convert_balance(output, balance)
     return output

@@ -1,8 +1,8 @@
 """Linear checksums and sketches of fixed-point vectors.
 
 Both are linear modulo 2**64, so the sum of the sketches of many vectors is the sketch of their sum.
-The checksum shows whether a sum is exactly zero, and the projection estimates its norm. Stored
-ledgers contain these values: the multipliers are part of the state format.
+The checksum shows whether a sum is exactly zero, and the projection estimates its norm. Commit
+logs contain these values: the multipliers are part of the state format.
 """
 
 from typing import Annotated, Self
@@ -11,19 +11,17 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.arrays import Buffer, FixedVector
+from gradmesh.arrays import BLOCK_SIZE, Buffer, FixedVector
 from gradmesh.kernels import _native
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.kernels.shares import FIXED_POINT_SCALE, WHOLE_SHARE, Part
-from gradmesh.kernels.vectors import PROJECTION_SIZE
+from gradmesh.kernels.shares import FIXED_POINT_SCALE
 
-# The projection of a ledger vector, followed by its push-sum weight.
-SKETCH_SIZE = PROJECTION_SIZE + 1
+SKETCH_SIZE = BLOCK_SIZE
 _ZERO_DATA = bytes(8 * SKETCH_SIZE)
 
 
 class Sketch(msgspec.Struct, frozen=True, array_like=True):
-    """The checksum of a ledger vector, and `SKETCH_SIZE` 64-bit integers in `data`."""
+    """The checksum of a vector, and `SKETCH_SIZE` 64-bit integers in `data`."""
 
     checksum: int = 0
     data: Annotated[bytes, msgspec.Meta(min_length=8 * SKETCH_SIZE, max_length=8 * SKETCH_SIZE)] = (
@@ -45,23 +43,19 @@ class Sketch(msgspec.Struct, frozen=True, array_like=True):
         """Return the values in gradient units. The projection's norm estimates the vector's."""
         return self.values / FIXED_POINT_SCALE
 
-    def fold_values(self) -> int:
-        """Return a linear checksum of the values."""
-        return _native.fold_sketch(self.data)
-
 
 def compute_checksum(values: FixedVector) -> int:
     return compute_sketch(values).checksum
 
 
 def compute_sketch(values: FixedVector) -> Sketch:
-    return Sketch(*_native.sketch_vector(values, PROJECTION_SIZE))
+    return Sketch(*_native.sketch_vector(values))
 
 
-def sketch_share(share: Buffer, size: int, part: Part = WHOLE_SHARE) -> Sketch:
-    """Sketch `part` of a share of `size` values, without decoding it into memory.
+def sketch_share(share: Buffer, size: int) -> Sketch:
+    """Sketch a share of `size` values, without decoding it into memory.
 
     Raises:
         ValueError: The share is malformed or out of range.
     """
-    return Sketch(*_native.sketch_share(share, size, *part, PROJECTION_SIZE))
+    return Sketch(*_native.sketch_share(share, size))

@@ -1,4 +1,4 @@
-"""The element-wise parts of a local step. journal/local-steps.md has the gain of each.
+"""The element-wise parts of gradients and steps. journal/local-steps.md has their gains.
 
 The float arrays of one call must be contiguous and have one dtype, unless stated otherwise.
 """
@@ -47,36 +47,23 @@ def compute_log_loss(logits: FloatVector, labels: FloatVector) -> tuple[float, F
     return _native.compute_residuals(residuals, logits, labels) / len(labels), residuals
 
 
-def correct_gradient(
-    gradient: FloatVector, correction: FloatVector, scale: float, gradient_sum: FloatVector
-) -> FloatVector | None:
-    """Return the direction `scale * (gradient + correction)`, or None if a square is not finite.
-
-    Add `gradient` to `gradient_sum`, then overwrite it with `(direction - gradient) ** 2`.
-    """
-    direction = np.empty_like(gradient)
-    is_finite = _native.correct_gradient(direction, gradient, gradient_sum, correction, scale)
-    return direction if is_finite else None
-
-
 def apply_momentum(
     model: FloatVector, mean: FloatVector, direction: FloatVector, momentum: float, rate: float
 ) -> None:
     """Update the moving average `mean` of `direction`, and subtract `rate` times it."""
-    _native.apply_moments(model, mean, None, direction, None, momentum, 0, 0, rate)
+    _native.apply_moments(model, mean, None, direction, momentum, 0, 0, rate)
 
 
 def apply_adam(
     model: FloatVector,
     moments: tuple[FloatVector, FloatVector],
     direction: FloatVector,
-    squared_correction: FloatVector | None,
     decays: tuple[float, float],
     epsilon: float,
     rate: float,
 ) -> None:
     """Update both `moments`, and subtract `rate * first / (sqrt(second) + epsilon)`."""
-    _native.apply_moments(model, *moments, direction, squared_correction, *decays, epsilon, rate)
+    _native.apply_moments(model, *moments, direction, *decays, epsilon, rate)
 
 
 def split_rows(

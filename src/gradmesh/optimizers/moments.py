@@ -79,7 +79,7 @@ class Adam:
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
         step, (first, second) = np.zeros_like(gradient), self.arrays
         decays = settings.first_decay, settings.second_decay
-        apply_adam(step, (first, second), gradient, None, decays, settings.epsilon, -settings.rate)
+        apply_adam(step, (first, second), gradient, decays, settings.epsilon, -settings.rate)
         return step
 
 

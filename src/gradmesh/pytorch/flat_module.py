@@ -22,7 +22,7 @@ class FlatModule:
 
     def __init__(self, module: nn.Module) -> None:
         self.module = module
-        tensors = self._find_tensors(is_floating_point=True)
+        tensors = self._find_tensors()
         _check_tensors(tensors)
         self.device = next(iter(tensors.values())).device
         self.layout = ParameterLayout(
@@ -42,10 +42,6 @@ class FlatModule:
         """Return the tensors of the vector that are not parameters."""
         pairs = zip(self.layout.tensors, self.get_tensors(), strict=True)
         return {spec.name: tensor for spec, tensor in pairs if not isinstance(tensor, nn.Parameter)}
-
-    def get_integer_buffers(self) -> dict[str, Tensor]:
-        """Return the integer and boolean tensors, which are not part of the vector."""
-        return self._find_tensors(is_floating_point=False)
 
     def check_optimizers(self, optimizers: Sequence[Optimizer]) -> None:
         if not collect_parameters(optimizers) <= set(self.get_tensors()):
@@ -98,12 +94,10 @@ class FlatModule:
         """Return a new vector with the module's values."""
         return self.store_vector(np.empty(self.layout.parameter_count, np.float32))
 
-    def _find_tensors(self, *, is_floating_point: bool) -> dict[str, Tensor]:
+    def _find_tensors(self) -> dict[str, Tensor]:
         tensors: dict[int, tuple[str, Tensor]] = {}
         for name, value in self.module.state_dict(keep_vars=True).items():
-            if isinstance(value, Tensor) and is_floating_point == (
-                value.is_floating_point() or value.is_complex()
-            ):
+            if isinstance(value, Tensor) and (value.is_floating_point() or value.is_complex()):
                 tensors.setdefault(id(value), (name, value))
         return dict(tensors.values())
 

@@ -1,1 +1,1 @@
-"""Models, optimizers, local steps and metrics."""
+"""Models, their files and their metrics."""

@@ -31,11 +31,8 @@
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 /* Adding this to a double rounds it, and leaves the integer in the low bits. */
 #define ROUNDING_OFFSET 0x1.8p52
-/* Stored exponents are offset by this, to fit an unsigned byte. */
-#define EXPONENT_BIAS 128
-/* The distances of prefetching, in blocks. */
+/* The distance of prefetching, in blocks. */
 #define DENSE_LOOKAHEAD 16
-#define SPARSE_LOOKAHEAD 128
 
 /* A contiguous array. `data` is NULL for an argument of None, and may be unaligned. */
 typedef struct {
@@ -44,13 +41,10 @@ typedef struct {
     ptrdiff_t item_bytes;
 } Vector;
 
-#define NO_VECTOR ((Vector){0})
-
-/* The blocks, lines or rows that one call of a kernel processes, and the flags of support.py. */
+/* The blocks, lines or rows that one call of a kernel processes. */
 typedef struct {
     ptrdiff_t first;
     ptrdiff_t end;
-    Vector support;
 } Range;
 
 #define FOR_EACH_INDEX(index, range) for (ptrdiff_t index = range.first; index < range.end; index++)
@@ -60,11 +54,8 @@ typedef struct {
     int64_t magnitude_bits;
     uint64_t used_bits;
     ptrdiff_t count;
-    double squared_norm;
-    double signed_sums[BLOCK_SIZE];
     uint64_t fixed_sums[BLOCK_SIZE];
     uint64_t checksum;
-    uint64_t weight;
 } Totals;
 
 typedef float UnalignedFloat __attribute__((aligned(1), may_alias));
@@ -86,7 +77,7 @@ INLINE UnalignedInt64 *get_fixed_block(Vector fixed, ptrdiff_t block) {
     return (UnalignedInt64 *)fixed.data + block * BLOCK_SIZE;
 }
 
-/* The kernels skip the arithmetic of zero and unchanged blocks, with bit-identical results. */
+/* The kernels skip the arithmetic of zero blocks, with bit-identical results. */
 INLINE bool is_zero(const void *data, ptrdiff_t byte_count) {
     uint32_t bits = 0;
     _Pragma("GCC unroll 8") for (ptrdiff_t i = 0; i < byte_count / 4; i++) {
@@ -99,30 +90,11 @@ INLINE char *get_block(Vector vector, ptrdiff_t block) {
     return vector.data + block * BLOCK_SIZE * vector.item_bytes;
 }
 
-INLINE bool is_supported(Range blocks, ptrdiff_t block) {
-    return block >= blocks.support.size || blocks.support.data[block];
-}
-
-INLINE void extend_support(Range blocks, ptrdiff_t block) {
-    if (block < blocks.support.size) blocks.support.data[block] = true;
-}
-
 INLINE void prefetch_block(Vector vector, ptrdiff_t block) {
     uintptr_t data = (uintptr_t)vector.data + block * BLOCK_SIZE * vector.item_bytes;
     for (int i = 0; i < vector.item_bytes * BLOCK_SIZE; i += 4 * 64) {
         for (int j = 0; j < 4 * 64; j += 64) __builtin_prefetch((char *)(data + i + j));
     }
-}
-
-/* Return whether `block` is in the support, and prefetch a later one of up to three vectors. */
-INLINE bool visit_block(Range blocks, ptrdiff_t block, Vector first, Vector second, Vector third) {
-    ptrdiff_t later = block + (blocks.support.size ? SPARSE_LOOKAHEAD : DENSE_LOOKAHEAD);
-    if (is_supported(blocks, later)) {
-        prefetch_block(first, later);
-        prefetch_block(second, later);
-        prefetch_block(third, later);
-    }
-    return is_supported(blocks, block);
 }
 
 /* Only whole float32 blocks are skipped, because a constant length makes the test cheap. */
@@ -132,24 +104,6 @@ INLINE bool is_skippable(Vector vector, ptrdiff_t block) {
 
 INLINE bool is_zero_block(Vector vector, ptrdiff_t block) {
     return is_skippable(vector, block) && is_zero(get_block(vector, block), FLOAT_BLOCK_BYTES);
-}
-
-INLINE bool is_equal_block(Vector first, Vector second, ptrdiff_t block) {
-    if (!is_skippable(first, block) || !is_skippable(second, block)) return false;
-    const UnalignedUint32 *left = (void *)get_block(first, block);
-    const UnalignedUint32 *right = (void *)get_block(second, block);
-    uint32_t bits = 0;
-    FOR_EACH_LANE(i) bits |= left[i] ^ right[i];
-    return !bits;
-}
-
-/* Return false, and copy nothing, unless both blocks are skippable. */
-INLINE bool copy_block(Vector target, Vector source, ptrdiff_t block) {
-    if (!is_skippable(target, block) || !is_skippable(source, block)) return false;
-    if (target.data != source.data) {
-        memcpy(get_block(target, block), get_block(source, block), FLOAT_BLOCK_BYTES);
-    }
-    return true;
 }
 
 /* Values beyond the end of `source` are zero. */

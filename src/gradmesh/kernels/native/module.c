@@ -2,11 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "deltas.h"
 #include "matrices.h"
-#include "residues.h"
-#include "rows.h"
-#include "scores.h"
 #include "shares.h"
 #include "steps.h"
 #include "threads.h"
@@ -15,6 +11,8 @@
 
 /* Below this size, taking the GIL back from a busy thread would cost more than the kernel. */
 #define MIN_RELEASE_SIZE (1 << 18)
+
+#define MAX_BUFFER_COUNT 6
 
 #define RUN(size, statement)                                                          \
     do {                                                                              \
@@ -28,13 +26,13 @@
 /* Receives the buffer arguments as vectors, and the numeric ones as doubles. */
 typedef PyObject *(*Function)(const Vector *vectors, const double *numbers);
 
-/* `signature` has one letter for each argument: f floats, i 64-bit values, b bytes, r records,
- * n a number, S a support. A capital letter is a writable buffer. None is an empty vector. */
+/* `signature` has one letter for each argument: f floats, i 64-bit values, b bytes,
+ * n a number. A capital letter is a writable buffer. None is an empty vector. */
 static PyObject *call_function(
     Function function, const char *signature, PyObject *const *arguments, Py_ssize_t count
 ) {
     Py_buffer buffers[MAX_BUFFER_COUNT];
-    Vector vectors[SUPPORT_INDEX + 1] = {{0}};
+    Vector vectors[MAX_BUFFER_COUNT] = {{0}};
     double numbers[MAX_BUFFER_COUNT];
     int buffer_count = 0, vector_count = 0, number_count = 0;
     REQUIRE(count == (Py_ssize_t)strlen(signature));
@@ -48,8 +46,6 @@ static PyObject *call_function(
             vector_count++;
         } else if (PyObject_GetBuffer(arguments[i], buffer, flags) == 0) {
             Py_ssize_t item_bytes = kind == 'b' ? 1 : kind == 'f' && buffer->itemsize == 4 ? 4 : 8;
-            if (kind == 'r') item_bytes = MAX(buffer->itemsize, 1);
-            if (kind == 's') item_bytes = 1, vector_count = SUPPORT_INDEX;
             vectors[vector_count++] = (Vector){buffer->buf, buffer->len / item_bytes, item_bytes};
             buffer_count++;
             if (buffer->itemsize != item_bytes) {
@@ -86,16 +82,12 @@ static Totals run_items(
 #define RUN_ITEMS(name, item_count, size) run_items(name##_task, vectors, numbers, item_count, size)
 #define RUN_BLOCKS(name, size) RUN_ITEMS(name, count_blocks(size), size)
 
-static bool is_small_width(double bits) { return bits == 4 || bits == 8; }
-
 static bool is_mantissa_width(double bits) {
-    return is_small_width(bits) || bits == 16 || bits == 64;
+    return bits == 4 || bits == 8 || bits == 16 || bits == 64;
 }
 
-static bool is_projection_size(double size) { return size >= 1 && size <= BLOCK_SIZE; }
-
-static Share create_share(Vector encoded, Py_ssize_t size, const double *factors) {
-    return (Share){(uint8_t *)encoded.data, size / BLOCK_SIZE, factors[0], factors[1]};
+static Share create_share(Vector encoded, Py_ssize_t size, int64_t factor) {
+    return (Share){(uint8_t *)encoded.data, size / BLOCK_SIZE, factor};
 }
 
 static bool check_share(Vector encoded, Py_ssize_t size) {
@@ -108,25 +100,22 @@ static bool check_share(Vector encoded, Py_ssize_t size) {
     return false;
 }
 
-static PyObject *create_sketch(Totals totals, int projection_size) {
+static PyObject *create_sketch(Totals totals) {
     if (totals.count) {
         return PyErr_Format(PyExc_ValueError, "a share has a value above 2**%d", MAX_SHARE_BITS);
     }
-    uint64_t projection[BLOCK_SIZE + 1];
-    memcpy(projection, totals.fixed_sums, sizeof totals.fixed_sums);
-    projection[projection_size] = totals.weight;
-    Py_ssize_t byte_count = (projection_size + 1) * sizeof *projection;
-    return Py_BuildValue("Ky#", (unsigned long long)totals.checksum, projection, byte_count);
+    Py_ssize_t byte_count = sizeof totals.fixed_sums;
+    return Py_BuildValue("Ky#", (unsigned long long)totals.checksum, totals.fixed_sums, byte_count);
 }
 
 TASK(sketch_vector) {
     Share share = {NULL, vectors[0].size / BLOCK_SIZE};
-    compute_sketch(range, totals, numbers[0], share, vectors[0]);
+    compute_sketch(range, totals, share, vectors[0]);
 }
 
-BIND(sketch_vector, "in") {
-    REQUIRE(vectors[0].size % BLOCK_SIZE == 0 && is_projection_size(numbers[0]));
-    return create_sketch(RUN_BLOCKS(sketch_vector, vectors[0].size), numbers[0]);
+BIND(sketch_vector, "i") {
+    REQUIRE(vectors[0].size % BLOCK_SIZE == 0);
+    return create_sketch(RUN_BLOCKS(sketch_vector, vectors[0].size));
 }
 
 BIND(add_sketches, "bbn") {
@@ -139,37 +128,27 @@ BIND(add_sketches, "bbn") {
     return PyBytes_FromStringAndSize((char *)sums, byte_count);
 }
 
-BIND(fold_sketch, "b") {
-    uint64_t sum = 0;
-    UnalignedInt64 *values = (void *)vectors[0].data;
-    for (Py_ssize_t i = 0; i < vectors[0].size / 8; i++) {
-        sum += (generate_integer(5, i) | 1) * values[i];
-    }
-    return PyLong_FromUnsignedLongLong(sum);
-}
-
 TASK(sketch_share) {
-    Share share = create_share(vectors[0], numbers[0], numbers + 1);
-    compute_sketch(range, totals, numbers[3], share, (Vector){0});
+    Share share = create_share(vectors[0], numbers[0], 1);
+    compute_sketch(range, totals, share, (Vector){0});
 }
 
-BIND(sketch_share, "bnnnn") {
-    REQUIRE(is_projection_size(numbers[3]));
+BIND(sketch_share, "bn") {
     if (!check_share(vectors[0], numbers[0])) return NULL;
-    return create_sketch(RUN_BLOCKS(sketch_share, numbers[0]), numbers[3]);
+    return create_sketch(RUN_BLOCKS(sketch_share, numbers[0]));
 }
 
 TASK(add_share) {
-    add_share(range, totals, vectors[0], create_share(vectors[1], vectors[0].size, numbers));
+    add_share(range, totals, vectors[0], create_share(vectors[1], vectors[0].size, numbers[0]));
 }
 
-BIND(add_share, "IbnnS") {
+BIND(add_share, "Ibn") {
     if (!check_share(vectors[1], vectors[0].size)) return NULL;
     return PyLong_FromUnsignedLongLong(RUN_BLOCKS(add_share, vectors[0].size).used_bits);
 }
 
 TASK(add_scaled_share) {
-    Share share = create_share(vectors[1], vectors[0].size, (double[]){numbers[0], 0});
+    Share share = create_share(vectors[1], vectors[0].size, numbers[0]);
     add_scaled_share(range, totals, vectors[0], share, numbers[1], numbers[2]);
 }
 
@@ -186,7 +165,7 @@ TASK(encode_share) {
     encode_share(range, share, vectors[1], vectors[2], numbers[0], numbers[1], numbers[2]);
 }
 
-BIND(encode_share, "BfinnnS") {
+BIND(encode_share, "Bfinnn") {
     Vector share = vectors[0], values = vectors[1], balance = vectors[2];
     double bits = numbers[1];
     REQUIRE(is_mantissa_width(bits) && values.size % BLOCK_SIZE == 0);
@@ -199,95 +178,18 @@ BIND(encode_share, "BfinnnS") {
 
 TASK(convert_balance) { convert_balance(range, vectors[0], vectors[1]); }
 
-BIND(convert_balance, "FiS") {
+BIND(convert_balance, "Fi") {
     Vector output = vectors[0], balance = vectors[1];
     REQUIRE(balance.size >= count_blocks(output.size) * BLOCK_SIZE);
     RUN_BLOCKS(convert_balance, output.size);
     Py_RETURN_NONE;
 }
 
-TASK(summarize_vector) { summarize_vector(range, totals, numbers[0], vectors[0], vectors[1]); }
-
-BIND(summarize_vector, "ffnS") {
-    Vector values = vectors[0], reference = vectors[1];
-    REQUIRE(is_projection_size(numbers[0]) && (!reference.data || reference.size == values.size));
-    Totals totals = RUN_BLOCKS(summarize_vector, values.size);
-    double magnitude = from_bits(totals.magnitude_bits);
-    Py_ssize_t byte_count = (Py_ssize_t)numbers[0] * sizeof(double);
-    return Py_BuildValue("ddy#", magnitude, totals.squared_norm, totals.signed_sums, byte_count);
-}
-
 TASK(scan_vector) { scan_vector(range, totals, vectors[0]); }
 
-BIND(scan_vector, "fS") {
+BIND(scan_vector, "f") {
     Totals totals = RUN_BLOCKS(scan_vector, vectors[0].size);
     return PyFloat_FromDouble(from_bits(totals.magnitude_bits));
-}
-
-TASK(clear_vector) { clear_vector(range, vectors[0]); }
-
-BIND(clear_vector, "FS") {
-    RUN_BLOCKS(clear_vector, vectors[0].size);
-    Py_RETURN_NONE;
-}
-
-TASK(add_difference) {
-    add_difference(range, vectors[0], vectors[1], vectors[2], vectors[3], numbers[0]);
-}
-
-BIND(add_difference, "FfffnS") {
-    Py_ssize_t size = vectors[0].size;
-    REQUIRE(vectors[1].size == size && vectors[2].size == size && vectors[3].size == size);
-    RUN_BLOCKS(add_difference, size);
-    Py_RETURN_NONE;
-}
-
-TASK(encode_delta) {
-    encode_delta(range, (uint8_t *)vectors[0].data, vectors[1], vectors[2], vectors[3]);
-}
-
-BIND(encode_delta, "BFffS") {
-    Vector delta = vectors[0], output = vectors[1], target = vectors[2], base = vectors[3];
-    REQUIRE(target.size == output.size && base.size == output.size);
-    REQUIRE(delta.size == count_delta_bytes(output.size));
-    RUN_BLOCKS(encode_delta, output.size);
-    Py_RETURN_NONE;
-}
-
-TASK(apply_delta) { apply_delta(range, vectors[0], (uint8_t *)vectors[1].data); }
-
-BIND(apply_delta, "Fb") {
-    Vector values = vectors[0], delta = vectors[1];
-    REQUIRE(delta.size == count_delta_bytes(values.size));
-    RUN_BLOCKS(apply_delta, values.size);
-    Py_RETURN_NONE;
-}
-
-TASK(encode_residues) {
-    uint8_t *residues = (uint8_t *)vectors[0].data, *exponents = (uint8_t *)vectors[2].data;
-    encode_residues(range, residues, vectors[1], exponents, numbers[0]);
-}
-
-BIND(encode_residues, "BfbnS") {
-    Vector residues = vectors[0], model = vectors[1], exponents = vectors[2];
-    REQUIRE(is_small_width(numbers[0]) && exponents.size == count_groups(model.size));
-    REQUIRE(residues.size == count_residue_bytes(model.size, numbers[0]));
-    RUN_BLOCKS(encode_residues, model.size);
-    Py_RETURN_NONE;
-}
-
-TASK(decode_residues) {
-    uint8_t *distances = (uint8_t *)vectors[1].data, *residues = (uint8_t *)vectors[2].data;
-    decode_residues(range, vectors[0], distances, residues, vectors[3], numbers[0]);
-}
-
-BIND(decode_residues, "FBbfnS") {
-    Vector output = vectors[0], distances = vectors[1], residues = vectors[2], own = vectors[3];
-    REQUIRE(is_small_width(numbers[0]) && output.size == own.size);
-    REQUIRE(residues.size == count_residue_bytes(own.size, numbers[0]));
-    REQUIRE(distances.size == count_groups(own.size));
-    RUN_BLOCKS(decode_residues, own.size);
-    Py_RETURN_NONE;
 }
 
 TASK(mark_words) { mark_words(range, totals, vectors[0], (void *)vectors[1].data); }
@@ -323,134 +225,6 @@ BIND(scatter_words, "Bbb") {
     REQUIRE(is_packed_size(packed, data, bitmap));
     RUN_ITEMS(scatter_words, bitmap.size, data.size);
     Py_RETURN_NONE;
-}
-
-TASK(mark_rows) { mark_rows(range, vectors[0], vectors[1], numbers[0]); }
-
-BIND(mark_rows, "BfnS") {
-    Vector flags = vectors[0], values = vectors[1];
-    REQUIRE(flags.size > 0 && values.size > 0 && values.size % flags.size == 0);
-    REQUIRE(numbers[0] >= 0 && numbers[0] < 0x1p53);
-    RUN_ITEMS(mark_rows, flags.size, values.size);
-    Py_RETURN_NONE;
-}
-
-TASK(copy_rows) { copy_rows(range, vectors[0].data, vectors[1], vectors[2], numbers[0]); }
-
-BIND(copy_rows, "FFin") {
-    Vector table = vectors[0], rows = vectors[1], indexes = vectors[2];
-    REQUIRE(indexes.size && rows.size && rows.size % indexes.size == 0);
-    REQUIRE(table.item_bytes == rows.item_bytes);
-    uint64_t row_count = table.size / (rows.size / indexes.size);
-    for (Py_ssize_t i = 0; i < indexes.size; i++) {
-        REQUIRE((uint64_t)((UnalignedInt64 *)indexes.data)[i] < row_count);
-    }
-    RUN_ITEMS(copy_rows, indexes.size, rows.size);
-    Py_RETURN_NONE;
-}
-
-BIND(gather_rows, "riin") {
-    Table table = {vectors[0], (double *)vectors[1].data};
-    Py_ssize_t count = vectors[2].size, rows_bytes = count * table.rows.item_bytes;
-    REQUIRE(vectors[1].size == table.rows.size);
-    char *data = PyMem_Malloc(rows_bytes + 6 * count);
-    if (!data) return PyErr_NoMemory();
-    Update update = {count, data + rows_bytes + 4 * count, data, data + rows_bytes};
-    PyObject *result =
-        gather_rows(update, table, (UnalignedInt64 *)vectors[2].data, numbers[0])
-            ? Py_BuildValue(
-                  "y#y#y#", update.indexes, 2 * count, data, rows_bytes, update.ages, 4 * count
-              )
-            : PyErr_Format(PyExc_IndexError, "expected indexes below %zd", table.rows.size);
-    PyMem_Free(data);
-    return result;
-}
-
-BIND(merge_routine_rows, "RIBbbbnnnn") {
-    Table table = {vectors[0], (double *)vectors[1].data, (uint8_t *)vectors[2].data};
-    Update update = {vectors[3].size / 2, vectors[3].data, vectors[4].data, vectors[5].data};
-    REQUIRE(table.rows.item_bytes >= (Py_ssize_t)sizeof(RowPrefix));
-    REQUIRE(vectors[1].size == table.rows.size && vectors[2].size == table.rows.size);
-    bool is_valid = update.count && vectors[3].size == 2 * update.count &&
-                    vectors[4].size == table.rows.item_bytes * update.count &&
-                    vectors[5].size == 4 * update.count &&
-                    is_routine(table, update, numbers[0], numbers[3]);
-    return PyLong_FromLong(is_valid ? merge_rows(table, update, numbers[1], numbers[2]) : -1);
-}
-
-/* `numbers` has the norm, the smallest component, the ratio and the owner's column. */
-static bool parse_scale(Scale *scale, Vector references, const double *numbers) {
-    *scale = (Scale){(UnalignedDouble *)references.data, references.size / BLOCK_SIZE, numbers[3],
-                     numbers[0], numbers[1], numbers[2]};
-    return references.size % BLOCK_SIZE == 0 && scale->count <= MAX_REFERENCE_COUNT;
-}
-
-BIND(compute_score, "innnnf") {
-    Scale scale;
-    double values[BLOCK_SIZE];
-    REQUIRE(parse_scale(&scale, vectors[0], numbers) && vectors[1].size == BLOCK_SIZE);
-    load_block(values, vectors[1], 0);
-    return PyFloat_FromDouble(compute_score(scale, values));
-}
-
-BIND(fit_change, "innnnffn") {
-    Scale scale;
-    double total[BLOCK_SIZE], change[BLOCK_SIZE];
-    REQUIRE(parse_scale(&scale, vectors[0], numbers));
-    REQUIRE(vectors[1].size == BLOCK_SIZE && vectors[2].size == BLOCK_SIZE);
-    load_block(total, vectors[1], 0);
-    load_block(change, vectors[2], 0);
-    return PyFloat_FromDouble(fit_change(scale, total, change, numbers[4]));
-}
-
-BIND(project_share, "bnn") {
-    double projection[BLOCK_SIZE];
-    REQUIRE(numbers[1] >= 0 && numbers[1] < 0x1p53);
-    if (!check_share(vectors[0], numbers[0])) return NULL;
-    Share share = create_share(vectors[0], numbers[0], (double[]){1, 0});
-    RUN(share.block_count * BLOCK_SIZE, project_share(projection, share, numbers[1]));
-    return PyBytes_FromStringAndSize((char *)projection, sizeof projection);
-}
-
-BIND(find_missing_rows, "bbn") {
-    Vector own = vectors[0], theirs = vectors[1];
-    REQUIRE(own.size == theirs.size);
-    int64_t *indexes = PyMem_Malloc(own.size * sizeof *indexes);
-    if (!indexes) return PyErr_NoMemory();
-    Py_ssize_t count = find_missing_rows(
-        indexes, (uint8_t *)own.data, (uint8_t *)theirs.data, own.size, numbers[0]
-    );
-    PyObject *result = PyBytes_FromStringAndSize((char *)indexes, count * sizeof *indexes);
-    PyMem_Free(indexes);
-    return result;
-}
-
-BIND(summarize_live_rows, "ribinnn") {
-    Table table = {vectors[0], (double *)vectors[1].data};
-    Py_ssize_t size = vectors[3].size, liar_count = numbers[2];
-    REQUIRE(table.rows.item_bytes >= (Py_ssize_t)sizeof(RowPrefix));
-    REQUIRE(vectors[1].size == table.rows.size && vectors[2].size == table.rows.size);
-    int64_t *data = PyMem_Malloc(2 * size * sizeof *data);
-    if (!data) return PyErr_NoMemory();
-    LiveRows live = {data, (int32_t *)(data + size), (int32_t *)(data + size) + size};
-    PyObject *result;
-    if (collect_live_rows(&live, table, vectors[2].data, vectors[3], numbers[0], numbers[1])) {
-        Py_ssize_t active_count = live.active_count, live_count = live.live_count;
-        Py_ssize_t recent_rank = live_count - 1 - MAX(liar_count, live.trained_count / 10);
-        result = Py_BuildValue(
-            "y#niii",
-            (char *)live.indexes,
-            live_count * (Py_ssize_t)sizeof *data,
-            active_count,
-            select_rank(live.positions, active_count, (active_count - 1) / 2),
-            select_rank(live.positions, active_count, active_count - 1 - liar_count),
-            select_rank(live.model_rounds, live_count, recent_rank)
-        );
-    } else {
-        result = PyErr_Format(PyExc_IndexError, "expected indexes below %zd", table.rows.size);
-    }
-    PyMem_Free(data);
-    return result;
 }
 
 /* Optional vectors are ignored. `sizes_match` also requires equal lengths. */
@@ -507,17 +281,9 @@ BIND(compute_residuals, "Fff") {
     return PyFloat_FromDouble(loss);
 }
 
-BIND(correct_gradient, "FFFfn") {
-    bool is_finite;
-    REQUIRE(vectors[1].data && vectors[2].data && vectors[3].data);
-    REQUIRE(have_one_type(vectors, 4, true));
-    RUN(vectors[0].size, is_finite = CALL_TYPED(vectors[0], correct_gradient, vectors, numbers[0]));
-    return PyBool_FromLong(is_finite);
-}
-
-BIND(apply_moments, "FFFffnnnn") {
+BIND(apply_moments, "FFFfnnnn") {
     UpdateRule rule = {numbers[0], numbers[1], numbers[2], numbers[3]};
-    REQUIRE(vectors[1].data && vectors[3].data && have_one_type(vectors, 5, true));
+    REQUIRE(vectors[1].data && vectors[3].data && have_one_type(vectors, 4, true));
     RUN(vectors[0].size, CALL_TYPED(vectors[0], apply_moments, vectors, rule));
     Py_RETURN_NONE;
 }
@@ -571,42 +337,24 @@ BIND(sum_squares, "f") {
 #define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}
 
 static PyMethodDef methods[] = {
-    METHOD(add_difference),
     METHOD(add_scaled_share),
     METHOD(add_share),
     METHOD(add_sketches),
     METHOD(add_to_table),
-    METHOD(apply_delta),
     METHOD(apply_moments),
     METHOD(apply_relu),
     METHOD(backpropagate_relu),
     METHOD(compute_residuals),
-    METHOD(clear_vector),
-    METHOD(compute_score),
     METHOD(convert_balance),
-    METHOD(copy_rows),
-    METHOD(correct_gradient),
-    METHOD(decode_residues),
     METHOD(embed_inputs),
-    METHOD(encode_delta),
-    METHOD(encode_residues),
     METHOD(encode_share),
-    METHOD(find_missing_rows),
-    METHOD(fit_change),
-    METHOD(fold_sketch),
-    METHOD(gather_rows),
     METHOD(gather_words),
-    METHOD(mark_rows),
     METHOD(mark_words),
-    METHOD(merge_routine_rows),
-    METHOD(project_share),
     METHOD(scan_vector),
     METHOD(scatter_words),
     METHOD(sketch_share),
     METHOD(sketch_vector),
     METHOD(split_rows),
-    METHOD(summarize_live_rows),
-    METHOD(summarize_vector),
     METHOD(multiply_matrices),
     METHOD(decompose_symmetric),
     METHOD(sum_squares),

@@ -4,16 +4,14 @@
 #include "blocks.h"
 
 #define FIXED_POINT_BITS 36
-#define FRACTION_BITS 8
 #define MAX_SHARE_BITS 56
 #define MAX_SHARE_VALUE 0x1p18
 
-/* Each value `v` of an encoded share stands for `whole * v + fraction * (v >> FRACTION_BITS)`. */
+/* Each value `v` of an encoded share stands for `factor * v`. */
 typedef struct {
     const uint8_t *data;
     ptrdiff_t block_count;
-    int64_t whole;
-    int64_t fraction;
+    int64_t factor;
 } Share;
 
 INLINE ptrdiff_t count_share_bytes(ptrdiff_t block_count, int mantissa_bits) {
@@ -52,13 +50,8 @@ INLINE bool decode_block(uint64_t *restrict values, Share share, ptrdiff_t block
         }
         magnitude_bits = used_bits ? 64 - __builtin_clzll(used_bits) : 0;
     }
-    if (share.whole == -1 && !share.fraction) {
-        FOR_EACH_LANE(i) values[i] = -values[i];
-    } else if (share.whole != 1 || share.fraction) {
-        FOR_EACH_LANE(i) {
-            uint64_t part = (int64_t)values[i] >> FRACTION_BITS;
-            values[i] = share.whole * values[i] + share.fraction * part;
-        }
+    if (share.factor != 1) {
+        FOR_EACH_LANE(i) values[i] *= share.factor;
     }
     return magnitude_bits + exponent <= MAX_SHARE_BITS;
 }
@@ -75,9 +68,10 @@ KERNEL void encode_share(
         double sums[BLOCK_SIZE];
         void *data = share + 1 + block_count + block * BLOCK_SIZE * bits / 8;
         prefetch_ahead(data, BLOCK_SIZE);
-        bool is_zero_input = !visit_block(blocks, block, values, balance, NO_VECTOR) ||
-                             (is_zero_block(values, block) &&
-                              (!balance.data || is_zero_fixed_block(balance, block)));
+        prefetch_block(values, block + DENSE_LOOKAHEAD);
+        prefetch_block(balance, block + DENSE_LOOKAHEAD);
+        bool is_zero_input =
+            is_zero_block(values, block) && (!balance.data || is_zero_fixed_block(balance, block));
         if (bits <= 8 && is_zero_input) {
             share[1 + block] = 0;
             store_small_integers(data, (uint8_t[BLOCK_SIZE]){0}, bits);
@@ -115,12 +109,8 @@ KERNEL void add_share(Range blocks, Totals *totals, Vector balance, Share share)
     uint64_t used_bits[BLOCK_SIZE] = {0};
     FOR_EACH_INDEX(block, blocks) {
         uint64_t values[BLOCK_SIZE];
-        bool may_be_nonzero = visit_block(blocks, block, balance, NO_VECTOR, NO_VECTOR);
-        if (is_zero_share_block(share, block) &&
-            (!may_be_nonzero || is_zero_fixed_block(balance, block))) {
-            continue;
-        }
-        extend_support(blocks, block);
+        prefetch_block(balance, block + DENSE_LOOKAHEAD);
+        if (is_zero_share_block(share, block) && is_zero_fixed_block(balance, block)) continue;
         UnalignedInt64 *fixed = get_fixed_block(balance, block);
         decode_block(values, share, block);
         FOR_EACH_LANE(i) {
@@ -158,9 +148,7 @@ KERNEL void add_scaled_share(
 }
 
 /* Sketch `share`, or `fixed` if `share.data` is NULL. Count the blocks that are out of range. */
-KERNEL void compute_sketch(
-    Range blocks, Totals *totals, int projection_size, Share share, Vector fixed
-) {
+KERNEL void compute_sketch(Range blocks, Totals *totals, Share share, Vector fixed) {
     uint64_t weighted_sums[BLOCK_SIZE] = {0}, signed_sums[BLOCK_SIZE] = {0};
     FOR_EACH_INDEX(block, blocks) {
         uint64_t values[BLOCK_SIZE];
@@ -175,22 +163,18 @@ KERNEL void compute_sketch(
         }
         uint64_t multiplier = get_block_multiplier(block), mask = get_block_sign(block) >> 1;
         FOR_EACH_LANE(i) weighted_sums[i] += multiplier * values[i];
-        if (block == share.block_count - 1) {
-            /* The last block has the push-sum weight, which follows the projection by itself. */
-            totals->weight = values[0];
-        } else {
-            FOR_EACH_LANE(i) signed_sums[i] += (values[i] ^ mask) - mask;
-        }
+        FOR_EACH_LANE(i) signed_sums[i] += (values[i] ^ mask) - mask;
     }
     FOR_EACH_LANE(i) totals->checksum += get_lane_multiplier(i) * weighted_sums[i];
-    FOR_EACH_LANE(i) totals->fixed_sums[i % projection_size] += get_lane_sign(i) * signed_sums[i];
+    FOR_EACH_LANE(i) totals->fixed_sums[i] += get_lane_sign(i) * signed_sums[i];
 }
 
 /* Store `balance` in gradient units. */
 KERNEL void convert_balance(Range blocks, Vector output, Vector balance) {
     double unit = get_power_of_two(-FIXED_POINT_BITS);
     FOR_EACH_INDEX(block, blocks) {
-        if (!visit_block(blocks, block, output, balance, NO_VECTOR)) continue;
+        prefetch_block(output, block + DENSE_LOOKAHEAD);
+        prefetch_block(balance, block + DENSE_LOOKAHEAD);
         double values[BLOCK_SIZE];
         const UnalignedInt64 *fixed = get_fixed_block(balance, block);
         FOR_EACH_LANE(i) values[i] = (double)fixed[i] * unit;

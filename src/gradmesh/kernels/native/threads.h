@@ -12,13 +12,9 @@
 /* Starting a thread takes as long as a pass over about 2**17 values. */
 #define MIN_SPLIT_SIZE (1 << 22)
 #define RANGE_COUNT 32
-/* A group of residues is never split. */
+/* Ranges of one-byte items then share no cache line. */
 #define RANGE_ALIGNMENT 64
 #define MAX_THREAD_COUNT 4
-
-/* The flags of a support follow the other vectors of a call. */
-#define MAX_BUFFER_COUNT 6
-#define SUPPORT_INDEX MAX_BUFFER_COUNT
 
 typedef void (*Task)(const Vector *vectors, const double *numbers, Range range, Totals *totals);
 
@@ -36,7 +32,7 @@ static void *run_ranges(void *argument) {
     ptrdiff_t length = (work->item_count / RANGE_COUNT / RANGE_ALIGNMENT + 1) * RANGE_ALIGNMENT;
     for (int i; (i = work->next_index++) < RANGE_COUNT;) {
         ptrdiff_t first = MIN(i * length, work->item_count);
-        Range range = {first, MIN(first + length, work->item_count), work->vectors[SUPPORT_INDEX]};
+        Range range = {first, MIN(first + length, work->item_count)};
         work->task(work->vectors, work->numbers, range, &work->totals[i]);
     }
     return NULL;
@@ -51,14 +47,9 @@ static int count_threads(void) {
 static void add_totals(Totals *sum, const Totals *term) {
     sum->magnitude_bits = MAX(sum->magnitude_bits, term->magnitude_bits);
     sum->used_bits |= term->used_bits;
-    sum->squared_norm += term->squared_norm;
     sum->count += term->count;
-    FOR_EACH_LANE(i) {
-        sum->signed_sums[i] += term->signed_sums[i];
-        sum->fixed_sums[i] += term->fixed_sums[i];
-    }
+    FOR_EACH_LANE(i) sum->fixed_sums[i] += term->fixed_sums[i];
     sum->checksum += term->checksum;
-    sum->weight += term->weight;
 }
 
 /* Call `task` on ranges that cover `item_count` items, which together have `size` values. */
@@ -67,7 +58,7 @@ static Totals run_task(
 ) {
     Totals sum = {0};
     if (size < MIN_SPLIT_SIZE) {
-        task(vectors, numbers, (Range){0, item_count, vectors[SUPPORT_INDEX]}, &sum);
+        task(vectors, numbers, (Range){0, item_count}, &sum);
         return sum;
     }
     Work work = {task, vectors, numbers, item_count};

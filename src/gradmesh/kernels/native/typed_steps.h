@@ -77,30 +77,11 @@ KERNEL void TYPED(backpropagate_relu)(Vector deltas, Vector bias_gradient, Vecto
     }
 }
 
-/* `vectors` has the direction, the gradient, the gradient sum and the correction. */
-KERNEL bool TYPED(correct_gradient)(const Vector *vectors, Real scale) {
-    Value *directions = (void *)vectors[0].data, *gradients = (void *)vectors[1].data;
-    Value *sums = (void *)vectors[2].data, *corrections = (void *)vectors[3].data;
-    ptrdiff_t size = vectors[0].size;
-    int is_finite = true;
-    _Pragma("GCC ivdep") for (ptrdiff_t i = 0; i < size; i++) {
-        Real gradient = gradients[i], direction = (gradient + corrections[i]) * scale;
-        Real square = (direction - gradient) * (direction - gradient);
-        Real term = direction * direction + square;
-        sums[i] += gradient;
-        directions[i] = direction;
-        gradients[i] = square;
-        is_finite &= term < INFINITY;
-    }
-    return is_finite;
-}
-
-/* `vectors` has the model, both moments, the direction and the squared correction. Without a
- * second moment, this is SGD with momentum. */
+/* `vectors` has the model, both moments and the direction. Without a second moment, this is
+ * SGD with momentum. */
 KERNEL void TYPED(apply_moments)(const Vector *vectors, UpdateRule rule) {
     Value *model = (void *)vectors[0].data, *first = (void *)vectors[1].data;
     Value *second = (void *)vectors[2].data, *direction = (void *)vectors[3].data;
-    Value *squared_correction = (void *)vectors[4].data;
     Real momentum = rule.momentum, first_weight = 1 - rule.momentum, epsilon = rule.epsilon;
     Real beta2 = rule.beta2, second_weight = 1 - rule.beta2, rate = rule.rate;
     ptrdiff_t size = vectors[0].size;
@@ -108,7 +89,6 @@ KERNEL void TYPED(apply_moments)(const Vector *vectors, UpdateRule rule) {
         Real update = first[i] = first[i] * momentum + first_weight * direction[i];
         if (second) {
             Real term = direction[i] * direction[i];
-            if (squared_correction) term += squared_correction[i];
             Real square = second[i] = second[i] * beta2 + second_weight * term;
             update /= _Generic(square, float: sqrtf, double: sqrt)(square) + epsilon;
         }

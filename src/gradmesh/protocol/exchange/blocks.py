@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from gradmesh.arrays import BLOCK_SIZE, Buffer, FloatVector
 from gradmesh.buffers import allocate_array, allocate_like
 from gradmesh.kernels.shares import FIXED_POINT_SCALE, count_share_bytes, encode_share
-from gradmesh.kernels.support import DENSE
+from gradmesh.kernels.vectors import compute_magnitude
 
 # Sums and steps are few, so they are never coarser than this.
 MIN_SUM_BITS = 16
@@ -34,7 +34,7 @@ def compute_dither(index: int, version_number: int) -> float:
 
 def is_within_limit(values: FloatVector, limit: float) -> bool:
     """Return False also if any value is NaN."""
-    return DENSE.include_vector(values) < limit
+    return compute_magnitude(values) < limit
 
 
 def encode_vector(values: FloatVector, bits: int, dither: float, scale: float = 1.0) -> Buffer:

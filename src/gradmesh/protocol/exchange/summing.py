@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from gradmesh.arrays import FixedVector, FloatVector
 from gradmesh.buffers import allocate_array
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.kernels.shares import Part, add_scaled_share, add_share, convert_balance, encode_share
+from gradmesh.kernels.shares import add_scaled_share, add_share, convert_balance, encode_share
 from gradmesh.kernels.sketches import compute_checksum, compute_sketch
 from gradmesh.protocol.defense.clipping import ClipInput, compute_clip_factors
 from gradmesh.protocol.exchange.blocks import compute_padded_size
@@ -101,7 +101,7 @@ def sum_shares(pushes: Sequence[Push], numerators: Numerators, parameter_count: 
             bit_length, error_checksum = add_scaled_share(values, share, push.shift, *fraction)
             checksum = (numerator * checksum + error_checksum) * _INVERSE_DENOMINATOR
         elif share:
-            bit_length = add_share(values, share, Part(1 << push.shift))
+            bit_length = add_share(values, share, 1 << push.shift)
         rounding_checksum += checksum
     return ShareSum(values, bit_length, rounding_checksum & MASK_64)
 
@@ -120,7 +120,7 @@ def merge_pushes(
     shift = max(0, bit_length - MAX_ENCODED_BITS)
     zeros = np.zeros(len(tracker), np.float32)
     share = encode_share(zeros, bits, tracker, 2.0**-shift, dither=dither)
-    add_share(tracker, share, Part(-(1 << shift)))
+    add_share(tracker, share, -(1 << shift))
     return Push(entries, share, shift, (checksum + compute_checksum(tracker)) & MASK_64, clips)
 
 

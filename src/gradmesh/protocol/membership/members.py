@@ -146,12 +146,6 @@ class Membership:
         fewest = min(counts.values())
         return {i for i, m in self.members.items() if counts[m.site, m.is_dialable] == fewest}
 
-    def find_root_workers(self) -> set[int]:
-        """Return the workers that every member can reach along dial paths."""
-        groups = self.group_dialable_workers()
-        sites = {member.site for member in self.members.values()}
-        reachable = [self._find_reachable_sites(site, groups) | {site} for site in sites]
-        return {index for site in set.intersection(*reachable) for index in groups[site]}
 
     def find_followers(self, without_site: str) -> dict[str, list[int]]:
         """Return the workers that have a dial path into each site, if `without_site` is down."""
