@@ -1,7 +1,10 @@
-"""Signs a worker's statements with the Ed25519 key of its certificate."""
+"""Signs a worker's statements with the Ed25519 key of its certificate.
 
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+libsodium verifies in about half the time of OpenSSL, and releases the GIL.
+"""
+
+from nacl.exceptions import BadSignatureError
+from nacl.signing import SigningKey, VerifyKey
 
 from gradmesh.protocol import Membership
 from gradmesh.transport.certificates import Credentials, add_domain, load_private_key
@@ -12,20 +15,19 @@ class CertificateSigner:
 
     def __init__(self, job_id: str, credentials: Credentials, membership: Membership) -> None:
         self._job_id = job_id
-        self._private_key = load_private_key(credentials)
+        self._private_key = SigningKey(load_private_key(credentials).private_bytes_raw())
         self._membership = membership
 
     def sign(self, domain: str, data: bytes) -> bytes:
-        return self._private_key.sign(self._add_context(domain, data))
+        return self._private_key.sign(self._add_context(domain, data)).signature
 
     def verify(self, index: int, domain: str, data: bytes, signature: bytes) -> bool:
         member = self._membership.members.get(index) or self._membership.former_members.get(index)
         if member is None:
             return False
         try:
-            public_key = Ed25519PublicKey.from_public_bytes(member.public_key)
-            public_key.verify(signature, self._add_context(domain, data))
-        except InvalidSignature:
+            VerifyKey(member.public_key).verify(self._add_context(domain, data), signature)
+        except (BadSignatureError, ValueError):
             return False
         return True
 
