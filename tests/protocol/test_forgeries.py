@@ -5,7 +5,12 @@ from msgspec.structs import replace
 
 from gradmesh.protocol import Entry, Push
 from gradmesh.protocol.exchange.versions import Delta, EncodedVersion
-from gradmesh.protocol.membership.certificates import Complaint, FinalCertificate, TermCertificate
+from gradmesh.protocol.membership.certificates import (
+    Complaint,
+    FinalCertificate,
+    FinishNotice,
+    TermCertificate,
+)
 from gradmesh.protocol.messages import LinkState, Message
 from gradmesh.protocol.signatures import sign_struct
 from gradmesh.simulation.signer import KeyedHashSigner
@@ -70,6 +75,7 @@ FORGERIES = [
     ("no valid signature", lambda f: end_term(f.create_complaints(range(6), f.index))),
     ("2 complaints do not end", lambda f: end_term(f.create_complaints([0, 1, 1, 1]))),
     ("cannot follow", lambda f: end_term(f.create_complaints(range(6), skipped_count=6))),
+    ("that it has finished", lambda f: {"notices": (f.sign(FinishNotice(f.leader)),)}),
     ("no quorum", lambda f: {"final": f.create_final([1, 2, 3, 3])}),
     ("no quorum", lambda f: {"final": f.create_final(range(6), f.index)}),
     ("no quorum", lambda f: {"final": f.create_final(range(6), is_proposal=False)}),

@@ -3,9 +3,10 @@
 from itertools import combinations
 
 import pytest
+from msgspec.structs import replace
 
 from gradmesh.gossip.testing.quadratic import create_topology
-from gradmesh.protocol import Membership
+from gradmesh.protocol import Amendment, Membership
 from gradmesh.protocol.exchange.trees import FAN_OUT, TreePlan
 from gradmesh.protocol.membership.roster import Roster
 from tests.protocol.cluster import (
@@ -141,3 +142,30 @@ def test_a_restart_of_all_workers_waits_for_no_timeout_and_lowers_no_round():
     statuses = [worker.get_status() for worker in simulator.workers.values()]
     assert all(status.round >= old for status, old in zip(statuses, rounds, strict=True))
     assert [f.worker for status in statuses for f in status.findings] == [2]
+
+
+def test_a_removed_worker_that_dials_nobody_learns_it_despite_a_lost_message():
+    sites, members = create_topology([1, 1], {0: [], 1: [0, 1]})
+    amendments = [(0.3, Amendment(1, "remove", members[0]))]
+    simulator = create_simulator((sites, members), 100, amendments=amendments)
+    run_to_position(simulator, 29)
+    isolate_workers(simulator, [0])
+    simulator.workers[1].apply_amendments(simulator.scenario.create_membership(1).signed_amendments)
+    isolate_workers(simulator, [])
+    simulator.run_until_finished()
+    assert simulator.workers[0].last_status.state != "finished"
+
+
+def test_a_certificate_whose_model_is_lost_is_forgotten():
+    simulator = create_simulator("flat", 20)
+    simulator.run_until_finished()
+    final = simulator.read_states()[0].final
+    for worker in simulator.workers.values():
+        worker.kill(is_power_loss=True)
+        worker.disk.erase()
+    worker = simulator.workers[0]
+    run_until(simulator, lambda: worker.core)
+    header = replace(final.header, digest=bytes(32))
+    worker.dispatch(lambda core: core._handle_final(replace(final, header=header), 0))
+    simulator.run_until_finished()
+    assert_equal_weights(simulator)
