@@ -8,7 +8,7 @@ from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import add_scaled_share, decode_share
 from gradmesh.kernels.sketches import compute_checksum
 from gradmesh.protocol import create_status
-from gradmesh.protocol.exchange import aggregator, stepping, summing
+from gradmesh.protocol.exchange import stepping, summing
 from gradmesh.protocol.exchange.blocks import encode_vector
 from gradmesh.protocol.exchange.totals import CLIP_DENOMINATOR
 from gradmesh.simulation.weight_test import create_tree_weight_test
@@ -93,7 +93,7 @@ def test_a_clip_that_is_declared_as_rounding(monkeypatch):
         checksum -= compute_checksum(summing.sum_shares([push], {}, 5).values)
         return replace(push, clips=(), rounding_checksum=checksum & MASK_64)
 
-    wrap_function(monkeypatch, aggregator, "merge_pushes", hide_clips)
+    wrap_function(monkeypatch, summing, "merge_pushes", hide_clips)
     simulator, rules = run_trial()
     assert "conservation" in rules and simulator.audit().verdict == "failed"
 

@@ -43,7 +43,7 @@ def change_last_push(monkeypatch, role, change):
     def sum_changed_pushes(original, pushes, *arguments):
         return original([*pushes[:-1], *change(pushes[-1])], *arguments)
 
-    target = {"aggregator": (aggregator, "merge_pushes"), "root": (summing, "sum_shares")}[role]
+    target = {"aggregator": (summing, "merge_pushes"), "root": (summing, "sum_shares")}[role]
     wrap_function(monkeypatch, *target, sum_changed_pushes)
 
 

@@ -11,7 +11,7 @@ from functools import partial
 
 from gradmesh.protocol.actions import Action, Compute, Log
 from gradmesh.protocol.defense.clipping import is_defended
-from gradmesh.protocol.exchange.acceptance import Acceptor
+from gradmesh.protocol.exchange.acceptor import Acceptor
 from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
 from gradmesh.protocol.exchange.contributor import Contributor
 from gradmesh.protocol.exchange.cosigner import Cosigner
@@ -166,6 +166,8 @@ class TreeCore:
         control.completion.receive_notices(message.notices)
         if message.version:
             self._receive_version(link, message.version)
+        if message.inputs:
+            self._acceptor.receive_inputs(message.inputs, peer)
         if message.push:
             self._receive_push(link, message.push, now)
         if self.cosigner:
@@ -311,7 +313,15 @@ class TreeCore:
         pacer = Pacer(version, min(self._round_seconds, max_seconds), now, is_bounded=is_bounded)
         self._inbox = Inbox(self.index, version, pacer)
         roster, signer = self.control.election.roster, self._stepper.signer
-        self._acceptor = Acceptor(self._term, self._inbox, roster, signer, self._add_action)
+        self._acceptor = Acceptor(
+            self._term,
+            self._inbox,
+            roster,
+            self.settings,
+            signer,
+            self._outbox.set_input_request,
+            self._add_action,
+        )
         self._aggregator = Aggregator(self._inbox, signer, roster, self.settings, self._send_push)
 
     def _end_root_role(self) -> None:
@@ -324,13 +334,13 @@ class TreeCore:
     def _finish_release(self, *_: object) -> None:
         self._is_releasing_state = False
 
-    def _send_push(self, push: Push) -> None:
-        election = self.control.election
-        if push.entries[0].parent == election.leader and election.roster.signature_count > 1:
+    def _send_push(self, push: Push, inputs: tuple[Push, ...]) -> None:
+        set_push = partial(self._outbox.set_push, inputs=inputs)
+        if self.control.election.roster.is_defended:
             sign = partial(sign_push, self._stepper.signer, push)
-            self._add_action(Compute("vectors", sign, lambda push, _: self._outbox.set_push(push)))
+            self._add_action(Compute("vectors", sign, lambda signed, _: set_push(signed)))
         else:
-            self._outbox.set_push(push)
+            set_push(push)
 
     def _receive_push(self, link: Link, push: Push, now: float) -> None:
         own = push.entries[0]
@@ -382,6 +392,7 @@ class TreeCore:
         is_inherited = version.id.term < self._term
         self._inbox.pacer.start_round(version, self._round_seconds, now, is_inherited=is_inherited)
         self._inbox.start_round(version)
+        self._acceptor.add_version(version)
         self._add_action(self.admission.handle_version(version))
         self.control.handle_version(self._round_seconds, now)
         self._outbox.note_version()

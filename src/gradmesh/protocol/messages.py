@@ -10,6 +10,7 @@ from msgspec import Struct
 from gradmesh.arrays import Buffer
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks, encode_payload
 from gradmesh.decoding import create_checked_decoder
+from gradmesh.protocol.exchange.spot_checks import InputBatch, InputRequest
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import (
     Decision,
@@ -99,6 +100,8 @@ class Message(Struct, array_like=True, omit_defaults=True):
     copies: tuple[Push, ...] = ()
     leader_result: LeaderResult | None = None
     receipt: Receipt | None = None
+    input_request: InputRequest | None = None
+    inputs: InputBatch | None = None
     notices: tuple[FinishNotice, ...] = ()
 
 
@@ -109,7 +112,9 @@ def encode_message(message: Message) -> bytes | Chunks:
     push, version = message.push, message.version
     byte_count = len((push and push.share) or b"") + len(message.optimizer_state or b"")
     byte_count += version.vector_bytes if version else 0
-    byte_count += count_vector_bytes(message.copies)
+    byte_count += count_vector_bytes(
+        message.copies + (message.inputs.pushes if message.inputs else ())
+    )
     if decision := message.decision:
         byte_count += len(decision.own_push.share or b"") + len(decision.inherited_state or b"")
     if result := message.leader_result:

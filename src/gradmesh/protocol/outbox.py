@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from gradmesh.protocol.actions import Send
 from gradmesh.protocol.exchange.collector import SignatureCollector
 from gradmesh.protocol.exchange.relay import Relay
+from gradmesh.protocol.exchange.spot_checks import InputArchive, InputRequest
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import Receipt, count_vector_bytes
 from gradmesh.protocol.exchange.versions import VersionId, encode_version
@@ -50,17 +51,20 @@ class Outbox:
         self._completion = completion
         self._nonce = nonce
         self.push: Push | None = None
+        self._inputs: tuple[Push, ...] = ()
+        self._archive = InputArchive()
         self._receipt: Receipt | None = None
         self._sent_receipt: tuple[bytes, bytes] | None = None
         self._copy_links: set[Link] = set()
         self.collector: SignatureCollector | None = None
         self.deadline = math.inf
 
-    def set_push(self, push: Push) -> None:
+    def set_push(self, push: Push, inputs: tuple[Push, ...]) -> None:
         """A sum of the previous term can finish after the first push of this one."""
         if push.entries[0].term != self._election.term:
             return
         self.push = replace(push, sequence=self.push.sequence + 1 if self.push else 1)
+        self._inputs = inputs
         self._links.due_links[self._links.get_link(push.entries[0].parent)] = None
         election, self._copy_links = self._election, set()
         if push.entries[0].parent == election.leader:
@@ -68,6 +72,11 @@ class Outbox:
                 if link in self._links.open_links:
                     self._copy_links.add(link)
                     self._links.due_links[link] = None
+
+    def set_input_request(self, child: int, request: InputRequest | None) -> None:
+        link = self._links.get_link(child, is_dialed=False)
+        link.own_input_request, link.needs_answer = request, True
+        self._links.due_links[link] = None
 
     def set_receipt(self, receipt: Receipt | None) -> None:
         if receipt != self._receipt and self._election.roster.signature_count > 1:
@@ -117,6 +126,7 @@ class Outbox:
             link.held_push_sequence,
             link.needs_probe,
             link.needs_answer,
+            input_request=link.own_input_request,
         )
         has_news = self._attach_receipt(link, message) or state != link.sent_state
         if link.state is UNKNOWN_STATE:
@@ -143,6 +153,11 @@ class Outbox:
             is_current = (entry.term, entry.parent) == (self._election.term, link.peer)
             if is_current and link.start_transfer("push", push.sequence):
                 message.push = push
+                self._archive.add_sum(push, self._inputs)
+        if message.state.subtree:
+            batch = self._archive.answer_request(link.input_request, link.push_receipt)
+            if batch and link.start_transfer("inputs", batch.request):
+                message.inputs = batch
         if link.state.is_pulling:
             sent_id = link.find_transfer("version")
             peer_id = sent_id if isinstance(sent_id, VersionId) else link.version_id
@@ -153,7 +168,7 @@ class Outbox:
         if is_handover and link.start_transfer("optimizer", self._election.term):
             message.optimizer_state = self._handover.state
         has_vectors = self._attach_root_inputs(link, message) or message.optimizer_state is not None
-        if not (has_vectors or message.push or message.version):
+        if not (has_vectors or message.push or message.inputs or message.version):
             return False
         link.vector_sequences.append(message.sequence)
         message.is_probe |= len(link.vector_sequences) >= _WINDOW_SIZE - 1

@@ -9,10 +9,9 @@ from functools import partial
 from msgspec.structs import replace
 
 from gradmesh.protocol.actions import Compute
-from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither
 from gradmesh.protocol.exchange.exclusions import Exclusions
 from gradmesh.protocol.exchange.pacing import Pacer
-from gradmesh.protocol.exchange.summing import compute_numerators, merge_pushes
+from gradmesh.protocol.exchange.summing import compute_sum
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, Version, VersionId
 from gradmesh.protocol.membership.roster import Roster, list_indexes
@@ -84,9 +83,12 @@ class Inbox:
 
     def keep_children(self, children: Collection[int]) -> None:
         for child in [i for i in self._held if i != self.index and i not in children]:
-            del self._held[child]
-            self.pacer.forget_sender(child)
-            self.change_count += 1
+            self.remove_child(child)
+
+    def remove_child(self, child: int) -> None:
+        self._held.pop(child, None)
+        self.pacer.forget_sender(child)
+        self.change_count += 1
 
     def add_push(self, push: Push, now: float) -> None:
         masks: dict[VersionId, int] = {}
@@ -170,7 +172,7 @@ class Aggregator:
         signer: Signer,
         roster: Roster,
         settings: ProtocolSettings,
-        send_push: Callable[[Push], None],
+        send_push: Callable[[Push, tuple[Push, ...]], None],
     ) -> None:
         self._inbox = inbox
         self._signer = signer
@@ -202,19 +204,12 @@ class Aggregator:
         self._sent_number = inbox.version.id.number
         pushes = sign_own_push(pushes, parent, self._signer)
         if len(pushes) == 1:
-            self._send_push(pushes[0])
+            self._send_push(pushes[0], ())
             return None
         self._is_summing = True
-        run = partial(self._compute_sum, pushes, inbox.version)
+        run = partial(compute_sum, pushes, inbox.version, self._roster, self._settings)
         held_seconds = max(0.0, now - inbox.pacer.find_median_arrival())
-        return Compute("vectors", run, partial(self._finish_sum, held_seconds))
-
-    def _compute_sum(self, pushes: list[Push], version: Version) -> Push:
-        own, settings = pushes[0].entries[0], self._settings
-        numerators = compute_numerators(pushes, version, self._roster, settings)
-        bits = max(MIN_SUM_BITS, settings.tracking.share_bits)
-        dither = compute_dither(own.index, own.version.number)
-        return merge_pushes(pushes, numerators, len(version.state.model), bits, dither)
+        return Compute("vectors", run, partial(self._finish_sum, tuple(pushes), held_seconds))
 
     def _compute_grace_end(self) -> float:
         """Each version restarts the wait, so it also ends once a round has passed without a sum."""
@@ -225,6 +220,8 @@ class Aggregator:
         latest_end = pacer.compute_latest_end()
         return min(end, latest_end) if self._sent_at < latest_end else end
 
-    def _finish_sum(self, held_seconds: float, push: Push, _: float) -> None:
+    def _finish_sum(
+        self, inputs: tuple[Push, ...], held_seconds: float, push: Push, _: float
+    ) -> None:
         self._is_summing = False
-        self._send_push(replace(push, held_seconds=held_seconds))
+        self._send_push(replace(push, held_seconds=held_seconds), inputs)

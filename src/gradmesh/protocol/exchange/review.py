@@ -5,14 +5,11 @@ import dataclasses
 from msgspec.structs import replace
 
 from gradmesh.protocol.exchange.acceptance import (
-    check_push,
     create_sampler,
     sample_entries,
-    verify_push,
+    verify_inputs,
 )
-from gradmesh.protocol.exchange.aggregator import Inbox
 from gradmesh.protocol.exchange.blocks import is_same_step
-from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
 from gradmesh.protocol.exchange.stepping import Stepper, compute_state_digest
 from gradmesh.protocol.exchange.tally import Presence, get_listed_mask, get_presence_mask
@@ -109,17 +106,7 @@ class Reviewer:
 
     def _check_pushes(self, parent: Version, pushes: list[Push]) -> None:
         """All but the first have their sender's signature."""
-        if [entry.index for entry in pushes[0].entries] != [self.leader]:
-            raise ValueError("its own push has the entry of another worker")
-        inbox = Inbox(self.leader, parent, Pacer(parent, 0.0, 0.0, is_bounded=False))
-        for push in pushes:
-            sender = push.entries[0].index
-            check_push(push, sender, self.leader, self.roster, parent)
-            verify_push(push, self.roster, parent, self.signer)
-            if push.entries[0].term == self.term:
-                inbox.add_push(push, 0.0)
-        if sorted(map(id, inbox.select_pushes()[0])) != sorted(map(id, pushes)):
-            raise ValueError("its input has an outdated push, or counts a worker twice")
+        verify_inputs(pushes, self.leader, self.term, self.roster, parent, self.signer)
         sample_entries(pushes, self.roster, self.signer, self._sampler)
 
     def _check_omissions(

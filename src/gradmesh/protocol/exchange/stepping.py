@@ -171,7 +171,7 @@ def compute_state_digest(optimizer_state: Buffer | None) -> bytes:
 
 
 def _encode_contributions(closed: ClosedRound, totals: dict[int, Total]) -> bytes:
-    rows = [(closed.connected_mask >> index & 1, 0, 0, 0.0) for index in range(closed.row_count)]
+    rows = [(closed.connected_mask >> index & 1, 0, 0, 0.0, 0) for index in range(closed.row_count)]
     for index, total in totals.items():
         # A repeated total begins before the data position, and must not advance it again.
         is_new = total.step_index == closed.parent.get_step_index(index)
@@ -180,5 +180,11 @@ def _encode_contributions(closed: ClosedRound, totals: dict[int, Total]) -> byte
         round_number = min(
             closed.entries[index].round, closed.parent.header.progress.committed_round
         )
-        rows[index] = (presence.value, step_count, round_number, total.loss)
+        rows[index] = (
+            presence.value,
+            step_count,
+            round_number,
+            total.loss,
+            closed.entries[index].parent,
+        )
     return np.array(rows, CONTRIBUTION_TYPE).tobytes()

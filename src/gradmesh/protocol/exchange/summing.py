@@ -10,6 +10,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradmesh.arrays import FixedVector, FloatVector
@@ -18,7 +19,7 @@ from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import Part, add_scaled_share, add_share, convert_balance, encode_share
 from gradmesh.kernels.sketches import compute_checksum, compute_sketch
 from gradmesh.protocol.defense.clipping import ClipInput, compute_clip_factors
-from gradmesh.protocol.exchange.blocks import compute_padded_size
+from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither, compute_padded_size
 from gradmesh.protocol.exchange.totals import (
     CLIP_DENOMINATOR,
     MAX_ENCODED_BITS,
@@ -122,6 +123,17 @@ def merge_pushes(
     share = encode_share(zeros, bits, tracker, 2.0**-shift, dither=dither)
     add_share(tracker, share, Part(-(1 << shift)))
     return Push(entries, share, shift, (checksum + compute_checksum(tracker)) & MASK_64, clips)
+
+
+def compute_sum(
+    pushes: Sequence[Push], version: Version, roster: Roster, settings: ProtocolSettings
+) -> Push:
+    """Return the push of the aggregator that has these inputs, with equal bits on every machine."""
+    own, bits = pushes[0].entries[0], max(MIN_SUM_BITS, settings.tracking.share_bits)
+    numerators = compute_numerators(pushes, version, roster, settings)
+    dither = compute_dither(own.index, own.version.number)
+    push = merge_pushes(pushes, numerators, len(version.state.model), bits, dither)
+    return replace(push, clip_version=version.id)
 
 
 def compute_mean_gradient(

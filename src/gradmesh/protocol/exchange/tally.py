@@ -28,7 +28,13 @@ class Presence(IntEnum):
 
 
 CONTRIBUTION_TYPE = np.dtype(
-    [("presence", "u1"), ("step_count", "<u4"), ("round", "<i4"), ("loss", "<f4")]
+    [
+        ("presence", "u1"),
+        ("step_count", "<u4"),
+        ("round", "<i4"),
+        ("loss", "<f4"),
+        ("parent", "<u2"),
+    ]
 )
 TALLY_TYPE = np.dtype(
     [
@@ -40,6 +46,7 @@ TALLY_TYPE = np.dtype(
         ("loss", "<f4"),
         ("validation_loss", "<f4"),
         ("presence", "u1"),
+        ("parent", "<u2"),  # The worker that summed its total in the latest round.
         ("is_empty", "?"),
         ("recent_absence", "<f8"),  # The fraction of rounds that it missed, at RECENT_DISCOUNT.
         ("overtime_seconds", "<f8"),  # What it has spent of its budget.
@@ -69,7 +76,7 @@ def add_contributions(
     tally["step_index"] += contributions["step_count"]
     tally["total_count"] += contributions["step_count"] > 0
     tally["silent_seconds"] *= ~has_reported & (presence == tally["presence"])
-    tally["presence"] = presence
+    tally["presence"], tally["parent"] = presence, contributions["parent"]
     np.copyto(tally["round"], contributions["round"], where=has_reported)
     np.copyto(tally["loss"], contributions["loss"], where=has_reported)
     np.copyto(tally["is_empty"], ~is_contributing, where=has_reported)

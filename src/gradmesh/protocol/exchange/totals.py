@@ -92,7 +92,8 @@ class Push(Struct, frozen=True, array_like=True):
         clips: Those of all aggregators so far. The product of an entry's is its factor in the sum.
         sequence: Counts the pushes of the sender's process.
         held_seconds: How long the sender waited after half of its subtree had reported.
-        signature: The sender's, in a push to a leader that has co-signers.
+        clip_version: The version at which an aggregator clipped its inputs.
+        signature: The sender's, in a defended job.
     """
 
     entries: Annotated[tuple[Entry, ...], Meta(min_length=1)]
@@ -102,6 +103,7 @@ class Push(Struct, frozen=True, array_like=True):
     clips: tuple[Clip, ...] = ()
     sequence: Count = 0
     held_seconds: Quantity = 0.0
+    clip_version: VersionId | None = None
     signature: bytes = b""
 
 

@@ -55,6 +55,8 @@ class DeliveryMonitor:
         is_step = self.pushed_id == header.parent and not header.progress.idle_count
         if is_omitted := self._is_defended and is_step and not is_listed:
             self._router.push.count_omission()
+        elif self._is_defended and is_listed and not header.progress.idle_count:
+            self._router.push.check_ancestors(header.term, version.state.tally["parent"])
         return is_omitted
 
     def poll(self, version: Version, own_awaited_mask: int | None, now: float) -> bool:

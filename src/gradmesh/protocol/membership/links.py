@@ -9,6 +9,7 @@ import math
 from collections import deque
 from collections.abc import Collection, Hashable
 
+from gradmesh.protocol.exchange.spot_checks import InputRequest
 from gradmesh.protocol.exchange.transcripts import Receipt
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID
 from gradmesh.protocol.messages import LinkState, Message
@@ -36,6 +37,7 @@ class Link:
         self.retry_seconds = 0.0
         self.needs_probe = self.needs_answer = False
         self.own_state: LinkState | None = None
+        self.own_input_request: InputRequest | None = None
         self.forget_peer()
 
     def forget_peer(self) -> None:
@@ -44,6 +46,7 @@ class Link:
         self.state = UNKNOWN_STATE
         self.sent_state: LinkState | None = None
         self.version_id = INITIAL_VERSION_ID
+        self.input_request: InputRequest | None = None
         self.receipt: Receipt | None = None
         self.push_receipt = self.held_push_sequence = 0
         self._newest_sequence = self.ordered_sequence = 0
@@ -67,7 +70,7 @@ class Link:
         while self.vector_sequences and self.vector_sequences[0] <= self.acknowledged:
             self.vector_sequences.popleft()
         self.version_id, self.push_receipt = message.version_id, message.push_receipt
-        self.receipt = message.receipt
+        self.receipt, self.input_request = message.receipt, message.input_request
         if not message.state.subtree:
             self.held_push_sequence = 0
         has_changed, self.state = self.state != message.state, message.state

@@ -8,6 +8,9 @@ import math
 from collections.abc import Iterator
 from itertools import cycle, islice
 
+import numpy as np
+from numpy.typing import NDArray
+
 from gradmesh.protocol.exchange.trees import TreePlan
 from gradmesh.protocol.membership.links import Link, LinkTable
 from gradmesh.protocol.membership.roster import Roster, decode_mask
@@ -64,6 +67,15 @@ class Route:
     def adopt_parent(self, link: Link, now: float) -> None:
         if self._offers_path(link, now):
             self.parent = link
+
+    def check_ancestors(self, term: int, parents: NDArray[np.uint16]) -> None:
+        """Leave a planned parent that pushes to an unplanned one, which may not check its sums."""
+        ancestor, planned = int(parents[self._index]), self._planned_path
+        if term == self._term and self.parent and self.parent.peer == ancestor in planned:
+            for peer in planned[:-1]:
+                ancestor = int(parents[peer]) if ancestor == peer else ancestor
+            if ancestor != self._leader:
+                self.count_omission()
 
     def count_omission(self) -> None:
         """The depth is taken from the plan, because an announced path may be false."""
