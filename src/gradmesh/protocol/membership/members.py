@@ -146,7 +146,6 @@ class Membership:
         fewest = min(counts.values())
         return {i for i, m in self.members.items() if counts[m.site, m.is_dialable] == fewest}
 
-
     def find_followers(self, without_site: str) -> dict[str, list[int]]:
         """Return the workers that have a dial path into each site, if `without_site` is down."""
         groups = self.group_dialable_workers()
