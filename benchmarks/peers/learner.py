@@ -12,9 +12,9 @@ from benchmarks.peers.trial import Settings, Worker
 from benchmarks.peers.workloads import Dataset
 from gradmesh.data.batch import Batch, concatenate_batches
 from gradmesh.data.sampler import ShardSampler
-from gradmesh.pytorch.flat_module import FlatModule
+from gradmesh.optimizers.schedule import compute_schedule_factor
 from gradmesh.training.config import TrainingConfig
-from gradmesh.training.schedule import compute_schedule_factor
+from gradmesh.training.pytorch.flat_module import FlatModule
 
 
 class Learner:

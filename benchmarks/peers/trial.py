@@ -11,8 +11,8 @@ from msgspec import Struct
 from benchmarks.peers.workloads import SITE_COUNT, Dataset
 from gradmesh.arrays import FloatVector, view_bytes
 from gradmesh.chunks import Chunks, list_buffers
+from gradmesh.optimizers.config import OptimizerName, ScheduleName
 from gradmesh.packing import pack_payload, unpack_payload
-from gradmesh.training.config import OptimizerName, ScheduleName
 
 SLOW_SPEED = 1 / 3
 _POLL_SECONDS = 0.002

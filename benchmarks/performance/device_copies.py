@@ -17,8 +17,8 @@ from examples.fraud_model import create_trainer
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
 from gradmesh.protocol import GradientTask
-from gradmesh.pytorch.gradients import GradientSum
 from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.pytorch.gradients import GradientSum
 
 WARM_UP_ROUNDS = 3
 ROUND_COUNT = 20

@@ -22,11 +22,11 @@ from benchmarks.scaling.simulations import (
     train_model,
 )
 from gradmesh.optimizers import create_root_optimizer
+from gradmesh.optimizers.schedule import compute_learning_rate
 from gradmesh.protocol import Gradient, GradientTask
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.training.objective import compute_probabilities
-from gradmesh.training.schedule import compute_learning_rate
 
 FEATURE_COUNT = 127
 BATCH_SIZE = 4

@@ -154,7 +154,7 @@ def test_only_the_operator_stops_other_workers(workspace):
         workspace.finish(worker)
 
 
-def test_an_allowance_reaches_every_worker_and_can_only_rise(workspace):
+def test_an_allowance_reaches_every_worker_and_can_be_lowered(workspace):
     kits = provision_kits(workspace, 2, outbound_only=[1])
     workers = start_workers(workspace, 2)
     workspace.run("members", "allow", "kits", 1, 4)
@@ -165,8 +165,9 @@ def test_an_allowance_reaches_every_worker_and_can_only_rise(workspace):
         workspace.finish(worker)
 
     allow_member(kits, 1, 4)
-    for index, allowance in ((1, 2.0), (1, float("nan")), (0, 0.5), (7, 2.0)):
+    allow_member(kits, 1, 2)
+    for index, allowance in ((1, float("nan")), (0, 0.5), (7, 2.0)):
         with pytest.raises(InputError, match=f"worker {index} is"):
             allow_member(kits, index, allowance)
     membership = load_kit(kits).create_membership()
-    assert (membership.version, membership.allowances) == (1, {1: 4.0})
+    assert (membership.version, membership.allowances) == (2, {1: 2.0})

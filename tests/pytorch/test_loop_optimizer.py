@@ -9,8 +9,8 @@ from torch import nn
 from torch.optim.lr_scheduler import LambdaLR
 
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.loop_optimizer import LoopOptimizer
+from gradmesh.training.pytorch.flat_module import FlatModule
 
 
 def create_leader():

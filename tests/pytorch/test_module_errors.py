@@ -71,7 +71,7 @@ def test_a_sigmoid_gate_is_accepted():
 
 def test_onnx_graph_with_a_constant_row_count_is_refused():
     pytest.importorskip("onnxscript")
-    from gradmesh.pytorch.onnx_export import trace_module
+    from gradmesh.training.pytorch.onnx_export import trace_module
 
     module = Linear(finish_output=lambda logits: logits.reshape(len(logits), -1)[:, 0])
     with pytest.raises(InputError, match=r"only 3 rows.*shape\[0\]"):

@@ -3,7 +3,7 @@
 import pytest
 import torch
 
-from gradmesh.pytorch.optimizer_state import are_states_close, encode_state
+from gradmesh.training.pytorch.optimizer_state import are_states_close, encode_state
 
 
 def create_state(**changes):

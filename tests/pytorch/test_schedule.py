@@ -5,8 +5,8 @@ from torch.optim import lr_scheduler
 
 from gradmesh.errors import InputError
 from gradmesh.pytorch import TorchTrainer
-from gradmesh.pytorch.schedule import ClockSchedule
 from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.pytorch.schedule import ClockSchedule
 
 
 @pytest.mark.parametrize(
@@ -27,7 +27,7 @@ def test_hyperparameters_depend_only_on_the_round(
     create_scheduler, checkpoint_interval, monkeypatch
 ):
     monkeypatch.setattr(
-        "gradmesh.pytorch.schedule._CHECKPOINT_INTERVAL_ROUNDS", checkpoint_interval
+        "gradmesh.training.pytorch.schedule._CHECKPOINT_INTERVAL_ROUNDS", checkpoint_interval
     )
     reference, optimizer = (torch.optim.Adam([nn.Parameter(torch.ones(1))]) for _ in range(2))
     scheduler, expected = create_scheduler(reference), []

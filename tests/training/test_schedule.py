@@ -1,8 +1,8 @@
 import msgspec
 import pytest
 
+from gradmesh.optimizers.schedule import compute_learning_rate
 from gradmesh.training.config import TrainingConfig
-from gradmesh.training.schedule import compute_learning_rate
 
 
 @pytest.mark.parametrize(

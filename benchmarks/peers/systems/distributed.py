@@ -71,13 +71,12 @@ def _average_tensor(tensor: torch.Tensor, trial: Trial) -> Future[torch.Tensor]:
 @torch.no_grad()
 def _average_nonzero_rows(module: torch.nn.Module, trial: Trial) -> None:
     """Leave out the table rows that are zero on every worker, which PyTorch's averager does not."""
-    table = module.embedding.weight.detach().numpy()
+    table = module.embedding.weight.detach()
     dense = [p for p in module.parameters() if p is not module.embedding.weight]
-    flags = np.zeros(len(table), np.bool_)
-    mark_nonzero_rows(flags, table.reshape(-1))
+    flags = (torch.linalg.vector_norm(table, dim=1) > 0).numpy()
     bitmaps = _exchange_parts([torch.from_numpy(np.packbits(flags))] * dist.get_world_size())
     indexes = np.flatnonzero(np.unpackbits(np.bitwise_or.reduce(bitmaps.numpy())))
-    rows = torch.from_numpy(gather_table_rows(table, indexes))
+    rows = table.index_select(0, torch.from_numpy(indexes))
     tensors, count = [rows, *dense], dist.get_world_size()
     sizes = [tensor.numel() for tensor in tensors]
     values = torch.cat([*(tensor.view(-1) for tensor in tensors), torch.zeros(-sum(sizes) % count)])
@@ -87,7 +86,7 @@ def _average_nonzero_rows(module: torch.nn.Module, trial: Trial) -> None:
     values = _exchange_parts([mean.to(dtype)] * count).view(-1)
     for tensor, part in zip(tensors, values[: sum(sizes)].split(sizes), strict=True):
         tensor.copy_(part.view_as(tensor))
-    scatter_table_rows(table, indexes, rows.numpy())
+    table.index_copy_(0, torch.from_numpy(indexes), rows)
 
 
 def _exchange_parts(parts: Sequence[torch.Tensor]) -> torch.Tensor:

@@ -61,7 +61,7 @@ def run_allow_command(
     index: _Index,
     factor: Annotated[float, Argument(help="Multiplies the worker's influence limits.")],
 ) -> None:
-    """Raise the influence limit of an honest worker whose data is unusual."""
+    """Set the influence limit of an honest worker whose data is unusual."""
     from gradmesh.client.members import allow_member
 
     allow_member(path, index, factor)

@@ -15,8 +15,7 @@ from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_states, read_findings
 from gradmesh.client.status import select_corroborated, select_view
-from gradmesh.protocol import AuditVerdict, Finding, WorkerStatus
-from gradmesh.protocol.membership.roster import count_attackers
+from gradmesh.protocol import AuditVerdict, Finding, WorkerStatus, count_attackers
 from gradmesh.storage.lock import is_directory_locked
 from gradmesh.worker.query_handler import Answer, Query
 

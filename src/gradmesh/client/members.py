@@ -107,11 +107,10 @@ def allow_member(path: Path, index: int, allowance: float) -> None:
         if not config.enabled:
             raise InputError("influence.enabled is false, so no worker is limited")
         previous = membership.get_allowance(index, config.allowances)
-        # The outflow that the worker already has would exceed a lower limit, and get it accused.
-        if not previous <= allowance <= MAX_ALLOWANCE:
+        if not 1 <= allowance <= MAX_ALLOWANCE:
             raise InputError(
-                f"the allowance of worker {index} is {previous:g} and can only rise; name a factor "
-                f"from {previous:g} to {MAX_ALLOWANCE:g}, or remove the worker"
+                f"the allowance {allowance:g} of worker {index} is out of range; name a factor "
+                f"from 1 to {MAX_ALLOWANCE:g}"
             )
         if allowance != previous:
             member = membership.members[index]

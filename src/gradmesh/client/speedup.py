@@ -7,8 +7,7 @@ from pathlib import Path
 from gradmesh.client.cluster import open_cluster
 from gradmesh.client.states import is_state_directory, read_durable_state, read_newest_state
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol import DurableState
-from gradmesh.protocol.exchange.weights import summarize_weights
+from gradmesh.protocol import DurableState, summarize_weights
 from gradmesh.provisioning.kit import read_manifest, read_membership, read_row_counts
 from gradmesh.provisioning.tree_layout import compute_effective_node_count
 

@@ -28,9 +28,9 @@ from gradmesh.protocol import (
     WeightSummary,
     WorkerStateName,
     WorkerStatus,
+    count_attackers,
     summarize_version,
 )
-from gradmesh.protocol.membership.roster import count_attackers
 from gradmesh.provisioning.tree_layout import compute_quorum_size
 from gradmesh.storage.files import write_atomically
 

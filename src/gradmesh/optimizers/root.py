@@ -14,7 +14,9 @@ import numpy as np
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.kernels.matrices import sum_squares
+from gradmesh.layout import ParameterLayout
 from gradmesh.optimizers.averaging import ModelAverager
+from gradmesh.optimizers.config import TrainingConfig
 from gradmesh.optimizers.handover import decode_state, encode_state
 from gradmesh.optimizers.moments import (
     Adam,
@@ -26,11 +28,9 @@ from gradmesh.optimizers.moments import (
     compute_unbiased_decay,
     flush_small_values,
 )
+from gradmesh.optimizers.schedule import compute_learning_rate, compute_schedule_factor
 from gradmesh.optimizers.soap import Soap, split_tiles
 from gradmesh.protocol import RootOptimizer
-from gradmesh.training.config import TrainingConfig
-from gradmesh.training.layout import ParameterLayout
-from gradmesh.training.schedule import compute_learning_rate, compute_schedule_factor
 
 # The moments, gradient and step of this many parameters fit in a core's cache.
 _CHUNK_SIZE = 1 << 16

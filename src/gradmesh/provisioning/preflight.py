@@ -20,8 +20,7 @@ from gradmesh.data.statistics import (
 )
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, load_job
-from gradmesh.protocol import Member, Site
-from gradmesh.protocol.membership.roster import Roster
+from gradmesh.protocol import Member, Roster, Site
 from gradmesh.provisioning.allowances import compute_allowances
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest

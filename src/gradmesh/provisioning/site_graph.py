@@ -6,7 +6,7 @@ from fractions import Fraction
 from functools import cache
 from itertools import accumulate
 
-from gradmesh.protocol.membership.roster import Roster, create_mask
+from gradmesh.protocol import Roster, create_mask
 
 
 class SiteGraph:

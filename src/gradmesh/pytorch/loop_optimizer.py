@@ -16,10 +16,10 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.pytorch.flat_module import FlatModule
-from gradmesh.pytorch.optimizer_copies import Group, copy_groups, find_group_changes
-from gradmesh.pytorch.root_optimizer import LoopSettings, TorchRootOptimizer
-from gradmesh.pytorch.schedule import ClockSchedule
+from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.optimizer_copies import Group, copy_groups, find_group_changes
+from gradmesh.training.pytorch.root_optimizer import LoopSettings, TorchRootOptimizer
+from gradmesh.training.pytorch.schedule import ClockSchedule
 
 # The last value of the gradient of a worker whose loop edits its optimizers. It is too small to
 # affect a norm.

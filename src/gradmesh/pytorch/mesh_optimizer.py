@@ -16,8 +16,8 @@ from torch.utils.data import DataLoader
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.pytorch.batches import start_epoch
-from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.round_loop import RoundLoop
+from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.worker.lifecycle import get_worker_index
 
 _SIGN_SAMPLE_SIZE = 256

@@ -14,10 +14,10 @@ from gradmesh.errors import InputError
 from gradmesh.protocol import Gradient, GradientTask
 from gradmesh.provisioning.kit import Kit
 from gradmesh.pytorch.background_worker import BackgroundWorker, record_layout
-from gradmesh.pytorch.flat_module import FlatModule
-from gradmesh.pytorch.gradients import GradientSum
 from gradmesh.pytorch.loop_optimizer import LoopOptimizer
-from gradmesh.pytorch.root_optimizer import BufferAveragingOptimizer
+from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.gradients import GradientSum
+from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import WorkerDriver
 from gradmesh.worker.process import Learner, run_learner

@@ -4,7 +4,6 @@ import random
 import statistics
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from typing import Any, Generic, TypeVar
 
 from gradmesh.errors import GradmeshError
 from gradmesh.simulation.event_queue import EventQueue
@@ -17,21 +16,20 @@ from gradmesh.simulation.faults import (
     PowerLoss,
     WorkerFault,
 )
-from gradmesh.simulation.machine import ScenarioType, SimulatedMachine
+from gradmesh.simulation.scenario import TreeScenario
 from gradmesh.simulation.simulated_disk import SimulatedDisk
+from gradmesh.simulation.tree_worker import SimulatedTreeWorker
 
 # If faults hold the clock still for this many liveness timeouts, the next fault boundary is due.
 _STALL_TIMEOUTS = 4
 _GIVE_UP_TIMEOUTS = 200
-
-Worker = TypeVar("Worker", bound=SimulatedMachine[Any, Any])
 
 
 class SimulationError(GradmeshError):
     """A worker broke a dial rule, or the job stopped making progress."""
 
 
-class SimulatedCluster(ABC, Generic[Worker, ScenarioType]):
+class SimulatedCluster(ABC):
     """The workers, the faults and the operator of a scenario.
 
     Attributes:
@@ -39,14 +37,12 @@ class SimulatedCluster(ABC, Generic[Worker, ScenarioType]):
         sent_bytes: The size of all messages, as sent.
     """
 
-    worker_type: type[Worker]
-
-    def __init__(self, scenario: ScenarioType) -> None:
+    def __init__(self, scenario: TreeScenario) -> None:
         self.scenario = scenario
         self.queue = EventQueue()
         self.schedule = FaultSchedule(scenario.faults, scenario.members)
         self.membership = scenario.create_membership()
-        self.workers: dict[int, Worker] = {}
+        self.workers: dict[int, SimulatedTreeWorker] = {}
         self.progress = -1.0
         self.sent_bytes = 0
         self._rng = random.Random(scenario.seed)
@@ -120,7 +116,9 @@ class SimulatedCluster(ABC, Generic[Worker, ScenarioType]):
         timing, is_local = self.scenario.timing, self._sites[sender] == self._sites[receiver]
         return timing.local_latency_seconds if is_local else timing.remote_latency_seconds
 
-    def _can_reach_result(self, worker: Worker, finished: list[Worker]) -> bool:
+    def _can_reach_result(
+        self, worker: SimulatedTreeWorker, finished: list[SimulatedTreeWorker]
+    ) -> bool:
         index, is_blocked = worker.index, self.schedule.is_blocked
         if worker.is_paused or worker.disk.is_full or self.schedule.is_held_down(index):
             return False
@@ -129,7 +127,7 @@ class SimulatedCluster(ABC, Generic[Worker, ScenarioType]):
         )
 
     def _add_worker(self, index: int) -> None:
-        self.workers[index] = self.worker_type(
+        self.workers[index] = SimulatedTreeWorker(
             index, self.scenario, self.membership.version, self.queue, self.schedule, self
         )
         self.workers[index].schedule_start()
@@ -163,7 +161,7 @@ class SimulatedCluster(ABC, Generic[Worker, ScenarioType]):
         for worker in self.workers.values():
             worker.update_faults()
 
-    def _start_fault(self, fault: WorkerFault, worker: Worker) -> None:
+    def _start_fault(self, fault: WorkerFault, worker: SimulatedTreeWorker) -> None:
         if isinstance(fault, Kill | DiskFault):
             worker.kill(is_power_loss=isinstance(fault, PowerLoss | DiskFault))
         if isinstance(fault, DiskRollback) and (fault.backup, worker.index) in self._backups:

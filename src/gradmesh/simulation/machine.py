@@ -5,23 +5,20 @@ import random
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Generic, Protocol, TypeVar
+from typing import Protocol
 
 from gradmesh.arrays import Buffer
-from gradmesh.protocol import Log, WorkerStatus
+from gradmesh.protocol import Log, TreeCore, WorkerStatus
 from gradmesh.simulation.event_queue import EventQueue
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.faults import ClockSkew, CrashPoints, DiskFull, Pause
-from gradmesh.simulation.scenario import BaseScenario
+from gradmesh.simulation.scenario import TreeScenario
 from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.simulated_disk import SimulatedCrash, SimulatedDisk
 from gradmesh.storage.log import CommitLog
 from gradmesh.storage.segments import CorruptLogError, read_live_segment
 
 JOB_ID = "simulation"
-
-Core = TypeVar("Core")
-ScenarioType = TypeVar("ScenarioType", bound=BaseScenario)
 
 
 class Network(Protocol):
@@ -30,7 +27,7 @@ class Network(Protocol):
     def close_connections(self, index: int, *, is_silent: bool) -> None: ...
 
 
-class SimulatedMachine(ABC, Generic[Core, ScenarioType]):
+class SimulatedMachine(ABC):
     """One machine. A supervisor restarts its process unless a fault keeps it down.
 
     Attributes:
@@ -42,7 +39,7 @@ class SimulatedMachine(ABC, Generic[Core, ScenarioType]):
     def __init__(
         self,
         index: int,
-        scenario: ScenarioType,
+        scenario: TreeScenario,
         amendment_count: int,
         queue: EventQueue,
         schedule: FaultSchedule,
@@ -56,12 +53,12 @@ class SimulatedMachine(ABC, Generic[Core, ScenarioType]):
         self._network = network
         self._signer = KeyedHashSigner(index)
         self._rng = random.Random(f"{scenario.seed}/{index}")
-        self._deferred_events: list[Callable[[Core], None]] = []
+        self._deferred_events: list[Callable[[TreeCore], None]] = []
         self._timer_deadline = math.inf
         self._clock_rate, self._clock_offset = 1.0, self._rng.uniform(0, 1e5)
         self._is_start_scheduled = False
         self.disk = SimulatedDisk(self._rng)
-        self.core: Core | None = None
+        self.core: TreeCore | None = None
         self.last_status: WorkerStatus | None = None
         self.events: list[tuple[float, Log]] = []
         self.round_count = 0
@@ -69,22 +66,6 @@ class SimulatedMachine(ABC, Generic[Core, ScenarioType]):
     @property
     def is_paused(self) -> bool:
         return self._schedule.find_active(Pause, self.index) is not None
-
-    @abstractmethod
-    def get_position(self) -> int | None:
-        """Return the position in the schedule, if the worker is training."""
-
-    @abstractmethod
-    def has_final_model(self) -> bool: ...
-
-    @abstractmethod
-    def receive(self, peer: int, is_request: bool, payload: bytes) -> None: ...
-
-    @abstractmethod
-    def close_connection(self, peer: int, *, is_dialed: bool) -> None: ...
-
-    @abstractmethod
-    def apply_amendments(self, signed_amendments: list[bytes]) -> None: ...
 
     def read_records(self) -> Sequence[Buffer]:
         """Return what the disk holds at this instant. A corrupt log counts as empty."""
@@ -121,7 +102,7 @@ class SimulatedMachine(ABC, Generic[Core, ScenarioType]):
         for event in events:
             self.dispatch(event)
 
-    def dispatch(self, event: Callable[[Core], None]) -> None:
+    def dispatch(self, event: Callable[[TreeCore], None]) -> None:
         """Run `event` in the current process, and perform what the core then asks for."""
         core = self.core
         if core is None:
@@ -157,11 +138,11 @@ class SimulatedMachine(ABC, Generic[Core, ScenarioType]):
         self.dispatch(lambda _: None)
 
     @abstractmethod
-    def _create_core(self) -> Core:
+    def _create_core(self) -> TreeCore:
         """Recover it from `_log`."""
 
     @abstractmethod
-    def _perform_actions(self, core: Core) -> None: ...
+    def _perform_actions(self, core: TreeCore) -> None: ...
 
     def _exit_process(self, status: WorkerStatus) -> None:
         self.last_status, self.core = status, None
@@ -176,7 +157,7 @@ class SimulatedMachine(ABC, Generic[Core, ScenarioType]):
     def _sample_half_sync(self) -> float:
         return self._sample_duration(self._scenario.timing.sync_seconds / 2)
 
-    def _expire_timer(self, deadline: float, _: Core) -> None:
+    def _expire_timer(self, deadline: float, _: TreeCore) -> None:
         if deadline == self._timer_deadline:
             self._timer_deadline = math.inf
 
@@ -185,7 +166,7 @@ class SimulatedMachine(ABC, Generic[Core, ScenarioType]):
         if fault and self._rng.random() < fault.rate * operation_count:
             self.disk.crash_after(self._rng.randrange(operation_count))
 
-    def _call_later(self, delay: float, event: Callable[[Core], None]) -> None:
+    def _call_later(self, delay: float, event: Callable[[TreeCore], None]) -> None:
         core = self.core
         self._queue.schedule(delay, lambda: self.dispatch(event) if self.core is core else None)
 

@@ -10,7 +10,6 @@ from functools import partial
 from gradmesh.simulation.cluster import SimulatedCluster
 from gradmesh.simulation.faults import BlockedDial, PowerLoss
 from gradmesh.simulation.scenario import TreeScenario
-from gradmesh.simulation.tree_worker import SimulatedTreeWorker
 
 
 @dataclass(slots=True, eq=False)
@@ -36,7 +35,7 @@ class _Socket:
         return self.index, self.peer, self.is_dialed
 
 
-class ConnectedCluster(SimulatedCluster[SimulatedTreeWorker, TreeScenario]):
+class ConnectedCluster(SimulatedCluster):
     """A payload of None is a reset, which closes the end that receives it."""
 
     def __init__(self, scenario: TreeScenario) -> None:

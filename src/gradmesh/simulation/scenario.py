@@ -28,7 +28,7 @@ decode_amendment = msgspec.msgpack.Decoder(Amendment).decode
 class Timing:
     """Mean durations in simulated seconds. Each sample is within `jitter` of its mean.
 
-    A round takes `round_seconds`, and `step_seconds` for each of its local steps. A sum, an
+    A round takes `round_seconds`, and `step_seconds` for each of its minibatches. A sum, an
     optimizer's step and the decoding of a version each take `vector_seconds`.
     """
 
@@ -44,7 +44,7 @@ class Timing:
 
 @dataclass(frozen=True, slots=True)
 class ConnectionModel:
-    """How the connections of the tree engine behave.
+    """How the connections behave.
 
     Attributes:
         redial_seconds: The delay of a dial after the previous dial of that peer has failed.
@@ -57,10 +57,14 @@ class ConnectionModel:
 
 
 @dataclass(frozen=True, slots=True)
-class BaseScenario:
+class TreeScenario:
     """A job, its faults and its environment. `seed` determines every random choice.
 
     Attributes:
+        create_learner: Called with the worker index at every start.
+        create_attack_source: Needed by attacks with flipped labels or with the holdout.
+        core_type: Replaced by tests that plant bugs.
+        core_types: The workers that run another core than `core_type`, by index.
         create_observer: Called with the worker index at every start.
         amendments: Membership changes, each with the fraction of the run at which it is issued.
     """
@@ -69,7 +73,12 @@ class BaseScenario:
     sites: Sequence[Site]
     members: Sequence[Member]
     initial_model: FloatVector
+    create_learner: Callable[[int], tuple[GradientSource, RootOptimizer]]
     _: KW_ONLY
+    connections: ConnectionModel = field(default_factory=ConnectionModel)
+    create_attack_source: SourceFactory | None = field(default=None)
+    core_type: Callable[..., TreeCore] = TreeCore
+    core_types: Mapping[int, Callable[..., TreeCore]] = field(default_factory=dict)
     faults: FaultPlan = field(default_factory=FaultPlan)
     seed: int = 0
     timing: Timing = field(default_factory=Timing)
@@ -85,21 +94,3 @@ class BaseScenario:
             msgspec.msgpack.encode(amendment) for _, amendment in self.amendments[:amendment_count]
         )
         return membership
-
-
-@dataclass(frozen=True, slots=True)
-class TreeScenario(BaseScenario):
-    """A job of the tree engine.
-
-    Attributes:
-        create_learner: Called with the worker index at every start.
-        create_attack_source: Needed by attacks with flipped labels or with the holdout.
-        core_type: Replaced by tests that plant bugs.
-        core_types: The workers that run another core than `core_type`, by index.
-    """
-
-    create_learner: Callable[[int], tuple[GradientSource, RootOptimizer]]
-    connections: ConnectionModel = field(default_factory=ConnectionModel, kw_only=True)
-    create_attack_source: SourceFactory | None = field(default=None, kw_only=True)
-    core_type: Callable[..., TreeCore] = TreeCore
-    core_types: Mapping[int, Callable[..., TreeCore]] = field(default_factory=dict)

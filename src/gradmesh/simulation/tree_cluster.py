@@ -1,4 +1,4 @@
-"""A simulated cluster of the tree engine."""
+"""A simulated cluster with its attackers, and what its disks hold."""
 
 from dataclasses import replace
 
@@ -10,12 +10,9 @@ from gradmesh.simulation.attacks import AttackerCore, Coalition
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.network import ConnectedCluster
 from gradmesh.simulation.scenario import TreeScenario
-from gradmesh.simulation.tree_worker import SimulatedTreeWorker
 
 
 class TreeSimulator(ConnectedCluster):
-    worker_type = SimulatedTreeWorker
-
     def __init__(self, scenario: TreeScenario) -> None:
         attackers = FaultSchedule(scenario.faults, scenario.members).attacker_indexes
         core_types = dict.fromkeys(

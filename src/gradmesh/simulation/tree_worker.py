@@ -18,12 +18,11 @@ from gradmesh.protocol import (
     encode_message,
 )
 from gradmesh.simulation.machine import JOB_ID, SimulatedMachine
-from gradmesh.simulation.scenario import TreeScenario
 from gradmesh.worker.persistence import persist_record
 from gradmesh.worker.recovery import load_durable_state
 
 
-class SimulatedTreeWorker(SimulatedMachine[TreeCore, TreeScenario]):
+class SimulatedTreeWorker(SimulatedMachine):
     def get_status(self) -> WorkerStatus | None:
         """Query the running process, as a client would."""
         if self.core is None or self.is_paused:

@@ -8,9 +8,9 @@ import numpy as np
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource, concatenate_batches
 from gradmesh.errors import DivergenceError
+from gradmesh.optimizers.schedule import compute_learning_rate
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.logistic import LogisticTrainer
-from gradmesh.training.schedule import compute_learning_rate
 from gradmesh.training.trainer import Trainer
 
 # A short job must not be compared with an equally unconverged reference.

@@ -8,8 +8,8 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
+from gradmesh.optimizers.schedule import get_peak_learning_rate
 from gradmesh.training.config import TrainingConfig
-from gradmesh.training.schedule import get_peak_learning_rate
 
 _SOAP_RATE_AT_ONE_ROUND = 3.0
 # Averaging the models between two validations halves the distance that they move.
@@ -25,13 +25,8 @@ def resolve_training_defaults(
         return replace(config, **{key: defaults[key] for key in defaults.keys() - given_keys})
 
     config = set_defaults(
-        optimizer="soap",
-        schedule="linear",
-        beta2=0.99,
-        epsilon=1e-7,
         local_steps=config.min_local_steps,
         early_stopping="rounds" not in given_keys,
-        width_scaling=False,
     )
     max_rate = get_peak_learning_rate(config)
     config = set_defaults(

@@ -54,7 +54,7 @@ def _call_factory(name: str, model_config: ModelConfig, encoding: FeatureEncodin
     trainer = factory(model_config, encoding) if callable(factory) else None
     # PyTorch is optional, and a factory that returns a module has already imported it.
     if "torch" in sys.modules and isinstance(trainer, sys.modules["torch"].nn.Module):
-        from gradmesh.pytorch.trainer import TorchTrainer
+        from gradmesh.training.pytorch.trainer import TorchTrainer
 
         return TorchTrainer(model_config, lambda: factory(model_config, encoding))
     if not isinstance(trainer, Trainer):

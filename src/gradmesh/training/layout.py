@@ -1,53 +1,5 @@
-"""Named tensors as views of one flat parameter vector."""
+"""The types with which a `Trainer` describes its parameters."""
 
-import math
-from collections.abc import Iterable
-from dataclasses import dataclass
+from gradmesh.layout import ParameterLayout, TensorSpec
 
-import msgspec
-import numpy as np
-import xxhash
-
-from gradmesh.arrays import FloatVector
-
-
-@dataclass(frozen=True, slots=True)
-class TensorSpec:
-    """One named tensor. `is_penalized` is false for biases, which no regularizer shrinks."""
-
-    name: str
-    shape: tuple[int, ...]
-    is_penalized: bool = True
-
-
-class ParameterLayout:
-    """Tensors stored one after another, in C order, in a vector of `parameter_count` values."""
-
-    def __init__(self, tensors: Iterable[TensorSpec]) -> None:
-        self.tensors = tuple(tensors)
-        self.parameter_count = 0
-        self._slices: dict[str, slice] = {}
-        for tensor in self.tensors:
-            if tensor.name in self._slices:
-                raise ValueError(f"tensor name {tensor.name!r} appears twice in the layout")
-            start = self.parameter_count
-            self.parameter_count += math.prod(tensor.shape)
-            self._slices[tensor.name] = slice(start, self.parameter_count)
-
-    def split_vector(self, vector: FloatVector) -> dict[str, FloatVector]:
-        """Return a writable view of each tensor in `vector`, in layout order."""
-        return {
-            tensor.name: vector[self._slices[tensor.name]].reshape(tensor.shape)
-            for tensor in self.tensors
-        }
-
-    def create_penalty_mask(self) -> FloatVector:
-        """Return a float32 vector that is 1 for penalized parameters and 0 for the others."""
-        mask = np.zeros(self.parameter_count, dtype=np.float32)
-        for tensor in self.tensors:
-            mask[self._slices[tensor.name]] = tensor.is_penalized
-        return mask
-
-    def compute_fingerprint(self) -> str:
-        """Return a hexadecimal digest that differs between incompatible layouts."""
-        return xxhash.xxh3_128_hexdigest(msgspec.json.encode(self.tensors))
+__all__ = ["ParameterLayout", "TensorSpec"]

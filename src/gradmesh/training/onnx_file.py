@@ -73,6 +73,6 @@ def _create_graph(
             "ONNX export covers the built-in models and PyTorch modules, and model.factory = "
             f"{model_config.factory!r} returns another Trainer; export to .safetensors"
         )
-    from gradmesh.pytorch.onnx_export import trace_module
+    from gradmesh.training.pytorch.onnx_export import trace_module
 
     return trace_module(trainer.create_module(parameters), encoding)

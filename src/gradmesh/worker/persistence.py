@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from gradmesh.errors import GradmeshError
 from gradmesh.packing import pack_payload
-from gradmesh.protocol.actions import Persist
+from gradmesh.protocol import Persist
 from gradmesh.storage.log import CommitLog
 from gradmesh.worker.observer import Observer
 

@@ -9,8 +9,7 @@ from gradmesh.errors import InputError
 from gradmesh.migration.logs import is_gossip_log, read_gossip_state
 from gradmesh.migration.states import convert_state
 from gradmesh.packing import UnpackedRecords
-from gradmesh.protocol import DurableState, create_state, recover_state
-from gradmesh.protocol.actions import Log
+from gradmesh.protocol import DurableState, Log, create_state, recover_state
 from gradmesh.provisioning.kit import read_manifest, read_membership
 from gradmesh.storage.log import CommitLog
 from gradmesh.storage.segments import CorruptLogError

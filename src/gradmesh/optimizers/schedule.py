@@ -5,7 +5,7 @@ It calls neither `pow` nor `sin`, whose last bits depend on the C library and th
 
 import math
 
-from gradmesh.training.config import OptimizerName, TrainingConfig
+from gradmesh.optimizers.config import OptimizerName, TrainingConfig
 
 _DEFAULT_LEARNING_RATES: dict[OptimizerName, float] = {
     "sgd": 1.0,

@@ -18,11 +18,16 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.buffers import allocate_like
 from gradmesh.protocol import RootOptimizer
-from gradmesh.pytorch.buffer_averaging import compute_buffer_step
-from gradmesh.pytorch.flat_module import FlatModule
-from gradmesh.pytorch.optimizer_copies import Group, copy_groups, copy_optimizer, copy_scheduler
-from gradmesh.pytorch.optimizer_state import are_states_close, decode_state, encode_state
-from gradmesh.pytorch.schedule import ClockSchedule
+from gradmesh.training.pytorch.buffer_averaging import compute_buffer_step
+from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.optimizer_copies import (
+    Group,
+    copy_groups,
+    copy_optimizer,
+    copy_scheduler,
+)
+from gradmesh.training.pytorch.optimizer_state import are_states_close, decode_state, encode_state
+from gradmesh.training.pytorch.schedule import ClockSchedule
 
 
 class BufferAveragingOptimizer:

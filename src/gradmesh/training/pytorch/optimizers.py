@@ -6,9 +6,9 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LambdaLR, LRScheduler
 
 from gradmesh.optimizers import compute_width_factor
-from gradmesh.pytorch.flat_module import find_sparse_tables
+from gradmesh.optimizers.schedule import compute_schedule_factor, get_peak_learning_rate
 from gradmesh.training.config import TrainingConfig
-from gradmesh.training.schedule import compute_schedule_factor, get_peak_learning_rate
+from gradmesh.training.pytorch.flat_module import find_sparse_tables
 
 
 def create_job_optimizer(

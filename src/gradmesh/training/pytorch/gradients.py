@@ -9,8 +9,8 @@ from gradmesh.arrays import FloatVector
 from gradmesh.buffers import allocate_like
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.protocol import Gradient, GradientTask
-from gradmesh.pytorch.buffer_averaging import encode_buffer_change
-from gradmesh.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.buffer_averaging import encode_buffer_change
+from gradmesh.training.pytorch.flat_module import FlatModule
 
 
 class GradientSum:

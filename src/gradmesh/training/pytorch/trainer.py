@@ -15,14 +15,14 @@ from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.errors import InputError
 from gradmesh.optimizers import create_root_optimizer
 from gradmesh.protocol import GradientSource, RootOptimizer
-from gradmesh.pytorch.flat_module import FlatModule
-from gradmesh.pytorch.gradients import ModuleGradientSource
-from gradmesh.pytorch.optimizers import create_job_optimizer, create_job_scheduler
-from gradmesh.pytorch.root_optimizer import BufferAveragingOptimizer, TorchRootOptimizer
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import check_call
 from gradmesh.training.model_file import load_model
 from gradmesh.training.objective import L2Penalty, compute_probabilities
+from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.gradients import ModuleGradientSource
+from gradmesh.training.pytorch.optimizers import create_job_optimizer, create_job_scheduler
+from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer, TorchRootOptimizer
 
 OptimizerFactory = Callable[[nn.Module, TrainingConfig], Optimizer | Sequence[Optimizer]]
 SchedulerFactory = Callable[[Optimizer, TrainingConfig], LRScheduler]

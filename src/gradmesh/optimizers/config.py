@@ -1,0 +1,68 @@
+"""The [training] table of a job file."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+OptimizerName = Literal["sgd", "momentum", "adam", "adamw", "soap"]
+ScheduleName = Literal["quadratic", "quartic", "linear", "cosine", "constant"]
+
+_DEFAULT_LOCAL_STEPS = 2
+_VALIDATION_ROUNDS = 20
+
+PositiveInt = Annotated[int, Meta(ge=1)]
+_PositiveFloat = Annotated[float, Meta(gt=0, le=1e6)]
+NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e6)]
+_Fraction = Annotated[float, Meta(ge=0, lt=1)]
+
+
+class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The optimizer and its schedule.
+
+    Attributes:
+        rounds: The number of optimizer steps.
+        batch_size: The rows in one minibatch.
+        local_steps: The minibatches in the gradient of one round. None selects 2.
+        optimizer: The update rule.
+        learning_rate: The peak rate. None selects a default for `optimizer`.
+        schedule: The decay of the learning rate. "constant" also disables the warm-up.
+        scheduler_rounds: The rounds for each step of the user's own PyTorch scheduler.
+        warmup_fraction: The fraction of `rounds` over which the learning rate rises to its peak.
+        momentum: The decay of the first moment, for every optimizer but "sgd".
+        beta2: The decay of Adam's second moment.
+        epsilon: Added to the root of Adam's second moment.
+        weight_decay: The decoupled decay of "adamw". It is not part of the objective.
+        seed: Selects the initial model, the minibatch order and the routing.
+        early_stopping: Whether the validation loss ends the job, with `rounds` as the limit. It
+            defaults to whether the job file omits `rounds`.
+        validation_fraction: The fraction of each shard that is never trained on.
+        width_scaling: Whether the rate is divided by the square root of the model's width, and
+            for tables by the fourth root. A table with one value a key then follows the square of
+            the schedule. The default rate of "soap" has it.
+    """
+
+    rounds: PositiveInt = 2000
+    batch_size: PositiveInt = 512
+    local_steps: PositiveInt | None = None
+    optimizer: OptimizerName = "soap"
+    learning_rate: _PositiveFloat | None = None
+    schedule: ScheduleName = "linear"
+    scheduler_rounds: PositiveInt = 1
+    warmup_fraction: _Fraction = 0.02
+    momentum: _Fraction = 0.9
+    beta2: _Fraction = 0.99
+    epsilon: _PositiveFloat = 1e-7
+    weight_decay: NonNegativeFloat = 0.01
+    seed: Annotated[int, Meta(ge=0)] = 0
+    width_scaling: bool = False
+    early_stopping: bool = False
+    validation_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
+
+    @property
+    def min_local_steps(self) -> int:
+        return self.local_steps or _DEFAULT_LOCAL_STEPS
+
+    @property
+    def validation_rounds(self) -> int:
+        """The rounds between two validations, or 0 for a job that runs in full."""
+        return _VALIDATION_ROUNDS if self.early_stopping else 0

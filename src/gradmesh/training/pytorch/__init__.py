@@ -1,0 +1,1 @@
+"""PyTorch modules as trainers. `gradmesh.pytorch` exports the public names."""
