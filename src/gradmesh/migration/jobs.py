@@ -46,9 +46,6 @@ _GOSSIP_DEFAULTS: Tables = {
     "tracking": {"smoothing": 0.9, "share_bits": 8},
     "influence": {"enabled": True, "limit": 3.0, "allowances": {}},
 }
-# They fix the length of the job and the order of its rows, so they follow no later default.
-_FIXED_TRAINING_KEYS = ("rounds", "batch_size", "seed")
-_OPTIMIZER_KEYS = ("optimizer", "learning_rate", "momentum", "beta2", "epsilon")
 _MIN_LONG_ROUND_STEPS = 8
 _TARGET_ROUNDS = 1000
 # Each worker of a large model chose its own number of steps, from 2 to 1,024. The manifest has
@@ -62,14 +59,11 @@ def convert_manifest(fields: Tables) -> Tables:
     if fields["format_version"] not in _GOSSIP_FORMATS:
         return fields
     stored = fields["job"]
-    given = select_given_keys(stored)
-    # Settings that were tuned together stay together.
-    is_tuned = any(key in given["training"] for key in _OPTIMIZER_KEYS)
-    kept_keys = _FIXED_TRAINING_KEYS + ((*_OPTIMIZER_KEYS, "schedule") if is_tuned else ())
-    values = ((key, stored["training"][key]) for key in kept_keys)
-    given["training"] |= {key: value for key, value in values if value is not None}
-    given["training"] |= _split_rounds(stored["training"]["rounds"], _count_local_steps(fields))
-    document = given | {name: stored[name] for name in ("data", "model", "sites")}
+    document, given = drop_removed_keys(stored), select_given_keys(stored)
+    # The old defaults of these tables suit only gossip. Those of the optimizer still work.
+    document |= {name: given[name] for name in ("tracking", "influence")}
+    training = {key: value for key, value in document["training"].items() if value is not None}
+    document["training"] = training | _split_rounds(training["rounds"], _count_local_steps(fields))
     job = resolve_defaults(msgspec.convert(document, Job, str_keys=True), document)
     return fields | {"format_version": 4, "job": job, "gossip_job": stored}
 

@@ -33,6 +33,7 @@ def import_model(
     owner = state.owner
     tally = np.zeros(1 + max([owner.index, *contributor_indexes]), TALLY_TYPE)
     tally["weight"][list(contributor_indexes)] = 1 / max(1, len(contributor_indexes))
+    tally["recent_absence"] = tally["weight"] == 0
     tally["step_index"][owner.index] = owner.first_step_index
     version = Version(Header(), create_model_state(model, tally))
     digest = version.compute_digest()
