@@ -15,7 +15,7 @@ from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.test_root import create_config
 
 # Workers with another digest cannot co-sign with these. Change it only together with a step rule.
-EXPECTED_DIGEST = "72fdc8587f201604192d25b081f440c0"
+EXPECTED_DIGEST = "bfbb27588ac18572b1f8882e1ae29d1d"
 SHAPES = [(), (5,), (131, 70), (1, 7), (4, 2, 3), (128, 33), (5000, 3), (9001,)]
 LAYOUT = ParameterLayout(TensorSpec(f"tensor{index}", shape) for index, shape in enumerate(SHAPES))
 SETTINGS = [

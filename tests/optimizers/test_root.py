@@ -189,3 +189,11 @@ def test_logistic_regression_with_60_key_columns_converges(rounds):
     optimizer = create_root_optimizer(layout, create_config(rounds=rounds), ["table"])
     model = run_steps(optimizer, create_zeros(layout), range(rounds), compute_gradient)[-1]
     assert np.abs(compute_gradient(model, rounds) / (l2 * model))[:5].max() < 0.01
+
+
+def test_repeats_of_the_last_rounds_do_not_lower_the_summary():
+    optimizer = create_root_optimizer(LAYOUT, create_config(rounds=20))
+    run_steps(optimizer, create_zeros(), range(4), draw_gradient)
+    mean_squares = optimizer.export_summary()[4:]
+    run_steps(optimizer, create_zeros(), range(4, 20), lambda model, _: 0 * model)
+    assert optimizer.export_summary()[4:] == mean_squares

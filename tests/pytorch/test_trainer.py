@@ -1,5 +1,7 @@
 """`TorchTrainer` on the tree engine, against plain PyTorch and the NumPy trainer."""
 
+import random
+
 import numpy as np
 import pytest
 import safetensors.torch
@@ -201,6 +203,17 @@ def test_leader_without_state_steps_like_a_new_optimizer():
     used.load_state(None)
     actual, expected = (item.compute_step(model, gradient.copy(), 2) for item in (used, new))
     np.testing.assert_array_equal(actual, expected)
+
+
+def test_initial_values_from_any_global_generator_depend_only_on_the_seed():
+    def create_module():
+        module = Logistic()
+        nn.init.constant_(next(module.parameters()), random.random() + np.random.rand())
+        return module
+
+    state, trainer = random.getstate(), TorchTrainer(ModelConfig(), create_module)
+    first, repeated, other = (trainer.create_parameters(seed).tobytes() for seed in (1, 1, 2))
+    assert first == repeated != other and random.getstate() == state
 
 
 def test_state_of_another_optimizer_is_refused():

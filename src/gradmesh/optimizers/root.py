@@ -213,6 +213,9 @@ class _Optimizer:
             settings = StepSettings(count, phase, factor * rate, first, second, config.epsilon)
             view[:] = rule.compute_step(view.astype(np.float32, copy=False), settings)
             flush_small_values(rule, phase)
+        if config.rounds - position <= _SUMMARY_HORIZON_ROUNDS:
+            # Each failover repeats these rounds, and their tiny gradients would dilute the summary.
+            mean_squares = np.maximum(mean_squares, self._mean_squares)
         self._mean_squares += (1 - compute_unbiased_decay(config.beta2, self._job_step_count)) * (
             mean_squares - self._mean_squares
         )

@@ -1,9 +1,12 @@
 """A `Trainer` for any `nn.Module` that maps numeric and categorical inputs to logits."""
 
-from collections.abc import Callable, Sequence
+import random
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -45,7 +48,7 @@ class TorchTrainer:
 
     Args:
         config: Only `l2` is read. Its default is 0 here.
-        create_module: Returns a new module on every call. PyTorch's generator is seeded before.
+        create_module: Returns a new module on every call. The global generators are seeded before.
         create_optimizer: Returns one optimizer or several. The default follows [training]. It
             is gradmesh's own optimizer, unless `create_scheduler` needs one of PyTorch's.
         create_scheduler: Called for each optimizer. The scheduler takes one step for each round of
@@ -157,8 +160,7 @@ class TorchTrainer:
 
     def _create_flat_module(self, seed: int = 0) -> FlatModule:
         """Tensors outside the vector, such as random integer buffers, always come from seed 0."""
-        with torch.random.fork_rng(devices=[]):
-            torch.manual_seed(seed)
+        with _seed_global_generators(seed):
             return FlatModule(self._create_module().train())
 
     def _create_torch_optimizers(
@@ -190,6 +192,21 @@ def load_module(path: Path | str, factory: str) -> nn.Module:
     if not isinstance(model.trainer, TorchTrainer):
         raise InputError(f"{path}: not a PyTorch model; use gradmesh predict or load_model")
     return model.trainer.create_module(model.parameters)
+
+
+@contextmanager
+def _seed_global_generators(seed: int) -> Iterator[None]:
+    """Co-signers refuse a leader whose initial model differs from their own."""
+    python_state, numpy_state = random.getstate(), np.random.get_state()
+    try:
+        with torch.random.fork_rng(devices=[]):
+            torch.manual_seed(seed)
+            random.seed(seed)
+            np.random.seed(seed % 2**32)
+            yield
+    finally:
+        random.setstate(python_state)
+        np.random.set_state(numpy_state)
 
 
 def _find_table_names(module: nn.Module) -> list[str]:

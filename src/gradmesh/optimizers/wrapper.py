@@ -1,0 +1,17 @@
+"""The base class of root optimizers that extend another one."""
+
+from gradmesh.protocol import RootOptimizer
+
+
+class OptimizerWrapper:
+    """Delegates every method of `RootOptimizer` except `compute_step`."""
+
+    def __init__(self, optimizer: RootOptimizer) -> None:
+        self.get_rate_factor = optimizer.get_rate_factor
+        self.export_state = optimizer.export_state
+        self.load_state = optimizer.load_state
+        self.matches_state = optimizer.matches_state
+        self.export_summary = optimizer.export_summary
+        self.load_summary = optimizer.load_summary
+        self.propose_settings = optimizer.propose_settings
+        self.load_settings = optimizer.load_settings
