@@ -127,7 +127,7 @@ failover every 60; without failovers it is 0.09455.
 | Worth all earlier steps | 3.3% | 0.9% | 1.3% | 0.9% | 0.09525 |
 | Times `(16 / remaining rounds)**2`, at most 1 | 3.3% | 0.9% | 1.3% | 0.9% | 0.09475 |
 | The fourth power instead | 3.3% | 0.9% | 1.3% | 0.9% | 0.09463 |
-| **And the mean square never falls in the last 16 rounds** | 0.8% | 0.8% | 0.9% | | |
+| **And the mean square never falls in the last 16 rounds** | 0.8% | 0.8% | 0.9% | | 0.09459 |
 
 Logistic regression went from 2.8% to 1.4%. Each header has 8 bytes more for each tensor.
 
