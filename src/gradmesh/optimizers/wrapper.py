@@ -4,12 +4,13 @@ from gradmesh.protocol import RootOptimizer
 
 
 class OptimizerWrapper:
-    """Delegates every method of `RootOptimizer` except `compute_step`."""
+    """Delegates every member of `RootOptimizer` except `compute_step`."""
 
     def __init__(self, optimizer: RootOptimizer) -> None:
         self.get_rate_factor = optimizer.get_rate_factor
         self.export_state = optimizer.export_state
         self.load_state = optimizer.load_state
+        self.is_reproducible = optimizer.is_reproducible
         self.matches_state = optimizer.matches_state
         self.export_summary = optimizer.export_summary
         self.load_summary = optimizer.load_summary

@@ -17,6 +17,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.buffers import allocate_like
+from gradmesh.optimizers.wrapper import OptimizerWrapper
 from gradmesh.protocol import RootOptimizer
 from gradmesh.pytorch.buffer_averaging import compute_buffer_step
 from gradmesh.pytorch.flat_module import FlatModule
@@ -25,7 +26,7 @@ from gradmesh.pytorch.optimizer_state import are_states_close, decode_state, enc
 from gradmesh.pytorch.schedule import ClockSchedule
 
 
-class BufferAveragingOptimizer:
+class BufferAveragingOptimizer(OptimizerWrapper):
     """A `RootOptimizer` that moves the buffers itself, and leaves the parameters to `optimizer`."""
 
     def __init__(self, flat_module: FlatModule, optimizer: RootOptimizer) -> None:
@@ -34,15 +35,7 @@ class BufferAveragingOptimizer:
         is_buffer = [tensor.name in self._buffer_names for tensor in self._layout.tensors]
         self.exact_indexes = np.flatnonzero(np.repeat(is_buffer, flat_module.sizes))
         self._optimizer = optimizer
-        self.get_rate_factor = optimizer.get_rate_factor
-        self.export_state = optimizer.export_state
-        self.load_state = optimizer.load_state
-        self.is_reproducible = optimizer.is_reproducible
-        self.matches_state = optimizer.matches_state
-        self.export_summary = optimizer.export_summary
-        self.load_summary = optimizer.load_summary
-        self.propose_settings = optimizer.propose_settings
-        self.load_settings = optimizer.load_settings
+        super().__init__(optimizer)
 
     # `optimizer` may compute NaN for an infinite buffer.
     @np.errstate(invalid="ignore")

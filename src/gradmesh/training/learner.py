@@ -12,6 +12,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.data.validation import CountedSource, split_shard
 from gradmesh.optimizers import create_root_optimizer
+from gradmesh.optimizers.wrapper import OptimizerWrapper
 from gradmesh.protocol import (
     ExactStepOptimizer,
     Gradient,
@@ -74,21 +75,13 @@ def create_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootO
     return RestartAdapter(optimizer, partial(trainer.create_parameters, training_config.seed))
 
 
-class RestartAdapter:
+class RestartAdapter(OptimizerWrapper):
     """Makes `optimizer` a `RestartableOptimizer`, as every job with early stopping needs."""
 
     def __init__(self, optimizer: RootOptimizer, create_model: Callable[[], FloatVector]) -> None:
         self.create_initial_model = create_model
         self.compute_step = optimizer.compute_step
-        self.get_rate_factor = optimizer.get_rate_factor
-        self.export_state = optimizer.export_state
-        self.load_state = optimizer.load_state
-        self.is_reproducible = optimizer.is_reproducible
-        self.matches_state = optimizer.matches_state
-        self.export_summary = optimizer.export_summary
-        self.load_summary = optimizer.load_summary
-        self.propose_settings = optimizer.propose_settings
-        self.load_settings = optimizer.load_settings
+        super().__init__(optimizer)
         if isinstance(optimizer, ExactStepOptimizer):
             self.exact_indexes = optimizer.exact_indexes
 
