@@ -17,7 +17,12 @@ from gradmesh.protocol.exchange.transcripts import sign_push
 from gradmesh.protocol.membership.links import LinkTable
 from gradmesh.protocol.membership.routes import Route
 from gradmesh.simulation.weight_test import create_topology
-from tests.protocol.cluster import assert_equal_weights, list_events, run_simulator
+from gradmesh.verification.history import History, check_history
+from tests.protocol.cluster import (
+    get_final_header,
+    list_events,
+    run_simulator,
+)
 from tests.protocol.parents import (
     LEADER,
     LIAR,
@@ -134,17 +139,29 @@ def test_a_worker_leaves_an_aggregator_that_hides_behind_a_colluder(has_detour):
     assert route.parent.peer == (LEADER if has_detour else aggregator)
 
 
-def test_honest_aggregators_pass_their_checks_on_lossy_links():
-    messages = {"loss_rate": 0.03, "duplicate_rate": 0.03}
-    assert_equal_weights(run_simulator(create_topology([9, 9, 8]), 70, messages=messages))
-
-
-def test_an_aggregator_cannot_remove_its_site():
-    # Worker 20 is the only one that its site can dial, so it aggregates in most terms.
-    topology = create_topology([10, 10, 6], outbound_only=range(21, 26))
-    attack = {"kind": "swallowed_share", "concealment": "rounding", "workers": [20]}
-    simulator = run_simulator(topology, 110, [attack])
-    weights = np.delete(simulator.get_final_models()[0], 20)
+def test_lying_children_change_no_honest_weight_and_fail_no_audit():
+    # Worker 20 is the only one that its site can dial, so it aggregates in every term.
+    topology = create_topology([7, 7, 6, 6], outbound_only=range(21, 26))
+    attacks = [
+        {"kind": "swallowed_share", "concealment": "rounding", "workers": [20]},
+        {"kind": "gradient_scale", "scale": 1, "extra_pushes": 3, "workers": [1]},
+        {"kind": "false_entry", "field": "round", "workers": [1]},
+    ]
+    history, attackers = History(), [1, 20]
+    simulator = run_simulator(
+        topology,
+        80,
+        attacks,
+        {"loss_rate": 0.02, "duplicate_rate": 0.02},
+        create_observer=history.create_observer,
+    )
+    weights, audit = np.delete(simulator.get_final_models()[0], attackers), simulator.audit()
     np.testing.assert_allclose(weights / weights.mean(), 1, atol=0.02)
-    assert not simulator.audit().violations
-    assert all(text.startswith("worker 20:") for text in list_events(simulator, "invalid_message"))
+    assert not audit.violations and {*audit.missing_workers} <= {*attackers}
+    assert get_final_header(simulator).progress.round == 80
+    assert not check_history(history, attackers=attackers).violations
+    assert "conservation" in {rule for rule, _ in check_history(history).violations}
+    assert all(
+        text.startswith(("worker 1:", "worker 20:"))
+        for text in list_events(simulator, "invalid_message")
+    )

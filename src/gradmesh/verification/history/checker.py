@@ -21,6 +21,7 @@ def check_history(
     history: History | Iterable[Path | str],
     *,
     damaged_disks: Iterable[int] = (),
+    attackers: Iterable[int] = (),
     may_lose_rounds: bool = False,
     expect_final: bool = False,
 ) -> HistoryReport:
@@ -30,6 +31,7 @@ def check_history(
         history: A simulation's history, or the directories of `FileRecorder`s. If a worker moved
             to another machine, its earlier directory must come first.
         damaged_disks: The workers whose disk the test erased, corrupted or rolled back.
+        attackers: The workers that may lie. What they sent counts only as the input of others.
         may_lose_rounds: Whether the job had to continue without an intact disk from every quorum.
             Only then may a worker with a damaged disk publish a lower round than before, or
             the job end a second time.
@@ -38,7 +40,11 @@ def check_history(
     events = (
         history.events if isinstance(history, History) else read_histories(history, _decode_event)
     )
-    evidence, report, damaged = Evidence(), HistoryReport(), frozenset(damaged_disks)
+    evidence, report, damaged = (
+        Evidence(frozenset(attackers)),
+        HistoryReport(),
+        frozenset(damaged_disks),
+    )
     report.counts["workers"] = len(events)
     for index in sorted(events):
         checker = WorkerChecker(

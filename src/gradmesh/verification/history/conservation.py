@@ -57,6 +57,8 @@ def _check_sum(
     entries, own = summed.entries, summed.entries[0]
     own_vector = evidence.totals.get((own.index, own.total)) if own.total else Fingerprint()
     children = split_entries(entries)
+    if own.index in evidence.attackers or evidence.ambiguous_pushes & {entries, *children}:
+        return []
     pushes = [push for child in children if (push := evidence.pushes.get(child))]
     if len({entry.index for entry in entries}) < len(entries):
         rule, problem = "exactly_once", "lists a worker twice"

@@ -19,6 +19,7 @@ class Evidence:
     """Log contents appear here only once they were durable.
 
     Attributes:
+        ambiguous_pushes: The entries for which an attacker has caused several sums.
         totals: The logged vectors, by worker index and description.
         pushes: The sent pushes, by their entries.
         versions: Every form in which a version was logged or sent.
@@ -27,6 +28,8 @@ class Evidence:
         unsynced_versions: The workers whose entry named a version that they had not synced.
     """
 
+    attackers: frozenset[int] = frozenset()
+    ambiguous_pushes: set[tuple[Entry, ...]] = field(default_factory=set)
     totals: dict[tuple[int, Total], Fingerprint] = field(default_factory=dict)
     pushes: dict[tuple[Entry, ...], PushSent] = field(default_factory=dict)
     versions: dict[VersionId, set[VersionSummary]] = field(default_factory=lambda: defaultdict(set))

@@ -70,7 +70,11 @@ def _check_data_positions(
     positions: dict[int, tuple[int, int]] = {}
     for version_id in filter(evidence.root_inputs.__contains__, lineage):
         for entry in evidence.root_inputs[version_id].entries:
-            if (total := entry.total) is None or not total.weight:
+            if (
+                (total := entry.total) is None
+                or not total.weight
+                or entry.index in evidence.attackers
+            ):
                 continue
             position, number = positions.get(entry.index, (0, 0))
             is_stale = total.version_number < number or total.version_number in forked_numbers

@@ -34,7 +34,8 @@ class WorkerChecker:
     ) -> None:
         self._index = index
         self._evidence = evidence
-        self._report = report
+        self._is_attacker = index in evidence.attackers
+        self._report = HistoryReport() if self._is_attacker else report
         self._is_damaged = is_damaged
         self._may_lose_rounds = may_lose_rounds
         self._has_lost_records = False
@@ -56,7 +57,7 @@ class WorkerChecker:
                     self._known_versions.add(version_id)
                 case RoundPublished(round_number):
                     self._check_round(round_number)
-                case VersionSent(version):
+                case VersionSent(version) if not self._is_attacker:
                     self._evidence.versions[version_id := version.header.id].add(version)
                     if version_id not in self._known_versions:
                         self._add_finding("version_durability", f"sent {version_id} before a sync")
@@ -125,7 +126,11 @@ class WorkerChecker:
             self._add_finding("term_monotonicity", message)
         if entry.version > self._durable_version:
             self._evidence.unsynced_versions[entry.version].add(self._index)
-        if self._evidence.pushes.setdefault(push.entries, push) != push:
+        if self._evidence.pushes.setdefault(push.entries, push) == push:
+            return
+        if self._evidence.attackers.intersection(item.index for item in push.entries):
+            self._evidence.ambiguous_pushes.add(push.entries)
+        else:
             message = f"sent two sums for the same entries in round {entry.round}"
             self._add_finding("conservation", message)
 
