@@ -21,8 +21,8 @@ from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state
 from gradmesh.config_file import suggest_name
 from gradmesh.data.reader import iterate_batches
-from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fingerprint
-from gradmesh.data.shards import list_data_files
+from gradmesh.data.shard_fingerprint import ShardFingerprint
+from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
 from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, Amendment, AmendmentAction, Member
 from gradmesh.provisioning.kit import (
@@ -35,6 +35,7 @@ from gradmesh.provisioning.kit import (
     write_kit,
 )
 from gradmesh.provisioning.manifest import AmendmentRecord, sign_document
+from gradmesh.provisioning.profiles import describe_added_member
 from gradmesh.provisioning.shard_identity import check_new_shard
 from gradmesh.provisioning.statistics_file import read_statistics
 from gradmesh.provisioning.topology import check_connectivity, parse_address
@@ -68,11 +69,12 @@ def add_member(
     """
     with _open_authority(path) as (cluster, authority):
         member = _create_member(cluster, site, address)
-        row_count, fingerprint = _describe_shard(cluster, data_path, statistics_path)
-        check_new_shard(fingerprint, cluster.kit.get_shard_fingerprints())
+        shard = _describe_shard(cluster, data_path, statistics_path)
+        check_new_shard(shard.fingerprint, cluster.kit.get_shard_fingerprints())
+        member = describe_added_member(cluster.kit.manifest, member, shard)
         credentials = issue_certificate(authority, member.index)
         member = replace(member, public_key=get_public_key(credentials))
-        kit = _amend_kit(cluster, authority, "add", member, row_count, fingerprint)
+        kit = _amend_kit(cluster, authority, "add", member, shard.row_count, shard.fingerprint)
         directory = get_worker_kit_directory(cluster.kit_directory, member.index)
         write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
         if cluster.run is not None and data_path is not None:
@@ -234,23 +236,29 @@ def _create_member(cluster: Cluster, site: str | None, address: str | None) -> M
 
 def _describe_shard(
     cluster: Cluster, data_path: Path | None, statistics_path: Path | None
-) -> tuple[int, ShardFingerprint]:
-    """Return the row count and the fingerprint of an added worker's shard."""
+) -> ShardStatistics:
+    """Return the statistics of an added worker's shard. They have no rows if it is unknown."""
     manifest = cluster.kit.manifest
     if data_path is not None:
         if cluster.run is not None:
             _check_shard_is_new(cluster.run, cluster.membership.index_count, data_path)
-        batches = iterate_batches(data_path, manifest.encoding)
-        row_count = sum(len(batch.labels) for batch in batches)
-        return row_count, compute_shard_fingerprint(list_data_files(data_path) if row_count else [])
-    if cluster.run is not None:
+        if sum(len(batch.labels) for batch in iterate_batches(data_path, manifest.encoding)):
+            return compute_statistics(data_path, manifest.job.data)
+    elif cluster.run is not None:
         raise InputError("--data is missing; a run needs the path of the new worker's shard")
-    if statistics_path is not None:
-        statistics = read_statistics(statistics_path, manifest.job.data)
-        return statistics.row_count, statistics.fingerprint
-    if manifest.job.data.weighting == "rows":
+    elif statistics_path is not None:
+        shard = read_statistics(statistics_path, manifest.job.data)
+        if shard.row_count and (
+            names := manifest.encoding.get_column_names() - shard.columns.keys()
+        ):
+            raise InputError(
+                f"{statistics_path}: the shard lacks the job's column {min(names)!r}; add it, and "
+                "run `gradmesh statistics` again"
+            )
+        return shard
+    elif manifest.job.data.weighting == "rows":
         raise InputError('data.weighting = "rows" needs a row count; pass --statistics or --data')
-    return 0, ()
+    return ShardStatistics(path="", row_count=0, positive_count=0, columns={})
 
 
 def _check_shard_is_new(run: RunDirectory, index_count: int, data_path: Path) -> None:

@@ -3,6 +3,7 @@
 from gradmesh.protocol.actions import Compute, Log, Persist, QueueName, Send
 from gradmesh.protocol.core import TreeCore
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither
+from gradmesh.protocol.exchange.contributor import ComputedTotals
 from gradmesh.protocol.exchange.summing import is_conserved, merge_pushes, sum_shares
 from gradmesh.protocol.exchange.tally import (
     WEIGHT_TOLERANCE,
@@ -50,6 +51,7 @@ from gradmesh.protocol.settings import (
     InfluenceConfig,
     NetworkConfig,
     ProtocolSettings,
+    TensorProfile,
     TrackingConfig,
 )
 from gradmesh.protocol.signatures import SIGNATURE_SIZE, Signer
@@ -85,6 +87,7 @@ __all__ = [
     "AmendmentAction",
     "AuditVerdict",
     "Compute",
+    "ComputedTotals",
     "Counter",
     "DurableState",
     "EncodedTotal",
@@ -115,6 +118,7 @@ __all__ = [
     "Send",
     "Signer",
     "Site",
+    "TensorProfile",
     "TermStatus",
     "TrackingConfig",
     "TreeCore",

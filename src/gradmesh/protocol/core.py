@@ -10,7 +10,6 @@ from collections.abc import Iterable
 from functools import partial
 
 from gradmesh.protocol.actions import Action, Compute, Log
-from gradmesh.protocol.defense.clipping import is_defended
 from gradmesh.protocol.exchange.acceptor import Acceptor
 from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
 from gradmesh.protocol.exchange.contributor import Contributor
@@ -23,7 +22,7 @@ from gradmesh.protocol.exchange.stepping import RootResult, Stepper
 from gradmesh.protocol.exchange.totals import EncodedTotal, Entry, Push
 from gradmesh.protocol.exchange.transcripts import sign_push
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, EncodedVersion, Header, VersionId
-from gradmesh.protocol.learning import GradientSource, RootOptimizer
+from gradmesh.protocol.learning import GradientSource, RootOptimizer, get_exact_indexes
 from gradmesh.protocol.membership.admission import Admission
 from gradmesh.protocol.membership.certificates import FinalCertificate, TermCertificate, Verifier
 from gradmesh.protocol.membership.control import ControlPlane
@@ -71,7 +70,7 @@ class TreeCore:
         self._verifier = Verifier(rosters, signer)
         self.committer = Committer(state)
         self.admission = Admission(nonce, index, state.round)
-        self.contributor = Contributor(settings, index, source)
+        self.contributor = Contributor(settings, index, source, get_exact_indexes(optimizer))
         self.contributor.first_step_index = state.owner.first_step_index
         self.relay = Relay(state.version, self._handle_version, self._add_action)
         self.control = control = ControlPlane(settings, state, self._verifier, self.relay, now)
@@ -309,7 +308,7 @@ class TreeCore:
         version = self.relay.version
         # A round includes grace periods, so without a limit they could grow from term to term.
         max_seconds = version.header.compute_seconds + self.settings.network.link_timeout_seconds
-        is_bounded = is_defended(self.settings, self.control.election.roster)
+        is_bounded = self.contributor.is_defended = self.control.election.roster.is_defended
         pacer = Pacer(version, min(self._round_seconds, max_seconds), now, is_bounded=is_bounded)
         self._inbox = Inbox(self.index, version, pacer)
         roster, signer = self.control.election.roster, self._stepper.signer
@@ -327,7 +326,7 @@ class TreeCore:
     def _end_root_role(self) -> None:
         if self.root or self.cosigner:
             self.root = self.cosigner = self._outbox.collector = None
-            release_state = partial(self._stepper.optimizer.load_state, None)
+            release_state = partial(self._stepper.load_state, None)
             self._add_action(Compute("optimizer", release_state, self._finish_release))
             self._is_releasing_state = True
 
@@ -369,7 +368,7 @@ class TreeCore:
         So an attacker must not be able to end a worker that has merely lost its disk.
         """
         has_own_import = self.committer.pending.owner.first_step_index > 0
-        is_exposed = not has_own_import and is_defended(self.settings, self.control.election.roster)
+        is_exposed = not has_own_import and self.control.election.roster.is_defended
         is_open = self.settings.accepts_imports and self.relay.received_id.term == 0
         return header.is_imported and is_open and not (is_final and is_exposed)
 

@@ -22,6 +22,7 @@ class GradientTask:
             applied a gradient, so the same position can be requested again.
         position: The number of steps of the schedule that `model` has taken.
         needs_validation: Whether to evaluate `model` on the validation rows too.
+        has_zero_labels: Whether every row counts as having the label 0.
     """
 
     model: FloatVector
@@ -29,6 +30,7 @@ class GradientTask:
     step_count: int
     position: int
     needs_validation: bool = False
+    has_zero_labels: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,7 +38,7 @@ class Gradient:
     """The result of a `GradientTask`.
 
     Attributes:
-        values: The mean gradient, which the receiver may overwrite. None if the shard has no rows.
+        values: The mean gradient, which the receiver overwrites and keeps. None without rows.
         next_step_index: The data position after the minibatches that were consumed.
         weight: The worker's weight in the objective. It is not part of `values`.
         validation_loss: The mean loss on the validation rows, without the regularizer.
@@ -109,6 +111,10 @@ class ExactStepOptimizer(Protocol):
     """
 
     exact_indexes: NDArray[np.intp]
+
+
+def get_exact_indexes(optimizer: RootOptimizer) -> NDArray[np.intp]:
+    return getattr(optimizer, "exact_indexes", np.zeros(0, np.intp))
 
 
 @runtime_checkable

@@ -70,12 +70,30 @@ class InfluenceConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     ] = {}
 
 
+class TensorProfile(Struct, frozen=True, cache_hash=True):
+    """One tensor of the model as a matrix, for the clip's norm.
+
+    Attributes:
+        frequency: The fraction of the data that gives a row a gradient. A bias on a row harms in
+            inverse proportion to it.
+        row_frequencies: Each row with another frequency, and that frequency.
+    """
+
+    row_count: int
+    width: int
+    is_table: bool = False
+    frequency: float = 1.0
+    row_frequencies: tuple[tuple[int, float], ...] = ()
+
+
 class ProtocolSettings(Struct, frozen=True, kw_only=True):
     """Everything that the protocol reads from a job.
 
     Attributes:
         rounds: Includes `refinement_rounds`.
         validation_rounds: The rounds between two validations, or 0 for a job that runs in full.
+        tensors: The parts of the model, in order. Without any, the clip's norm is Euclidean.
+        positive_rate: The job's label rate, or 0 if its `GradientSource` cannot replace labels.
         runs_all_rounds: Validation selects the result, but skips no round that a fault may name.
         accepts_imports: Whether the job may begin with a version from `import_model`.
     """
@@ -84,6 +102,8 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     refinement_rounds: int = 0
     local_steps: int = 1
     validation_rounds: int = 0
+    tensors: tuple[TensorProfile, ...] = ()
+    positive_rate: float = 0.0
     runs_all_rounds: bool = False
     accepts_imports: bool = False
     seed: int = 0

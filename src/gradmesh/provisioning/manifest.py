@@ -10,7 +10,7 @@ from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.gossip.messages import PROTOCOL_VERSION
 from gradmesh.job import Job
-from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site
+from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site, TensorProfile
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
 
@@ -23,6 +23,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     Attributes:
         format_version: The oldest that describes the job. The tree engine needs 4.
         row_counts: The size of each member's shard at provisioning, which fixes the row weighting.
+        tensors: As in `ProtocolSettings`.
+        input_moments: The mean square of each numeric input.
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
         refinement_rounds: Above 0 only in format 3, because older releases would ignore it.
@@ -36,6 +38,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     members: tuple[Member, ...]
     row_counts: tuple[int, ...]
     encoding: FeatureEncoding
+    tensors: tuple[TensorProfile, ...] = ()
+    input_moments: tuple[float, ...] = ()
     model_layout: str
     bucket_frequencies: dict[int, float] = {}
     refinement_rounds: int = 0
@@ -44,7 +48,12 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
     def create_protocol_settings(self) -> ProtocolSettings:
         settings = self.job.create_protocol_settings(self.refinement_rounds)
-        return msgspec.structs.replace(settings, runs_all_rounds=self.runs_all_rounds)
+        return msgspec.structs.replace(
+            settings,
+            runs_all_rounds=self.runs_all_rounds,
+            tensors=self.tensors,
+            positive_rate=self.encoding.positive_rate,
+        )
 
     def create_hello(self) -> Hello:
         feature_schema = self.encoding.compute_fingerprint()

@@ -29,6 +29,7 @@ from gradmesh.protocol import Member, Membership, Site
 from gradmesh.provisioning.allowances import compute_allowances
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
+from gradmesh.provisioning.profiles import add_profiles
 from gradmesh.provisioning.shard_identity import describe_duplicate_shards
 from gradmesh.provisioning.statistics_file import find_statistics_files, read_statistics
 from gradmesh.provisioning.topology import (
@@ -109,9 +110,14 @@ def check_job(
         model_layout=layout.compute_fingerprint(),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),
     )
-    weights = [manifest.compute_objective_weight(shard.row_count) for shard in shards]
-    allowances = compute_allowances(shards, weights, job.influence.limit)
-    manifest = replace(manifest, members=tuple(allowances[m.index].apply_to(m) for m in members))
+    if job.tracking.engine == "trees":
+        manifest = add_profiles(manifest, shards, layout)
+    else:
+        weights = [manifest.compute_objective_weight(shard.row_count) for shard in shards]
+        allowances = compute_allowances(shards, weights, job.influence.limit)
+        manifest = replace(
+            manifest, members=tuple(allowances[m.index].apply_to(m) for m in members)
+        )
     if statistics_directory is None and job.data.holdout is not None:
         with prefix_errors(f"{job_path}: data.holdout"):
             _check_holdout(job_path.parent / job.data.holdout, manifest)

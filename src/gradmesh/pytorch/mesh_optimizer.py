@@ -15,6 +15,7 @@ from torch.utils.data import DataLoader
 
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.provisioning.kit import load_kit
+from gradmesh.provisioning.profiles import describe_tensors
 from gradmesh.pytorch.batches import start_epoch
 from gradmesh.pytorch.flat_module import FlatModule
 from gradmesh.pytorch.gossip.loop import GossipLoop
@@ -74,7 +75,10 @@ class MeshOptimizer:
         self._losses: list[Tensor | float] = []
         flat_module = FlatModule(module)
         layout = _compute_model_fingerprint(flat_module)
-        manifest = msgspec.structs.replace(worker_kit.manifest, model_layout=layout)
+        tensors = describe_tensors(worker_kit.manifest, flat_module.layout)
+        manifest = msgspec.structs.replace(
+            worker_kit.manifest, model_layout=layout, tensors=tensors
+        )
         worker_kit = dataclasses.replace(worker_kit, manifest=manifest)
         loop_type = TreeLoop if job.tracking.engine == "trees" else GossipLoop
         self._loop = loop_type(

@@ -6,7 +6,7 @@ from typing import Any
 
 from gradmesh.protocol import (
     Compute,
-    EncodedTotal,
+    ComputedTotals,
     Log,
     Persist,
     QueueName,
@@ -93,10 +93,11 @@ class SimulatedTreeWorker(SimulatedMachine[TreeCore, TreeScenario]):
     def _start_computation(self, action: Compute[Any]) -> None:
         result, timing, now = action.run(), self._scenario.timing, self._queue.now
         seconds = timing.vector_seconds
-        if isinstance(result, EncodedTotal):
+        if isinstance(result, ComputedTotals):
             self.round_count += 1
             step_seconds = timing.round_seconds / self._scenario.settings.local_steps
-            step_count = max(1, result.total.next_step_index - result.total.step_index)
+            total = result.gradient.total
+            step_count = max(1, total.next_step_index - total.step_index) + bool(result.calibration)
             seconds = step_count * (step_seconds + timing.step_seconds)
             seconds /= self._schedule.get_speed(self.index)
         end = max(now, self._idle_times.get(action.queue, now)) + self._sample_duration(seconds)

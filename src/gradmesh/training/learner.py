@@ -24,7 +24,7 @@ from gradmesh.training.config import TrainingConfig
 from gradmesh.training.trainer import Trainer
 
 # For a trainer without `table_names`.
-_MIN_TABLE_ROW_COUNT = 10_000
+MIN_TABLE_ROW_COUNT = 10_000
 
 
 @runtime_checkable
@@ -89,7 +89,7 @@ class RestartAdapter(OptimizerWrapper):
 def _create_step_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootOptimizer:
     if isinstance(trainer, LearnerProvider):
         return trainer.create_optimizer(training_config)
-    long_names = [t.name for t in trainer.layout.tensors if t.shape >= (_MIN_TABLE_ROW_COUNT,)]
+    long_names = [t.name for t in trainer.layout.tensors if t.shape >= (MIN_TABLE_ROW_COUNT,)]
     table_names = getattr(trainer, "table_names", long_names)
     return create_root_optimizer(trainer.layout, training_config, table_names)
 
@@ -98,8 +98,32 @@ def _create_training_source(
     trainer: Trainer, batch_source: BatchSource, weight: float, config: TrainingConfig
 ) -> GradientSource:
     if isinstance(trainer, LearnerProvider):
-        return trainer.create_gradient_source(batch_source, weight, config)
-    return _MinibatchGradientSource(trainer, batch_source, weight)
+        create_source = trainer.create_gradient_source
+        return _RelabelingSource(batch_source, lambda rows: create_source(rows, weight, config))
+    return _RelabelingSource(
+        batch_source, partial(_MinibatchGradientSource, trainer, weight=weight)
+    )
+
+
+class _RelabelingSource:
+    """Implements `GradientTask.has_zero_labels` for the source that reads its minibatches."""
+
+    def __init__(
+        self, batch_source: BatchSource, create_source: Callable[[BatchSource], GradientSource]
+    ) -> None:
+        self._batch_source = batch_source
+        self._has_zero_labels = False
+        self._source = create_source(self)
+
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        self._has_zero_labels = task.has_zero_labels
+        return self._source.compute_gradient(task)
+
+    def read_batch(self, step_index: int) -> Batch:
+        batch = self._batch_source.read_batch(step_index)
+        if self._has_zero_labels:
+            return dataclasses.replace(batch, labels=np.zeros_like(batch.labels))
+        return batch
 
 
 class _ValidatingSource:

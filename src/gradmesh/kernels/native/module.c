@@ -4,6 +4,7 @@
 
 #include "deltas.h"
 #include "matrices.h"
+#include "bands.h"
 #include "residues.h"
 #include "rows.h"
 #include "scores.h"
@@ -562,6 +563,47 @@ BIND(decompose_symmetric, "Fn") {
     Py_RETURN_NONE;
 }
 
+TASK(blend_vectors) { blend_vectors(range, vectors[0], vectors[1], vectors[2], numbers[0]); }
+
+BIND(blend_vectors, "Fffn") {
+    REQUIRE(vectors[0].size == vectors[1].size && vectors[0].size == vectors[2].size);
+    RUN_BLOCKS(blend_vectors, vectors[0].size);
+    Py_RETURN_NONE;
+}
+
+BIND(decode_floats, "Fbnn") {
+    Vector output = vectors[0];
+    double size = numbers[0], start = numbers[1];
+    REQUIRE(output.item_bytes == 4 && start >= 0 && start + output.size <= size && size < 0x1p48);
+    if (!check_share(vectors[1], size)) return NULL;
+    Share share = {.data = (uint8_t *)vectors[1].data, .block_count = size / BLOCK_SIZE};
+    decode_floats((void *)output.data, output.size, share, start);
+    Py_RETURN_NONE;
+}
+
+/* Its count is 0 unless `values` has `count` matrices, whose rows fit the optional `basis`. */
+static MatrixStack create_stack(Vector basis, Vector values, ptrdiff_t count) {
+    ptrdiff_t width = basis.data ? basis.size / (2 * BASIS_SIZE) : 1;
+    bool is_valid = count > 0 && width && values.item_bytes == 4 && values.size / count % width == 0;
+    if (!is_valid) return (MatrixStack){0};
+    return (MatrixStack){(void *)values.data, count, values.size / count, width};
+}
+
+BIND(find_basis, "Ffn") {
+    REQUIRE(vectors[0].data && numbers[0] >= 1 && numbers[0] <= vectors[1].size);
+    MatrixStack stack = create_stack(vectors[0], vectors[1], numbers[0]);
+    REQUIRE(stack.count);
+    RUN(vectors[1].size, find_basis((void *)vectors[0].data, stack));
+    Py_RETURN_NONE;
+}
+
+BIND(add_band_products, "ffF") {
+    MatrixStack stack = create_stack(vectors[0], vectors[1], vectors[2].size / (2 * BAND_COUNT));
+    REQUIRE(stack.count && vectors[2].item_bytes == 8);
+    RUN(vectors[1].size, add_band_products((void *)vectors[2].data, stack, (void *)vectors[0].data));
+    Py_RETURN_NONE;
+}
+
 BIND(sum_squares, "f") {
     double sum;
     RUN(vectors[0].size, sum = sum_squares(vectors[0]));
@@ -610,6 +652,10 @@ static PyMethodDef methods[] = {
     METHOD(multiply_matrices),
     METHOD(decompose_symmetric),
     METHOD(sum_squares),
+    METHOD(blend_vectors),
+    METHOD(decode_floats),
+    METHOD(find_basis),
+    METHOD(add_band_products),
     {NULL},
 };
 

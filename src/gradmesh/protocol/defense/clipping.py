@@ -1,20 +1,32 @@
-"""The clip that every parent applies to the pushes of its children, and to its own."""
+"""The clip that every parent applies to the pushes of its children, and to its own.
+
+A push may be `influence.limit` times as long as the median of the others predicts. A shard whose
+label rate differs from the job's gets more: most of it along the direction that this difference
+explains, which is that of the zero-label gradient. journal/clipping.md has the gain of each part.
+"""
 
 import math
 import statistics
 from collections.abc import Mapping, Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
 from gradmesh.arrays import Buffer
-from gradmesh.kernels.shares import decode_share
-from gradmesh.protocol.exchange.blocks import compute_padded_size
+from gradmesh.protocol.defense.medians import Doubles, compute_medians
+from gradmesh.protocol.defense.metric import compute_products
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership.roster import Roster
 from gradmesh.protocol.settings import ProtocolSettings
 
-_MIN_MEMBER_COUNT = 20
+# What a label deviation of 1 adds to the radius along the zero-label gradient, and across it, in
+# multiples of that gradient's norm. A shard's frauds differ from the job's, which adds the latter.
+_PARALLEL_FACTOR = 1.5
+_ORTHOGONAL_FACTOR = 0.9
+_TINY = 1e-100
+
+_WorkerValues = tuple[tuple[int, float], ...]
 
 
 class ClipInput(NamedTuple):
@@ -31,23 +43,107 @@ class ClipInput(NamedTuple):
     factors: Mapping[int, float]
 
 
-def is_defended(settings: ProtocolSettings, roster: Roster) -> bool:
-    return settings.influence.enabled and len(roster.members) >= _MIN_MEMBER_COUNT
+class _Expectation(NamedTuple):
+    """What the manifest says about the workers of one push.
+
+    Attributes:
+        surplus: The sum of their positive label deviations. `deficit` has the negative ones.
+        spread: The length of the sum of their label deviations, if each has its own direction.
+    """
+
+    weight: float
+    gradient_scale: float
+    allowance: float
+    surplus: float
+    deficit: float
+    spread: float
 
 
 def compute_clip_factors(
     inputs: Sequence[ClipInput], version: Version, roster: Roster, settings: ProtocolSettings
 ) -> list[float]:
     """Return a factor in [0, 1] for each input, with the same bits on every machine."""
-    if not inputs or not is_defended(settings, roster):
+    if len(inputs) < 2 or not (settings.influence.enabled and roster.attacker_count):
         return [1.0] * len(inputs)
-    size, scores = compute_padded_size(len(version.state.model)), []
-    for item in inputs:
-        norm = math.sqrt(np.square(decode_share(item.share, size), dtype=np.float64).sum())
-        allowance = math.fsum(
-            weight * roster.membership.get_allowance(index, settings.influence.allowances)
-            for index, weight in item.weights.items()
-        )
-        scores.append(math.ldexp(norm, item.shift) / allowance if allowance else math.inf)
-    radius = settings.influence.limit * statistics.median_high(scores)
-    return [radius / score if score > radius else 1.0 for score in scores]
+    job_allowances = tuple(settings.influence.allowances.items())
+    groups = (tuple(item.weights.items()) for item in inputs)
+    expectations = [_compute_expectation(roster, group, job_allowances) for group in groups]
+    weights, scales, allowances, surpluses, deficits, spreads = np.array(expectations).T
+    # No push has a majority, so none sets its own radius.
+    votes = np.array([len(item.weights) for item in inputs], float)
+    votes = np.minimum(votes, sorted(votes.tolist())[-2])
+    parallel, orthogonal, unit = _measure_inputs(inputs, weights, votes, version, settings)
+    explained = _PARALLEL_FACTOR * unit * ((parallel < 0) * surpluses + (parallel > 0) * deficits)
+    unexplained = np.maximum(np.abs(parallel) - explained, 0)
+    radii = _predict_norms(np.sqrt(orthogonal + unexplained * unexplained), weights, votes)
+    radii *= settings.influence.limit * np.maximum(scales / statistics.median(scales.tolist()), 1)
+    squared_radii, extra = radii * radii + _TINY, _ORTHOGONAL_FACTOR * unit * spreads
+    scores = parallel * parallel / (squared_radii + explained * explained)
+    scores += orthogonal / (squared_radii + extra * extra)
+    return list((1 / np.maximum(np.sqrt(scores) / allowances, 1)).tolist())
+
+
+def _measure_inputs(
+    inputs: Sequence[ClipInput],
+    weights: Doubles,
+    votes: Doubles,
+    version: Version,
+    settings: ProtocolSettings,
+) -> tuple[Doubles, Doubles, float]:
+    """Return each input's component along the zero-label gradient, and its other energy.
+
+    The third value is the norm of the gradient that a label deviation of 1 causes.
+    """
+    reference = [version.calibration.share] if version.calibration else []
+    units, padding = np.array([1 << item.shift for item in inputs], float), [0.0] * len(reference)
+    energies, products = compute_products(
+        [item.share for item in inputs] + reference,
+        np.concatenate([units * units / weights, padding]),
+        np.concatenate([votes, padding]),
+        settings.tensors,
+        len(version.state.model),
+    )
+    norm = math.sqrt(energies[-1]) if reference else 0.0
+    parallel = products[: len(inputs)] * units * (1 / norm if norm else 0.0)
+    orthogonal = np.maximum(energies[: len(inputs)] * units * units - parallel * parallel, 0)
+    return parallel, orthogonal, norm / (settings.positive_rate or 1.0)
+
+
+def _predict_norms(norms: Doubles, weights: Doubles, votes: Doubles) -> Doubles:
+    """Return the norm that the inputs typically have, converted to each one's weight.
+
+    A norm grows at most in proportion to the weight, and at least with its square root. The
+    conversion takes the upper bound, so inputs of a similar size predict best. Attackers can be
+    most of those, if they all choose one parent, but not most of the workers.
+    """
+    ratios = np.maximum(weights, 1)[:, None] / weights
+    predictions = norms * np.maximum(ratios, np.sqrt(ratios))
+    similar = compute_medians(predictions, np.minimum(votes, votes[:, None]))
+    return np.minimum(similar, compute_medians(predictions, votes))
+
+
+@lru_cache(4096)
+def _compute_expectation(
+    roster: Roster, group: _WorkerValues, job_allowances: _WorkerValues
+) -> _Expectation:
+    indexes = [index for index, weight in group if weight]
+    members = [roster.members[index] for index in indexes]
+    weights = [weight for _, weight in group if weight] or [1.0]
+    allowances = [roster.membership.get_allowance(i, dict(job_allowances)) for i in indexes]
+    scales = [member.gradient_scale for member in members]
+    # The model predicts a rate between the job's, that of similar shards, and the shard's own.
+    ranges = [(member.label_deviation, member.residual_deviation, 0.0) for member in members]
+    lengths = [scale * max(map(abs, values)) for scale, values in zip(scales, ranges, strict=True)]
+    sums = [abs(math.fsum(values)) for values in zip(*ranges, strict=True)]
+    return _Expectation(
+        math.fsum(weights),
+        _compute_rms(scales, weights),
+        _compute_rms(allowances, weights),
+        math.fsum(map(max, ranges)),
+        -math.fsum(map(min, ranges)),
+        max([*sums, math.sqrt(math.fsum(length * length for length in lengths))]),
+    )
+
+
+def _compute_rms(values: list[float], weights: list[float]) -> float:
+    return math.sqrt(statistics.fmean([value * value for value in values] or [1.0], weights))

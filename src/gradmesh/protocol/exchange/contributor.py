@@ -8,13 +8,17 @@ import statistics
 from collections import deque
 from dataclasses import replace
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from gradmesh.errors import DivergenceError
 from gradmesh.kernels.sketches import sketch_share
 from gradmesh.protocol.actions import Compute
+from gradmesh.protocol.defense.calibration import is_calibration_due
+from gradmesh.protocol.defense.smoothing import GradientSmoother, compute_horizon
 from gradmesh.protocol.exchange.blocks import (
     compute_dither,
     compute_padded_size,
@@ -24,7 +28,7 @@ from gradmesh.protocol.exchange.blocks import (
 from gradmesh.protocol.exchange.stopping import is_validation_due
 from gradmesh.protocol.exchange.totals import EncodedTotal, Total
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, Version, VersionId
-from gradmesh.protocol.learning import GradientSource, GradientTask
+from gradmesh.protocol.learning import Gradient, GradientSource, GradientTask
 from gradmesh.protocol.settings import ProtocolSettings
 
 # The totals of the largest possible job then have a sum that fits in 64 bits.
@@ -37,20 +41,34 @@ _STALL_ROUNDS = 4
 _DURATION_SAMPLE_COUNT = 5
 
 
+class ComputedTotals(NamedTuple):
+    gradient: EncodedTotal
+    calibration: EncodedTotal | None
+
+
 class Contributor:
     """A slow worker uses fewer minibatches. If one is too slow, it repeats its latest total."""
 
-    def __init__(self, settings: ProtocolSettings, index: int, source: GradientSource) -> None:
+    def __init__(
+        self,
+        settings: ProtocolSettings,
+        index: int,
+        source: GradientSource,
+        exact_indexes: NDArray[np.intp],
+    ) -> None:
         self._settings = settings
         self._index = index
         self._source = source
         self._latest: EncodedTotal | None = None
+        self._calibration: EncodedTotal | None = None
+        self._smoother = GradientSmoother(exact_indexes)
         self._latest_version_id = INITIAL_VERSION_ID
         self._task_version_id: VersionId | None = None
         self._step_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._is_slow = False
         # An imported tally has the data position of only one worker.
         self.first_step_index = 0
+        self.is_defended = False
 
     @property
     def is_computing(self) -> bool:
@@ -63,7 +81,9 @@ class Contributor:
         total, step_index = self._latest.total, version.get_step_index(self._index)
         age = version.header.number - total.version_number
         is_recent = self._latest_version_id == version.id or 0 < age <= version.header.max_age
-        return self._latest if is_recent and total.is_adjacent_to(step_index) else None
+        if not (is_recent and total.is_adjacent_to(step_index)):
+            return None
+        return (self._calibration if self._is_calibrating(version) else None) or self._latest
 
     def is_ready(self, version: Version) -> bool:
         """Return whether to report now, because no better total will arrive in this round."""
@@ -72,7 +92,7 @@ class Contributor:
 
     def start_gradient(
         self, version: Version, round_seconds: float, round_start: float, now: float
-    ) -> Compute[EncodedTotal] | None:
+    ) -> Compute[ComputedTotals] | None:
         """A late total gets its turn before its rows are read again, unless the round stalls."""
         if self._task_version_id is not None or not self._needs_gradient(version):
             return None
@@ -85,8 +105,9 @@ class Contributor:
         needs_validation = is_validation_due(self._settings, position)
         task = GradientTask(version.state.model, step_index, step_count, position, needs_validation)
         self._task_version_id = version.id
-        run = partial(self._compute_total, task, version.header.number)
-        return Compute("gradients", run, partial(self._finish_gradient, version.id, task, now))
+        run = partial(self._compute_totals, task, version.id.number, self._is_calibrating(version))
+        finish = partial(self._finish_gradient, version.id, step_count, now)
+        return Compute("gradients", run, finish)
 
     def _needs_gradient(self, version: Version) -> bool:
         latest = self.get_total(version)
@@ -106,38 +127,67 @@ class Contributor:
     def _finish_gradient(
         self,
         version_id: VersionId,
-        task: GradientTask,
+        step_count: int,
         started_at: float,
-        encoded: EncodedTotal,
+        result: ComputedTotals,
         now: float,
     ) -> None:
-        self._step_durations.append((now - started_at) / task.step_count)
+        self._step_durations.append((now - started_at) / step_count)
         seconds = statistics.median_low(self._step_durations) * self._settings.local_steps
-        total = msgspec.structs.replace(encoded.total, seconds=seconds)
-        self._latest = EncodedTotal(total, encoded.share)
+        total = msgspec.structs.replace(result.gradient.total, seconds=seconds)
+        self._latest = EncodedTotal(total, result.gradient.share)
         self._latest_version_id, self._task_version_id = version_id, None
+        # A worker that is too slow for a calibration round repeats its previous vector for it.
+        calibration, self._calibration = result.calibration or self._calibration, None
+        if calibration and calibration.total.weight == total.weight:
+            total = msgspec.structs.replace(total, checksum=calibration.total.checksum)
+            self._calibration = EncodedTotal(total, calibration.share)
 
-    def _compute_total(self, task: GradientTask, version_number: int) -> EncodedTotal:
+    def _is_calibrating(self, version: Version) -> bool:
+        return self.is_defended and is_calibration_due(self._settings, version)
+
+    def _compute_totals(
+        self, task: GradientTask, number: int, is_calibrating: bool
+    ) -> ComputedTotals:
+        first_task = replace(task, step_index=max(task.step_index, self.first_step_index))
+        calibration, horizon = None, 1.0
+        if is_calibrating:
+            zeroed = replace(first_task, step_count=1, needs_validation=False, has_zero_labels=True)
+            calibration = self._encode_total(self._compute_gradient(zeroed), task, number, horizon)
+        gradient, local_steps = self._compute_gradient(first_task), self._settings.local_steps
+        if self.is_defended and gradient.values is not None:
+            steps = range(task.step_index, task.step_index + task.step_count)
+            limit = compute_horizon(self._settings, task.position) * local_steps
+            horizon = self._smoother.smooth_gradient(gradient.values, steps, limit) / local_steps
+        return ComputedTotals(self._encode_total(gradient, task, number, horizon), calibration)
+
+    def _compute_gradient(self, task: GradientTask) -> Gradient:
         """Skip the minibatches whose gradient cannot be encoded."""
-        attempt = replace(task, step_index=max(task.step_index, self.first_step_index))
         for _ in range(_MAX_ATTEMPTS):
-            gradient = self._source.compute_gradient(attempt)
-            create_total = partial(Total, version_number, task.step_index, gradient.next_step_index)
+            gradient = self._source.compute_gradient(task)
             if gradient.values is None or gradient.weight == 0:
-                return EncodedTotal(create_total(0.0, 0, 0.0), None)
+                return replace(gradient, values=None)
             values = np.ascontiguousarray(gradient.values, task.model.dtype)
             if is_within_limit(values, MAX_GRADIENT_VALUE / gradient.weight):
-                bits = self._settings.tracking.share_bits
-                dither = compute_dither(self._index, version_number)
-                share = encode_vector(values, bits, dither, gradient.weight)
-                checksum = sketch_share(share, compute_padded_size(len(values))).checksum
-                # A signature covers the encoding, which differs between an int and a float.
-                loss = gradient.validation_loss
-                losses = float(gradient.loss), 0.0, None if loss is None else float(loss)
-                return EncodedTotal(create_total(float(gradient.weight), checksum, *losses), share)
-            attempt = replace(task, step_index=gradient.next_step_index)
+                return replace(gradient, values=values)
+            task = replace(task, step_index=gradient.next_step_index)
         raise DivergenceError(
             f"{_MAX_ATTEMPTS} gradients in a row are non-finite or above {MAX_GRADIENT_VALUE:g} in "
             f"round {task.position}; lower the learning rate or standardize the features, and "
             "start a new job"
         )
+
+    def _encode_total(
+        self, gradient: Gradient, task: GradientTask, version_number: int, horizon: float
+    ) -> EncodedTotal:
+        create_total = partial(Total, version_number, task.step_index, gradient.next_step_index)
+        if (values := gradient.values) is None:
+            return EncodedTotal(create_total(0.0, 0, 0.0), None)
+        bits = self._settings.tracking.share_bits
+        dither = compute_dither(self._index, version_number)
+        share = encode_vector(values, bits, dither, gradient.weight)
+        checksum = sketch_share(share, compute_padded_size(len(values))).checksum
+        # A signature covers the encoding, which differs between an int and a float.
+        loss = gradient.validation_loss
+        losses = float(gradient.loss), 0.0, None if loss is None else float(loss)
+        return EncodedTotal(create_total(float(gradient.weight), checksum, *losses, horizon), share)

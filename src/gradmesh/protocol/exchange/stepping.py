@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+import statistics
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,6 +11,8 @@ from msgspec.structs import replace
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.errors import DivergenceError
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
+from gradmesh.protocol.defense.calibration import is_calibration_due
+from gradmesh.protocol.defense.smoothing import SmoothingInverter, compute_horizon
 from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.blocks import (
     MIN_SUM_BITS,
@@ -33,8 +36,14 @@ from gradmesh.protocol.exchange.totals import (
     RootInput,
     Total,
 )
-from gradmesh.protocol.exchange.versions import Delta, Header, Version, apply_delta
-from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer
+from gradmesh.protocol.exchange.versions import (
+    CALIBRATION_BITS,
+    Delta,
+    Header,
+    Version,
+    apply_delta,
+)
+from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer, get_exact_indexes
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, compute_digest, sign_struct
 
@@ -53,18 +62,23 @@ class RootResult:
 
 @dataclass(frozen=True, slots=True)
 class Stepper:
-    """Apart from the optimizer's state, its results depend only on its arguments."""
+    """Apart from the state that `load_state` resets, its results depend only on its arguments."""
 
     settings: ProtocolSettings
     optimizer: RootOptimizer
     signer: Signer
+    inverter: SmoothingInverter = dataclasses.field(default_factory=SmoothingInverter)
+
+    def load_state(self, optimizer_state: Buffer | None) -> None:
+        self.inverter.previous = None
+        self.optimizer.load_state(optimizer_state)
 
     def compute_result(self, closed: ClosedRound, inherited_state: Buffer | None) -> RootResult:
         """A term's first round loads `inherited_state`, if the previous roots have signed it."""
         header, optimizer = closed.parent.header, self.optimizer
         if header.term != closed.term:
             is_signed = compute_state_digest(inherited_state) == header.state_digest
-            optimizer.load_state(inherited_state if is_signed else None)
+            self.load_state(inherited_state if is_signed else None)
         version, root_input = self.create_version(closed)
         state = optimizer.export_state() if version.header.next_term else None
         digests = {"digest": version.compute_digest(), "state_digest": compute_state_digest(state)}
@@ -93,15 +107,23 @@ class Stepper:
     ) -> tuple[Delta, RootInput]:
         """With `target`, the step leads there, and all earlier contributions lose their weight."""
         parent = closed.parent
-        gradient, root_input = compute_mean_gradient(
+        mean, root_input = compute_mean_gradient(
             closed.pushes, parent, closed.roster, self.settings
         )
-        step, exact_step = self._compute_step(parent, gradient, position, target)
         discount = schedule.compute_discount(
             self.settings, self.optimizer.get_rate_factor(position)
         )
+        step, exact_step, calibration = None, b"", None
+        if closed.roster.is_defended and is_calibration_due(self.settings, parent):
+            # The optimizer gets the previous mean, as if all workers had repeated their totals.
+            calibration, discount = encode_vector(mean, CALIBRATION_BITS, 0.0), 0.0
+            mean = mean if self.inverter.previous is None else self.inverter.previous
+        if calibration is None or mean is self.inverter.previous or target is not None:
+            gradient = self._invert_smoothing(mean, totals) if closed.roster.is_defended else mean
+            step, exact_step = self._compute_step(parent, gradient, position, target)
         delta = replace(
             delta,
+            calibration=calibration,
             contributions=_encode_contributions(closed, totals),
             discount=discount if target is None else 1.0,
             step=step,
@@ -109,6 +131,11 @@ class Stepper:
             clip_factors=encode_clip_factors(root_input, closed.row_count),
         )
         return delta, root_input
+
+    def _invert_smoothing(self, mean: FloatVector, totals: dict[int, Total]) -> FloatVector:
+        horizon = statistics.median_low(total.horizon for total in totals.values() if total.weight)
+        horizon = min(max(horizon, 1.0), compute_horizon(self.settings, 0))
+        return self.inverter.invert_mean(mean, horizon, get_exact_indexes(self.optimizer))
 
     def _compute_step(
         self, parent: Version, gradient: FloatVector, position: int, target: FloatVector | None

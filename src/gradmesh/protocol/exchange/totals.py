@@ -33,6 +33,7 @@ class Total(Struct, frozen=True, array_like=True):
         checksum: The linear checksum of the encoded vector.
         seconds: The time that the worker needs for all of a round's minibatches.
         validation_loss: That of the version that it was computed at, if a validation was due.
+        horizon: The number of rounds that the gradient is a moving average of.
     """
 
     version_number: Count
@@ -43,6 +44,7 @@ class Total(Struct, frozen=True, array_like=True):
     loss: float
     seconds: Quantity = 0.0
     validation_loss: float | None = None
+    horizon: Quantity = 1.0
 
     def is_adjacent_to(self, step_index: int) -> bool:
         """Return whether it is the next total at that data position, or the last applied one."""

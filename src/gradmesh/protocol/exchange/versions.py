@@ -30,6 +30,8 @@ from gradmesh.protocol.membership.roster import decode_mask
 from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
 from gradmesh.protocol.signatures import compute_digest
 
+CALIBRATION_BITS = 8
+
 
 class VersionId(NamedTuple):
     """A greater identifier is a newer version. `tag` is taken from the signature."""
@@ -144,6 +146,7 @@ class Delta(Struct, frozen=True, array_like=True):
         step: A share, which is subtracted from the model.
         exact_step: The values of the step that are not in the share.
         clip_factors: Each worker's factor in the sum, as float32. Empty if none was clipped.
+        calibration: A share with a new zero-label gradient.
     """
 
     validation_losses: bytes = b""
@@ -155,6 +158,7 @@ class Delta(Struct, frozen=True, array_like=True):
     exact_step: bytes = b""
     clip_factors: bytes = b""
     times: RoundTimes = RoundTimes()
+    calibration: Buffer | None = None
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
@@ -163,16 +167,24 @@ class Snapshot(Struct, frozen=True, array_like=True):
 
 
 class EncodedVersion(Struct, frozen=True, array_like=True):
-    """Has either `delta`, or the snapshots of the current state and of the best one, if any."""
+    """Has either `delta`, or `calibration` and snapshots of the current and the best state."""
 
     header: Header
     delta: Delta | None = None
     snapshots: Annotated[tuple[Snapshot, ...], Meta(max_length=2)] = ()
+    calibration: Buffer | None = None
 
     @property
     def vector_bytes(self) -> int:
-        step = self.delta.step if self.delta else None
-        return len(step or b"") + sum(len(snapshot.model) for snapshot in self.snapshots)
+        shares = (self.delta.step, self.delta.calibration) if self.delta else (self.calibration,)
+        return sum(len(part or b"") for part in (*shares, *(s.model for s in self.snapshots)))
+
+
+class Calibration(NamedTuple):
+    """The latest zero-label gradient."""
+
+    share: bytes
+    digest: bytes
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -192,6 +204,7 @@ class Version:
     state: ModelState
     best: ModelState | None = None
     delta: Delta | None = None
+    calibration: Calibration | None = None
 
     @cached_property
     def id(self) -> VersionId:
@@ -205,7 +218,8 @@ class Version:
 
     def compute_digest(self) -> bytes:
         states = filter(None, (self.state, self.best))
-        return compute_digest(b"".join(s.model_digest + s.tally.tobytes() for s in states))
+        content = b"".join(state.model_digest + state.tally.tobytes() for state in states)
+        return compute_digest(content + (self.calibration.digest if self.calibration else b""))
 
     def get_step_index(self, index: int) -> int:
         """Return the data position of a worker: the minibatches that this model has applied."""
@@ -248,7 +262,8 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
         if delta.exact_step:
             subtract_exact_values(model, delta.exact_step)
         state = create_model_state(model, state.tally)
-    return Version(header, state, best, delta)
+    calibration = _decode_calibration(delta.calibration, state) or parent.calibration
+    return Version(header, state, best, delta, calibration)
 
 
 def encode_version(version: Version, receiver_id: VersionId | None) -> EncodedVersion:
@@ -258,7 +273,8 @@ def encode_version(version: Version, receiver_id: VersionId | None) -> EncodedVe
         return EncodedVersion(version.header, version.delta)
     states = filter(None, (version.state, version.best))
     snapshots = (Snapshot(view_bytes(state.model), state.tally.tobytes()) for state in states)
-    return EncodedVersion(version.header, None, tuple(snapshots))
+    calibration = version.calibration.share if version.calibration else None
+    return EncodedVersion(version.header, None, tuple(snapshots), calibration)
 
 
 def decode_version(encoded: EncodedVersion, current: Version) -> Version:
@@ -268,10 +284,19 @@ def decode_version(encoded: EncodedVersion, current: Version) -> Version:
         version = apply_delta(current, header, encoded.delta)
     else:
         state, *others = (_decode_snapshot(s, current.state.model) for s in encoded.snapshots)
-        version = Version(header, state, others[0] if others else None)
+        calibration = _decode_calibration(encoded.calibration, state)
+        version = Version(header, state, others[0] if others else None, None, calibration)
     if version.compute_digest() != header.digest:
         raise ValueError(f"version {header.number} does not have the digest that its leader signed")
     return version
+
+
+def _decode_calibration(share: Buffer | None, state: ModelState) -> Calibration | None:
+    if share is None:
+        return None
+    check_share(share, len(state.model), (CALIBRATION_BITS,))
+    # The copy releases the message that it arrived in.
+    return Calibration(bytes(share), compute_digest(share))
 
 
 def _decode_snapshot(snapshot: Snapshot, template: FloatVector) -> ModelState:

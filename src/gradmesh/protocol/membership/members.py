@@ -32,6 +32,10 @@ class Member(Struct, frozen=True):
     # The weighted difference between the label rates of the shard and the job. It is 0 if
     # `allowance` has another reason.
     label_deviation: float = 0.0
+    # The part of it that the shards with similar features do not have too.
+    residual_deviation: float = 0.0
+    # How much longer its features and its size make the shard's gradient than the job's.
+    gradient_scale: float = 1.0
 
     @property
     def is_hotspot(self) -> bool:
@@ -70,7 +74,7 @@ class Membership:
         self.objective_weights: dict[int, float] = {}
         self.signed_amendments: list[bytes] = []
         self._verify_amendment = verify_amendment
-        self._history = [tuple(self.members.values())]
+        self._history = [(tuple(self.members.values()), dict(self.allowances))]
 
     @property
     def version(self) -> int:
@@ -102,13 +106,15 @@ class Membership:
             if amendment.action == "revoke":
                 self.revoked_indexes.add(index)
             self.signed_amendments.append(signed)
-            self._history.append(tuple(self.members.values()))
+            self._history.append((tuple(self.members.values()), dict(self.allowances)))
             applied.append(amendment)
         return applied
 
     def copy_version(self, version: int) -> "Membership":
         """Return the members and the dial rules after the first `version` amendments."""
-        copy = Membership(self.sites.values(), self._history[version], self._verify_amendment)
+        members, allowances = self._history[version]
+        copy = Membership(self.sites.values(), members, self._verify_amendment)
+        copy.allowances = dict(allowances)
         copy.signed_amendments = self.signed_amendments[:version]
         copy.objective_weights = self.objective_weights
         return copy

@@ -1,0 +1,72 @@
+"""Workers push a moving average of their gradients, and the roots invert it.
+
+The average has less noise, so the clip's radius is smaller. After the inversion, the optimizer gets
+the mean of the latest gradients, as it does without the defence.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradmesh.arrays import FloatVector
+from gradmesh.buffers import allocate_like
+from gradmesh.kernels.matrices import blend_vectors
+from gradmesh.protocol.settings import ProtocolSettings
+
+# The average covers at most this fraction of the remaining rounds.
+_HORIZON_FRACTION = 0.25
+
+
+def compute_horizon(settings: ProtocolSettings, position: int) -> float:
+    """Return the number of rounds that a total at `position` averages over."""
+    limit = _HORIZON_FRACTION * (settings.rounds - position)
+    return max(1.0, min(limit, 1 / (1 - settings.tracking.smoothing)))
+
+
+class _Average(NamedTuple):
+    values: FloatVector
+    step_count: float
+
+
+class GradientSmoother:
+    """Averages over a number of minibatches, so a slow worker's total is no noisier than others."""
+
+    def __init__(self, exact_indexes: NDArray[np.intp]) -> None:
+        self._exact_indexes = exact_indexes
+        self._step_index = -1
+        self._applied: _Average | None = None
+        self._latest: _Average | None = None
+
+    def smooth_gradient(self, values: FloatVector, steps: range, max_step_count: float) -> float:
+        """Replace `values`, which it keeps, with the average, and return its minibatch count.
+
+        A gradient at the previous data position replaces the previous one.
+        """
+        if steps.start != self._step_index:
+            self._step_index, self._applied = steps.start, self._latest
+        step_count = float(len(steps))
+        if self._applied and max_step_count > step_count:
+            step_count = min(max_step_count, self._applied.step_count + step_count)
+            exact_values = values[self._exact_indexes]
+            blend_vectors(values, self._applied.values, values, len(steps) / step_count)
+            values[self._exact_indexes] = exact_values
+        self._latest = _Average(values, step_count)
+        return step_count
+
+
+class SmoothingInverter:
+    """Holds the mean of the previous round's totals, while its worker is a root."""
+
+    def __init__(self) -> None:
+        self.previous: FloatVector | None = None
+
+    def invert_mean(
+        self, mean: FloatVector, horizon: float, exact_indexes: NDArray[np.intp]
+    ) -> FloatVector:
+        """Return a new vector, and keep `mean`."""
+        previous, self.previous = mean if self.previous is None else self.previous, mean
+        gradient = allocate_like(mean)
+        blend_vectors(gradient, previous, mean, horizon)
+        gradient[exact_indexes] = mean[exact_indexes]
+        return gradient

@@ -1,0 +1,155 @@
+"""What the shard statistics predict about honest gradients, for the clip.
+
+No test on gradients can tell a fraud hotspot from an attacker. The statistics can, because the
+operator sees them, and the manifest fixes them before training starts. They are not verified.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from gradmesh.data.distribution import compute_bin_centers
+from gradmesh.data.encoding import TIMESTAMP_PERIODS_SECONDS, NumericFeature
+from gradmesh.data.profiling import ColumnStatistics
+from gradmesh.data.statistics import ShardStatistics, merge_frequencies
+from gradmesh.protocol import Member, TensorProfile
+from gradmesh.provisioning.manifest import Manifest
+from gradmesh.training.layout import ParameterLayout, TensorSpec
+from gradmesh.training.learner import MIN_TABLE_ROW_COUNT
+
+# The manifest lists no bucket below this frequency.
+_MIN_FREQUENCY = 1 / 1024
+# With this many positive rows, a shard's sampling noise is about as long as their mean gradient.
+_NOISY_POSITIVE_COUNT = 30
+# A model can tell shards apart whose mean features have a larger squared distance than this.
+_RIDGE_PENALTY = 0.3
+# The tensors of the built-in models whose first rows belong to the numeric inputs.
+_INPUT_TENSOR_NAMES = ("numeric.weight", "layers.0.weight")
+
+
+class _Features(NamedTuple):
+    """A shard's mean and mean square of each column of `Batch.numeric`, and its frequent keys."""
+
+    means: NDArray[np.float64]
+    moments: NDArray[np.float64]
+    frequencies: dict[int, float]
+
+
+def add_profiles(
+    manifest: Manifest, shards: Sequence[ShardStatistics], layout: ParameterLayout
+) -> Manifest:
+    indexes = [index for index, shard in enumerate(shards) if shard.row_count]
+    features = [_summarize_features(manifest, shards[index]) for index in indexes]
+    weights = np.array([manifest.compute_objective_weight(shards[i].row_count) for i in indexes])
+    moments = weights @ np.array([shard.moments for shard in features]) / weights.sum()
+    manifest = replace(manifest, input_moments=tuple(map(_round_value, moments)))
+    members = list(manifest.members)
+    for index, shard_features in zip(indexes, features, strict=True):
+        members[index] = _describe_member(manifest, members[index], shards[index], shard_features)
+    # These are the residuals of a ridge regression of the label rates on the mean features.
+    kernel = _compute_similarities(manifest, features, weights) * weights[:, None] / _RIDGE_PENALTY
+    deviations = [members[index].label_deviation for index in indexes]
+    residuals = np.linalg.solve(kernel + np.eye(len(indexes)), deviations)
+    for index, residual in zip(indexes, residuals.tolist(), strict=True):
+        members[index] = replace(members[index], residual_deviation=_round_value(residual))
+    return replace(manifest, members=tuple(members), tensors=describe_tensors(manifest, layout))
+
+
+def describe_added_member(manifest: Manifest, member: Member, shard: ShardStatistics) -> Member:
+    if not shard.row_count:
+        return member
+    return _describe_member(manifest, member, shard, _summarize_features(manifest, shard))
+
+
+def describe_tensors(manifest: Manifest, layout: ParameterLayout) -> tuple[TensorProfile, ...]:
+    return tuple(_describe_tensor(manifest, tensor) for tensor in layout.tensors)
+
+
+def _describe_tensor(manifest: Manifest, tensor: TensorSpec) -> TensorProfile:
+    row_count, *others = [size for size in tensor.shape if size != 1] or [1]
+    profile = TensorProfile(row_count, math.prod(others), row_count >= MIN_TABLE_ROW_COUNT)
+    if row_count == manifest.encoding.bucket_count > 0:
+        profile = replace(profile, is_table=True, frequency=_compute_offset(manifest))
+        frequencies = manifest.bucket_frequencies
+    elif tensor.name in _INPUT_TENSOR_NAMES and not manifest.job.model.factory:
+        frequencies = {row: m for row, m in enumerate(manifest.input_moments) if not 0.4 < m < 2.5}
+    else:
+        return profile
+    rows = tuple((row, f + _compute_offset(manifest)) for row, f in frequencies.items())
+    return replace(profile, row_frequencies=rows)
+
+
+def _round_value(value: float) -> float:
+    return float(f"{value:.3g}")
+
+
+def _compute_offset(manifest: Manifest) -> float:
+    """Return the curvature of the regularizer, as a frequency."""
+    rate, row_count = manifest.encoding.positive_rate, manifest.encoding.effective_row_count
+    return max(manifest.job.model.compute_l2(rate, row_count) / (rate * (1 - rate)), _MIN_FREQUENCY)
+
+
+def _describe_member(
+    manifest: Manifest, member: Member, shard: ShardStatistics, features: _Features
+) -> Member:
+    overall, offset = manifest.bucket_frequencies, _compute_offset(manifest)
+
+    def compute_key_energy(frequencies: Mapping[int, float]) -> float:
+        return 1 + sum(f * f / (overall.get(key, 0) + offset) for key, f in frequencies.items())
+
+    key_ratio = compute_key_energy(features.frequencies) / compute_key_energy(overall)
+    moments, job_rate = features.moments.tolist(), manifest.encoding.positive_rate
+    input_ratio = (1 + sum(moments)) / (1 + sum(manifest.input_moments or moments))
+    noise = _NOISY_POSITIVE_COUNT / max(shard.positive_count, job_rate * shard.row_count)
+    weight = manifest.compute_objective_weight(shard.row_count)
+    return replace(
+        member,
+        label_deviation=weight * (shard.positive_count / shard.row_count - job_rate),
+        gradient_scale=round(math.sqrt(max(1, input_ratio, key_ratio) + noise), 2),
+    )
+
+
+def _compute_similarities(
+    manifest: Manifest, shards: list[_Features], weights: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Return the inner products of the shards' mean features, each centered and scaled."""
+    overall = manifest.bucket_frequencies
+    means = np.array([[*s.means, *(s.frequencies.get(key, 0) for key in overall)] for s in shards])
+    moments = np.array([*manifest.input_moments, *overall.values()]) + _compute_offset(manifest)
+    scaled: NDArray[np.float64] = (means - weights @ means / weights.sum()) / np.sqrt(moments)
+    return scaled @ scaled.T
+
+
+def _summarize_features(manifest: Manifest, shard: ShardStatistics) -> _Features:
+    encoding, inputs = manifest.encoding, list[tuple[float, float]]()
+    for feature in encoding.numeric_features + encoding.timestamp_features:
+        column = shard.columns[feature.name]
+        null_fraction = column.null_count / shard.row_count
+        if isinstance(feature, NumericFeature):
+            inputs.append(_summarize_column(column, feature, encoding.clip_limit or math.inf))
+        else:
+            inputs += [(0.0, (1 - null_fraction) / 2)] * 2 * len(TIMESTAMP_PERIODS_SECONDS)
+        inputs += [(null_fraction, null_fraction)] * feature.has_null_indicator
+    means, moments = np.reshape(inputs, (-1, 2)).T
+    return _Features(means, moments, merge_frequencies([shard], manifest.job.data, encoding))
+
+
+def _summarize_column(
+    column: ColumnStatistics, feature: NumericFeature, limit: float
+) -> tuple[float, float]:
+    """Return the mean and the mean square of the encoded values."""
+    distribution = column.distribution
+    if feature.asinh_scale is None:
+        values = distribution.mean + math.sqrt(distribution.variance) * np.array([-1, 1])
+        counts = [distribution.weight / 2] * 2
+    else:
+        values = np.arcsinh(compute_bin_centers(distribution) / feature.asinh_scale)
+        counts = list(distribution.histogram.values())
+    encoded = ((values - feature.center) / feature.scale).clip(-limit, limit)
+    encoded, counts = np.append(encoded, feature.null_value), [*counts, column.null_count]
+    fractions = np.array(counts) / (sum(counts) or 1)
+    return float(fractions @ encoded), float(fractions @ encoded**2)
