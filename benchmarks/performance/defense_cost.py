@@ -62,7 +62,6 @@ def time_rounds(arguments, is_defended):
         directory = Path(name)
         with generate_dataset(directory, worker_count=arguments.workers).open("a") as job_file:
             job_file.write(f"[model]\n{tables}rounds = {JOB_ROUNDS}\n")
-            job_file.write('[tracking]\nengine = "trees"\n')
             job_file.write(f"[influence]\nenabled = {str(is_defended).lower()}\n")
             for site, indexes in enumerate(
                 np.array_split(range(arguments.workers), arguments.sites)

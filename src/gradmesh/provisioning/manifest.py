@@ -10,7 +10,7 @@ from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.job import Job
 from gradmesh.migration.jobs import convert_manifest
-from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site
+from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site, TensorProfile
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
 
@@ -22,6 +22,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
     Attributes:
         row_counts: The size of each member's shard at provisioning, which fixes the row weighting.
+        tensors: As in `ProtocolSettings`.
+        input_moments: The mean square of each numeric input.
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
         runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
@@ -35,6 +37,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     members: tuple[Member, ...]
     row_counts: tuple[int, ...]
     encoding: FeatureEncoding
+    tensors: tuple[TensorProfile, ...] = ()
+    input_moments: tuple[float, ...] = ()
     model_layout: str
     bucket_frequencies: dict[int, float] = {}
     runs_all_rounds: bool = False
@@ -46,6 +50,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
             self.job.create_protocol_settings(),
             runs_all_rounds=self.runs_all_rounds,
             accepts_imports=self.gossip_job is not None,
+            tensors=self.tensors,
+            positive_rate=self.encoding.positive_rate,
         )
 
     def create_hello(self) -> Hello:

@@ -21,9 +21,9 @@ from gradmesh.data.statistics import (
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, load_job
 from gradmesh.protocol import Member, Roster, Site
-from gradmesh.provisioning.allowances import compute_allowances
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
+from gradmesh.provisioning.profiles import add_profiles
 from gradmesh.provisioning.shard_identity import describe_duplicate_shards
 from gradmesh.provisioning.statistics_file import find_statistics_files, read_statistics
 from gradmesh.provisioning.topology import (
@@ -102,9 +102,7 @@ def check_job(
         model_layout=layout.compute_fingerprint(),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),
     )
-    weights = [manifest.compute_objective_weight(shard.row_count) for shard in shards]
-    allowances = compute_allowances(shards, weights, job.influence.limit)
-    manifest = replace(manifest, members=tuple(allowances[m.index].apply_to(m) for m in members))
+    manifest = add_profiles(manifest, shards, layout)
     if statistics_directory is None and job.data.holdout is not None:
         with prefix_errors(f"{job_path}: data.holdout"):
             _check_holdout(job_path.parent / job.data.holdout, manifest)

@@ -15,6 +15,7 @@ from torch.utils.data import DataLoader
 
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.provisioning.kit import load_kit
+from gradmesh.provisioning.profiles import describe_tensors
 from gradmesh.pytorch.batches import start_epoch
 from gradmesh.pytorch.round_loop import RoundLoop
 from gradmesh.training.pytorch.flat_module import FlatModule
@@ -73,7 +74,10 @@ class MeshOptimizer:
         self._losses: list[Tensor | float] = []
         flat_module = FlatModule(module)
         layout = _compute_model_fingerprint(flat_module)
-        manifest = msgspec.structs.replace(worker_kit.manifest, model_layout=layout)
+        tensors = describe_tensors(worker_kit.manifest, flat_module.layout)
+        manifest = msgspec.structs.replace(
+            worker_kit.manifest, model_layout=layout, tensors=tensors
+        )
         worker_kit = dataclasses.replace(worker_kit, manifest=manifest)
         self._loop = RoundLoop(
             flat_module, self._optimizers, schedulers, max_gradient_norm, worker_kit, state_path

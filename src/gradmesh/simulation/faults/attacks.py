@@ -1,4 +1,4 @@
-"""The settings of each attack. `gradmesh.gossip.testing.attacks` implements them."""
+"""The settings of each attack. `gradmesh.simulation.attacks` implements them."""
 
 from typing import Annotated, Literal
 
