@@ -90,7 +90,7 @@ its data rather than by gradient noise, and gains nothing from the higher node c
 
 ## At 900 workers
 
-[docs/scaling.md](../docs/scaling.md) has the current figures (commit `525bf43`). Two earlier runs misled:
+`docs/scaling.md` of release 0.3.0 has the last figures (commit `525bf43`). Two earlier runs misled:
 
 - With the first rounds included, six open sites gave 0.67, 0.64 and **0.55** n at 100, 300 and 900
   workers (commit `b158e01`). A cluster of 1,000 takes about 40 rounds to join, and the workers that
@@ -152,7 +152,7 @@ their effective step is smaller. I did not find out why.
 
 ## 1,000 processes
 
-Measured on commit `d07d41d`; docs/scaling.md has the table. Nothing was optimized afterward.
+Measured on commit `d07d41d`; `docs/scaling.md` of release 0.3.0 has the table. Nothing was optimized afterward.
 
 - A round costs 5.2 ms of CPU at 100 workers, so 32 cores cannot reach 10,000 a second at any size.
 - A simulator profile at 1,000 workers against 100 gave 2.7 against 1.8 ms a round. The largest

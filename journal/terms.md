@@ -4,7 +4,7 @@
 
 One worker must close each round, and no worker may be needed for longer than a timeout. Raft and Viewstamped Replication solve
 that where all can reach each other. Here a child must dial its parent, reachability is partial and one-way, 900 workers cannot
-all talk to a candidate, and any disk may be an old copy. `docs/trees.md` states the rule. This is why it has that form.
+all talk to a candidate, and any disk may be an old copy. `docs/algorithm.md` states the rule. This is why it has that form.
 
 Only two things must never be lost: the final model, and the published round. Any other version is recomputable. So workers do not
 sync the model in every round, and only the proposal is a Paxos value. Pushes are its votes.

@@ -4,6 +4,7 @@ A block is not run if the line before it is `<!-- not run: REASON -->`, if it ha
 as `KIT`, or if it starts a benchmark. Its gradmesh commands and options must still exist.
 """
 
+import importlib.util
 import os
 import re
 import shutil
@@ -78,6 +79,18 @@ def test_commands_and_benchmarks_of_the_page_exist(page):
     assert find_unknown_words(commands) == []
     for name in re.findall(r"benchmarks/[\w/]+\.py", page.read_text()):
         assert (REPOSITORY / name).exists()
+    for name in re.findall(r"python -m ([\w.]+)", page.read_text()):
+        assert importlib.util.find_spec(name), name
+
+
+@pytest.mark.parametrize("page", [*PAGES, REPOSITORY / "CHANGELOG.md"], ids=lambda page: page.name)
+def test_links_of_the_page_have_targets(page):
+    for name, anchor in re.findall(r"\]\(([\w./-]*)#?([\w-]*)\)", page.read_text()):
+        target = page.parent / (name or page.name)
+        assert target.exists()
+        if anchor:
+            headings = re.findall(r"^#+ (.*)", target.read_text().lower(), re.MULTILINE)
+            assert anchor in [re.sub(r"[^\w -]", "", text).replace(" ", "-") for text in headings]
 
 
 def test_commands_of_the_deployment_examples_exist():

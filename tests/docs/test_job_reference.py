@@ -20,7 +20,10 @@ def read_documented_defaults(table):
 
 
 @pytest.mark.parametrize("table", TABLES)
-def test_every_key_and_default_is_documented(table):
+def test_every_key_and_default_is_documented(table, tmp_path):
+    (tmp_path / "job.toml").write_text('data.shards = "*"\nsites = [{name = "a", workers = 1}]')
+    job = load_job(tmp_path / "job.toml")
+    defaults = job.sites[0] if table == "sites" else getattr(job, table)
     documented, fields = read_documented_defaults(table), msgspec.structs.fields(TABLES[table])
     assert documented.keys() == {field.name for field in fields}
     for field in fields:
@@ -28,11 +31,8 @@ def test_every_key_and_default_is_documented(table):
         assert (cell == "required") == field.required, field.name
         # A default of None or UNSET is computed or absent, and is described in words.
         if not field.required and field.default not in (None, msgspec.UNSET):
-            default = (
-                field.default_factory() if field.default is msgspec.NODEFAULT else field.default
-            )
             value = tomllib.loads(f"value = {cell.strip('`')}")["value"]
-            assert msgspec.convert(value, field.type) == default, field.name
+            assert msgspec.convert(value, field.type) == getattr(defaults, field.name), field.name
 
 
 def test_the_example_job_is_valid(tmp_path):
