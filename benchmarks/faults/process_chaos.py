@@ -28,7 +28,6 @@ from gradmesh.verification.history.checker import check_history
 from gradmesh.verification.history.recorder import FileRecorder
 
 MAX_LOSS_RATIO = 1.01
-PAUSE_COUNT = 20
 # This part of the kills aims at a recent victim, which is then usually still recovering.
 REPEATED_VICTIM_RATE = 0.1
 KILL_INTERVAL_SECONDS = 0.02
@@ -38,6 +37,7 @@ KILL_INTERVAL_SECONDS = 0.02
 class Workload:
     worker_count: int = 100
     kill_count: int = 1000
+    pause_count: int = 20
     rounds: int = 2000
     seed: int = 0
 
@@ -79,7 +79,7 @@ def write_faults(path, workload):
         "cut_rate = 0.002\n",
         *(
             format_fault("pause", tenth // 5, rng.uniform(0, 0.95), 0.02)
-            for _ in range(PAUSE_COUNT)
+            for _ in range(workload.pause_count)
         ),
         *(
             format_fault("partition", tenth, start, 0.05, f'direction = "{direction}"')

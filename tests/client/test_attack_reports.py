@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from gradmesh.protocol import InfluenceConfig
 from tests.workspace import ENDLESS_ROUNDS, TRAIN, wait_until
 
 WORKER_COUNT = 20
@@ -18,7 +19,7 @@ def test_train_exports_the_honest_result_and_names_the_attacker(workspace):
     assert report["missing_workers"] == []
     assert [worker["index"] for worker in report["restricted_workers"]] == [0]
     attacker_weight, *weights = workspace.read_weights()
-    assert 0.5 < attacker_weight * WORKER_COUNT < 1.5
+    assert 0.5 < attacker_weight * WORKER_COUNT < 1.05 * InfluenceConfig().limit
     expected = (1 - attacker_weight) / (WORKER_COUNT - 1)
     np.testing.assert_allclose(weights, expected, atol=0.1 / WORKER_COUNT)
 
