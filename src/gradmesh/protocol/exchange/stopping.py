@@ -22,7 +22,7 @@ _PLATEAU_VALIDATION_COUNT = 5
 # The part of the loss that equal weights are worth. Absences can cost the result no more.
 _WEIGHT_ERROR_PENALTY = 0.01
 # One worker's change of loss is clipped at a size that this many workers for each attacker reach.
-_CLIPPED_WORKERS_PER_ATTACKER = 4
+_CLIPPED_WORKERS_PER_ATTACKER = 2
 
 
 class Validation(NamedTuple):
