@@ -39,8 +39,10 @@ class Budget:
         progress, tally = version.header.progress, version.state.tally
         self.tally = tally = resize_tally(tally, roster.mask.bit_length())
         self.round_seconds = progress.regular_seconds / max(1, version.header.number)
+        step_count = int(tally["total_count"].max()) - progress.repeated_rounds
+        round_count = max(step_count, settings.rounds - progress.skipped_rounds)
         shared_limit = max(
-            _SHARED_FRACTION * self.round_seconds * (settings.rounds - progress.skipped_rounds),
+            _SHARED_FRACTION * self.round_seconds * round_count,
             _MIN_SHARED_START_TIMEOUTS * settings.network.start_timeout_seconds,
         )
         if roster.is_defended:

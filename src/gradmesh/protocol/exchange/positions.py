@@ -15,8 +15,8 @@ from gradmesh.arrays import FloatVector
 from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.budget import Budget
 from gradmesh.protocol.exchange.rounds import ClosedRound
-from gradmesh.protocol.exchange.stopping import judge_version
-from gradmesh.protocol.exchange.tally import Presence
+from gradmesh.protocol.exchange.stopping import is_plateau, judge_version
+from gradmesh.protocol.exchange.tally import Presence, Tally, restore_tally
 from gradmesh.protocol.exchange.versions import Delta, Progress, RoundTimes
 from gradmesh.protocol.learning import RestartableOptimizer, RootOptimizer
 from gradmesh.protocol.membership.roster import create_mask, encode_mask
@@ -50,7 +50,9 @@ def plan_round(
     if closed.term not in (header.term, header.next_term) and progress.position:
         progress = replace(progress, recovery_rounds=schedule.RECOVERY_ROUNDS)
     planner = _Planner(settings, optimizer, closed, budget)
-    plan = planner.plan_wait(progress) or planner.plan_step(progress)
+    plan = (
+        planner.plan_wait(progress) or planner.plan_restart(progress) or planner.plan_step(progress)
+    )
     times, charged_times = closed.times, plan.delta.times
     seconds = (
         budget.round_seconds if progress.idle_count else times.seconds - times.overtime_seconds
@@ -88,75 +90,84 @@ class _Planner(NamedTuple):
         progress = replace(progress, idle_count=progress.idle_count + 1)
         return RoundPlan(Delta(times=times), None, progress, closed.parent.header.max_age + 1)
 
-    def plan_step(self, progress: Progress) -> RoundPlan:
-        settings, closed = self.settings, self.closed
-        delta, skipped_rounds = judge_version(settings, closed, self.budget)
-        delta = replace(delta, times=closed.times)
+    def plan_restart(self, progress: Progress) -> RoundPlan | None:
+        """Start again if repairing the best model takes more rounds than it has had."""
+        settings, optimizer, closed, budget = self
+        best = closed.parent.best if progress.best_position else None
+        is_result = closed.parent.is_restored or is_plateau(settings, progress)
+        if not (best and is_result and isinstance(optimizer, RestartableOptimizer)):
+            return None
+        counts = self._count_needed_rounds(restore_tally(budget.tally, best.tally), 0)[0]
+        is_late = counts > max(0, progress.best_position - progress.repeated_rounds)
+        if not is_late.any() or budget.shared_seconds <= 0:
+            return None
+        count = max(progress.best_position, progress.position - progress.skipped_rounds)
         progress = replace(
             progress,
-            position=progress.position + skipped_rounds,
-            best_position=progress.position if delta.keeps_parent else progress.best_position,
+            position=0,
+            repeated_rounds=progress.repeated_rounds + count,
+            skipped_rounds=settings.rounds - count,
+            best_position=0,
             idle_count=0,
+            is_repeating=False,
         )
+        delta = Delta(times=self._charge_rounds(count, is_late))
+        step = Step(0, optimizer.create_initial_model())
+        return RoundPlan(delta, step, progress, budget.compute_max_age(0))
+
+    def plan_step(self, progress: Progress) -> RoundPlan:
+        settings, _, closed, budget = self
+        delta, skipped_rounds = judge_version(settings, closed, budget)
+        progress = replace(progress, position=progress.position + skipped_rounds, idle_count=0)
+        if delta.keeps_parent:
+            progress = replace(progress, best_position=progress.position)
         if not progress.repeated_rounds:
             progress = replace(progress, skipped_rounds=progress.skipped_rounds + skipped_rounds)
-        step = None
-        if (lacking_rounds := self._count_lacking_rounds(progress)).any():
-            delta, progress, step = self._plan_repeat(delta, progress, lacking_rounds)
-        if step is None and progress.position < settings.rounds:
-            step, recovery_rounds = Step(progress.position), max(0, progress.recovery_rounds - 1)
+        delta, step = replace(delta, times=closed.times), None
+        counts = self._count_repeated_rounds(progress)
+        if count := int(counts.max()):
+            times = self._charge_rounds(count, counts == count)
+            delta = replace(delta, times=times, restores_best=False)
             progress = replace(
-                progress, position=step.position + 1, recovery_rounds=recovery_rounds
+                progress,
+                position=progress.position - count,
+                repeated_rounds=progress.repeated_rounds + count,
+                is_repeating=True,
             )
+        if progress.position < settings.rounds:
+            step, rounds = Step(progress.position), max(0, progress.recovery_rounds - 1)
+            progress = replace(progress, position=step.position + 1, recovery_rounds=rounds)
         # A quorum must have a version of this term first. A leader that then loses its disk learns
         # from that version that it must not propose again in the term.
         is_proposal = not (step or delta.restores_best) and closed.parent.id.term == closed.term
-        max_age = self.budget.compute_max_age(progress.position)
+        max_age = budget.compute_max_age(progress.position)
         return RoundPlan(delta, step, progress, max_age, is_proposal)
 
-    def _count_lacking_rounds(self, progress: Progress) -> NDArray[np.int64]:
-        """Return the rounds to repeat for each value of `compute_error_ratios`."""
-        settings, budget = self.settings, self.budget
-        lacking_rounds = np.zeros((2, len(budget.tally)), np.int64)
+    def _count_repeated_rounds(self, progress: Progress) -> NDArray[np.int64]:
+        """Return how far the schedule goes back for each worker."""
+        settings, _, closed, budget = self
         remaining_rounds = settings.rounds - progress.position
-        is_funded = budget.count_affordable_rounds() > 0
-        ratios = self.closed.compute_error_ratios(budget.tally, is_final=not remaining_rounds)
+        counts: NDArray[np.int64] = self._count_needed_rounds(budget.tally, remaining_rounds).max(0)
         if not schedule.is_last_part(settings, progress.position):
             # A repeat waits for a stalled worker, which can still recover while the others train.
-            ratios *= budget.tally["presence"] != Presence.CONNECTED.value
-        if (ratios := ratios * is_funded).max() > 1:
-            # A repeat aims at half the limit.
-            ratios = np.stack([ratios, 2 * ratios], axis=-1)
-            counts = schedule.count_decay_rounds(settings, self.optimizer.get_rate_factor, ratios)
-            counts -= remaining_rounds
-            lacking_rounds = np.where(counts[..., 0] > 0, counts[..., 1], 0)
-        leader = self.closed.pushes[0].entries[0].index
-        if (remaining_rounds or lacking_rounds.any()) and is_funded[leader]:
-            recovery_rounds = progress.recovery_rounds - remaining_rounds
-            lacking_rounds[1, leader] = max(lacking_rounds[1, leader], recovery_rounds)
+            counts *= budget.tally["presence"] != Presence.CONNECTED.value
+        if remaining_rounds or counts.any():
+            leader = closed.roster.get_leader(closed.term)
+            counts[leader] = max(counts[leader], progress.recovery_rounds)
         # A job that is too short is repeated whole, so it must reach its end first.
-        return lacking_rounds * (not remaining_rounds or lacking_rounds.max() <= progress.position)
+        counts *= not remaining_rounds or counts.max() <= settings.rounds
+        return (counts - remaining_rounds).clip(0, budget.count_affordable_rounds())
 
-    def _plan_repeat(
-        self, delta: Delta, progress: Progress, lacking_rounds: NDArray[np.int64]
-    ) -> tuple[Delta, Progress, Step | None]:
-        """A restored model starts again, if repeats would give it more rounds than it has had."""
-        budget, optimizer, step = self.budget, self.optimizer, None
-        counts = lacking_rounds.max(axis=0).clip(0, budget.count_affordable_rounds())
-        count = int(counts.max())
-        late_mask = create_mask(np.flatnonzero(counts == count).tolist())
-        progress = replace(progress, position=progress.position - count, is_repeating=True)
-        weight_rounds = lacking_rounds[0].max()
-        if (
-            isinstance(optimizer, RestartableOptimizer)
-            and self.closed.parent.is_restored
-            and weight_rounds > max(0, progress.best_position - progress.repeated_rounds)
-            and budget.shared_seconds > 0
-        ):
-            count = self.settings.rounds - progress.skipped_rounds
-            progress = replace(progress, position=0, best_position=0, is_repeating=False)
-            step = Step(0, optimizer.create_initial_model())
-        overtime_seconds = delta.times.overtime_seconds + count * budget.round_seconds
-        times = RoundTimes(delta.times.seconds, overtime_seconds, encode_mask(late_mask))
-        progress = replace(progress, repeated_rounds=progress.repeated_rounds + count)
-        return replace(delta, times=times, restores_best=False), progress, step
+    def _count_needed_rounds(self, tally: Tally, remaining_rounds: int) -> NDArray[np.int64]:
+        """Return 0 for each error that decays in time. A repeat aims at half of the limit."""
+        settings, optimizer, closed, budget = self
+        ratios = closed.compute_error_ratios(tally, is_final=not remaining_rounds)
+        ratios *= budget.count_affordable_rounds() > 0
+        ratios = np.stack([ratios, 2 * ratios * (ratios > 1)], axis=-1)
+        counts = schedule.count_decay_rounds(settings, optimizer.get_rate_factor, ratios)
+        return np.where(counts[..., 0] > remaining_rounds, counts[..., 1], 0)
+
+    def _charge_rounds(self, count: int, is_late: NDArray[np.bool_]) -> RoundTimes:
+        times, late_mask = self.closed.times, create_mask(np.flatnonzero(is_late).tolist())
+        overtime_seconds = times.overtime_seconds + count * self.budget.round_seconds
+        return RoundTimes(times.seconds, overtime_seconds, encode_mask(late_mask))

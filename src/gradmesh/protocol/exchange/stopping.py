@@ -14,7 +14,7 @@ from gradmesh.protocol.exchange.budget import Budget
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.schedule import RECOVERY_ROUNDS
 from gradmesh.protocol.exchange.tally import Tally, restore_tally
-from gradmesh.protocol.exchange.versions import Delta
+from gradmesh.protocol.exchange.versions import Delta, Progress
 from gradmesh.protocol.settings import ProtocolSettings
 
 # After this many validations without a better loss, each further one halves the remaining rounds.
@@ -37,6 +37,12 @@ def is_validation_due(settings: ProtocolSettings, position: int) -> bool:
     return bool(interval and position) and (position % interval == 0 or position == settings.rounds)
 
 
+def is_plateau(settings: ProtocolSettings, progress: Progress) -> bool:
+    round_count = progress.position - progress.best_position
+    is_long = round_count >= _PLATEAU_VALIDATION_COUNT * settings.validation_rounds
+    return is_long and not progress.is_repeating
+
+
 def judge_version(settings: ProtocolSettings, closed: ClosedRound, budget: Budget) -> Validation:
     """Compare the round's version with the best one, on the workers that have validated both."""
     progress, interval = closed.parent.header.progress, settings.validation_rounds
@@ -45,13 +51,14 @@ def judge_version(settings: ProtocolSettings, closed: ClosedRound, budget: Budge
     if is_result or not is_validation_due(settings, progress.position):
         return Validation()
     losses, weights = _collect_losses(closed)
-    change, outlier_change = _compare_losses(closed, budget, losses, weights)
+    change, outlier_change = _compare_losses(
+        closed, budget, losses, weights, is_final=not remaining_rounds
+    )
     if not remaining_rounds:
         return Validation(Delta(losses.tobytes(), restores_best=change + outlier_change > 0))
     # Outliers can only keep the best version here. Otherwise liars could worsen it step by step.
     delta = Delta(losses.tobytes(), keeps_parent=change + max(0.0, outlier_change) <= 0)
-    is_recent = progress.position - progress.best_position < _PLATEAU_VALIDATION_COUNT * interval
-    if change <= 0 or is_recent or progress.is_repeating or settings.runs_all_rounds:
+    if change <= 0 or settings.runs_all_rounds or not is_plateau(settings, progress):
         return Validation(delta)
     skippable_rounds = max(0, remaining_rounds - RECOVERY_ROUNDS)
     return Validation(delta, skippable_rounds // (2 * interval) * interval)
@@ -89,15 +96,24 @@ def _collect_losses(closed: ClosedRound) -> tuple[NDArray[np.float32], NDArray[n
 
 @np.errstate(invalid="ignore")
 def _compare_losses(
-    closed: ClosedRound, budget: Budget, losses: NDArray[np.float32], weights: NDArray[np.float64]
+    closed: ClosedRound,
+    budget: Budget,
+    losses: NDArray[np.float32],
+    weights: NDArray[np.float64],
+    *,
+    is_final: bool,
 ) -> tuple[float, float]:
     best, tally, roster = closed.parent.best, budget.tally.copy(), closed.roster
     if best is None or not closed.parent.header.progress.best_position:
         return 0.0, 0.0
 
     def compute_penalty(tally: Tally) -> float:
-        ratios = closed.compute_error_ratios(tally)[:, budget.count_affordable_rounds() > 0]
-        return _WEIGHT_ERROR_PENALTY if (ratios > 1).any() else 0.0
+        ratios = closed.compute_error_ratios(tally, is_final=is_final)
+        return (
+            _WEIGHT_ERROR_PENALTY
+            if ((ratios > 1) * budget.count_affordable_rounds()).any()
+            else 0.0
+        )
 
     tally["validation_loss"] = losses
     penalty = compute_penalty(tally) - compute_penalty(restore_tally(tally, best.tally))

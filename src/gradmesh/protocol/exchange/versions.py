@@ -54,7 +54,7 @@ class Progress(Struct, frozen=True, array_like=True):
         round: The highest position that the job is known to have reached.
         committed_round: A round that a quorum has synced, so that workers may publish it.
         repeated_rounds: The rounds that were added to restore equal weights.
-        skipped_rounds: Those that early stopping has skipped before the first repeat.
+        skipped_rounds: Those that early stopping left out before the first repeat or restart.
         regular_seconds: The time of all rounds, without waits.
         overtime_seconds: What late workers have cost, in waits and in repeated rounds.
         best_position: The position of the best validated model, or 0 if none counts.
