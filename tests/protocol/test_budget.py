@@ -84,6 +84,7 @@ def test_a_flapping_worker_does_not_double_the_time():
         (RoundTimes(1e6), None),
         (RoundTimes(0.01, 0.01, b"\x01"), "claims a wait"),
         (RoundTimes(0.01, 0.0, b"\xff" * 4), "no member"),
+        (RoundTimes(0.01, 0.0, b"\x03"), "several workers"),
     ],
 )
 def test_false_times_are_not_signed(times, reason):

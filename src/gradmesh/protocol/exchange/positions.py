@@ -80,8 +80,8 @@ class _Planner(NamedTuple):
         """An idle version charges a wait to the late workers, and shows that the leader lives."""
         closed, budget = self.closed, self.budget
         timeout = self.settings.network.link_timeout_seconds
-        late_mask = budget.find_stragglers(closed.totals) & closed.connected_mask
-        late_mask |= budget.find_restarting_workers(closed.connected_mask)
+        late_mask = budget.find_stragglers(closed.totals)
+        late_mask &= closed.connected_mask | budget.find_restarting_workers(closed.connected_mask)
         late_mask &= late_mask and budget.select_members(budget.spare_seconds > timeout)
         if not late_mask:
             return None

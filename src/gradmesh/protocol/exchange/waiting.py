@@ -54,7 +54,7 @@ class RoundTimer:
         expected_mask = (connected_mask | self._previous_mask) & self._funded_mask
         totals = {index: entry.total for index, entry in entries.items() if entry.total}
         restarting_mask = budget.find_restarting_workers(connected_mask) & self._funded_mask
-        if awaited_mask := budget.find_stragglers(totals) & expected_mask | restarting_mask:
+        if awaited_mask := budget.find_stragglers(totals) & (expected_mask | restarting_mask):
             self.awaited_mask = awaited_mask
             seconds = float(budget.seconds[list_indexes(awaited_mask)].max())
             is_departed = not (awaited_mask & connected_mask or restarting_mask)
@@ -62,6 +62,9 @@ class RoundTimer:
                 # They may be dead, and a round without them costs no more than this to repair.
                 seconds = min(seconds, _REPAIR_ROUNDS * budget.round_seconds)
             return self._grace_end + min(seconds, self._timeout_seconds)
+        if indexes := list_indexes(self.awaited_mask):
+            # Co-signers cannot tell who was late in a complete round, so only one is charged.
+            self.awaited_mask = 1 << indexes[budget.seconds[indexes].argmax()]
         reported_mask = create_mask(i for i in entries if entries[i].version == version.id)
         return self._grace_end if expected_mask & ~reported_mask else now
 
@@ -92,6 +95,10 @@ def check_times(settings: ProtocolSettings, closed: ClosedRound) -> None:
     times, late_mask = closed.times, decode_mask(closed.times.late)
     if late_mask & ~closed.member_mask:
         raise ValueError("it charges a wait to a worker that is no member")
+    if late_mask.bit_count() > 1:
+        absent_mask = Budget(settings, closed.parent, closed.roster).find_stragglers(closed.totals)
+        if late_mask & ~absent_mask:
+            raise ValueError("it charges a wait to several workers whose totals it has")
     may_wait = late_mask and requires_all_totals(settings, closed.parent.header.progress)
     max_seconds = min(times.seconds, settings.network.link_timeout_seconds) if may_wait else 0.0
     if times.overtime_seconds > max_seconds:
