@@ -8,6 +8,7 @@ for the latest step. Each version's header has the result of the checksums of al
 import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
 
 import numpy as np
 
@@ -23,6 +24,7 @@ from gradmesh.protocol import (
     RootInput,
     Verdict,
     WeightSummary,
+    check_share,
     compute_dither,
     count_attackers,
     is_conserved,
@@ -49,7 +51,9 @@ def audit_durable_states(
         summary = summarize_weights(newest.version.state.tally, member_indexes)
         if newest.final:
             missing.update(summary.missing_workers)
-    if inputs := [state.root_input for state in states.values() if state.root_input]:
+    digests = {state.version.header.progress.input_digest for state in states.values()}
+    logged = (state.root_input for state in states.values() if state.root_input)
+    if inputs := [root_input for root_input in logged if root_input.compute_digest() in digests]:
         root_input = max(inputs, key=lambda root_input: root_input.parent)
         relative_error, altered_sums = _replay_input(root_input, states)
         is_altered = relative_error or len(altered_sums) > count_attackers(len(member_indexes))
@@ -87,11 +91,13 @@ def _replay_input(
 
     The error leaves those out. It is None if a log no longer has a total that the step used.
     """
-    own_pushes = {entry.index: _find_push(entry, states) for entry in root_input.entries}
+    parameter_count = statistics.mode(state.owner.parameter_count for state in states.values())
+    own_pushes = {
+        entry.index: _find_push(entry, states, parameter_count) for entry in root_input.entries
+    }
     pushes = {index: push for index, push in own_pushes.items() if push}
     if len(pushes) < len(own_pushes):
         return None, ()
-    parameter_count = next(iter(states.values())).owner.parameter_count
     bits = max(MIN_SUM_BITS, statistics.mode(p.share[0] for p in pushes.values() if p.share))
     entries, children = root_input.entries, defaultdict(list)
     for entry in entries[1:]:
@@ -125,10 +131,16 @@ def _replay_input(
     return norms[0] / norms[1] if all(norms) else 1.0, ()
 
 
-def _find_push(entry: Entry, states: Mapping[int, DurableState]) -> Push | None:
+def _find_push(
+    entry: Entry, states: Mapping[int, DurableState], parameter_count: int
+) -> Push | None:
     if entry.total is None or entry.total.weight == 0:
         return Push((entry,), None)
     totals = states[entry.index].totals if entry.index in states else ()
     # A restarted worker may have logged the same vector again, with another duration.
-    shares = (logged.share for logged in totals if logged.total.checksum == entry.total.checksum)
-    return next((Push((entry,), share) for share in shares), None)
+    for logged in totals:
+        with suppress(ValueError):
+            if logged.total.checksum == entry.total.checksum and logged.share:
+                check_share(logged.share, parameter_count)
+                return Push((entry,), logged.share)
+    return None

@@ -18,12 +18,13 @@ from gradmesh.gossip.state import (
 )
 from gradmesh.job import Job
 from gradmesh.packing import UnpackedRecords, unpack_payload
-from gradmesh.protocol import DurableState, Finding, Membership
-from gradmesh.provisioning.kit import Kit
+from gradmesh.protocol import DurableState, Finding, Membership, StateVerifier
+from gradmesh.provisioning.kit import Kit, load_kit
 from gradmesh.storage.log import scan_records
 from gradmesh.storage.segments import FILE_NAMES, CorruptLogError
 from gradmesh.worker.event_log import read_event_messages
 from gradmesh.worker.publication import WorkerProgress
+from gradmesh.worker.signer import CertificateSigner
 
 
 def is_state_directory(path: Path) -> bool:
@@ -62,16 +63,26 @@ def read_durable_state(directory: Path) -> DurableState | None:
 
 def read_durable_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, DurableState], Membership]:
     """As `read_member_states`, for the tree engine. An amendment counts once it is signed."""
-    directories = map(run.get_state_directory, range(kit.create_membership().index_count))
-    states = {i: state for i, state in enumerate(map(read_durable_state, directories)) if state}
-    logged = max([kit.signed_amendments, *(state.amendments for state in states.values())], key=len)
-    membership = replace(kit, signed_amendments=logged).create_membership()
-    return {i: state for i, state in states.items() if i in membership.members}, membership
+    membership = kit.create_membership()
+    states = list(_read_authentic_states(run, kit, membership, range(membership.index_count)))
+    return {s.owner.index: s for s in states if s.owner.index in membership.members}, membership
 
 
 def read_newest_state(run: RunDirectory, indexes: Iterable[int]) -> DurableState | None:
-    directories = map(run.get_state_directory, sorted(indexes))
-    return select_newest_state(filter(None, map(read_durable_state, directories)))
+    kit = load_kit(run.kits_directory)
+    return select_newest_state(_read_authentic_states(run, kit, kit.create_membership(), indexes))
+
+
+def _read_authentic_states(
+    run: RunDirectory, kit: Kit, membership: Membership, indexes: Iterable[int]
+) -> Iterator[DurableState]:
+    """A forged state counts as an empty one. `membership` gets the states' amendments."""
+    signer = CertificateSigner(kit.manifest.job_id, kit.credentials, membership)
+    verifier = StateVerifier(kit.manifest.create_protocol_settings(), membership, signer)
+    for index in sorted(indexes):
+        state = read_durable_state(run.get_state_directory(index))
+        if state and state.owner.index == index and verifier.is_authentic(state):
+            yield state
 
 
 def read_findings(run: RunDirectory, indexes: Iterable[int]) -> tuple[Finding, ...]:

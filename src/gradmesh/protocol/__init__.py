@@ -2,7 +2,7 @@
 
 from gradmesh.protocol.actions import Compute, Log, Persist, QueueName, Send
 from gradmesh.protocol.core import TreeCore
-from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither
+from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, check_share, compute_dither
 from gradmesh.protocol.exchange.contributor import ComputedTotals
 from gradmesh.protocol.exchange.summing import is_conserved, merge_pushes, sum_shares
 from gradmesh.protocol.exchange.tally import (
@@ -72,6 +72,7 @@ from gradmesh.protocol.status import (
     WorkerStatus,
     get_quarantine_weight,
 )
+from gradmesh.protocol.stored_states import StateVerifier
 
 __all__ = [
     "LIMITED_WEIGHT",
@@ -118,6 +119,7 @@ __all__ = [
     "Send",
     "Signer",
     "Site",
+    "StateVerifier",
     "TensorProfile",
     "TermStatus",
     "TrackingConfig",
@@ -129,6 +131,7 @@ __all__ = [
     "WeightSummary",
     "WorkerStateName",
     "WorkerStatus",
+    "check_share",
     "compute_dither",
     "compute_max_message_bytes",
     "count_attackers",

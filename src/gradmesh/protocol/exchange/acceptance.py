@@ -28,7 +28,7 @@ def check_push(push: Push, sender: int, receiver: int, roster: Roster, version: 
     if any(entry.term != own.term or entry.index not in roster.members for entry in push.entries):
         raise ValueError("a push has an entry of another term, or of no member")
     if push.share is not None:
-        check_share(push.share, len(version.state.model), (4, 8, 16, 64))
+        check_share(push.share, len(version.state.model))
 
 
 def verify_push(push: Push, roster: Roster, version: Version, signer: Signer) -> None:

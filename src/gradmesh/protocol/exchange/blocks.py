@@ -43,7 +43,9 @@ def encode_vector(values: FloatVector, bits: int, dither: float, scale: float = 
     return encode_share(padded, bits, scale=scale, dither=dither)
 
 
-def check_share(share: Buffer, parameter_count: int, widths: tuple[int, ...]) -> None:
+def check_share(
+    share: Buffer, parameter_count: int, widths: tuple[int, ...] = (4, 8, 16, 64)
+) -> None:
     """Raise ValueError unless `share` has one of the mantissa `widths`, and the right length."""
     size = compute_padded_size(parameter_count)
     if not share or share[0] not in widths or len(share) != count_share_bytes(size, share[0]):

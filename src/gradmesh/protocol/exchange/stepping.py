@@ -173,6 +173,8 @@ class Stepper:
             and not is_conserved(root_input, root_input.sketch.checksum)
         ):
             progress = replace(progress, failed_number=number)
+        if root_input:
+            progress = replace(progress, input_digest=root_input.compute_digest())
         progress = replace(
             progress,
             round=max(progress.position, progress.round, closed.find_reached_round()),

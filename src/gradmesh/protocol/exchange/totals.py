@@ -7,14 +7,14 @@ push therefore cannot change the sum for longer than it takes the next one to ar
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, msgpack
 
 from gradmesh.arrays import Buffer
 from gradmesh.kernels.sketches import Sketch
 from gradmesh.protocol.exchange.versions import VersionId
 from gradmesh.protocol.membership.members import WorkerIndex
 from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
-from gradmesh.protocol.signatures import SIGNATURE_SIZE
+from gradmesh.protocol.signatures import SIGNATURE_SIZE, compute_digest
 
 # The encoder clips above this, so a larger sum is divided by a power of two first.
 MAX_ENCODED_BITS = 53
@@ -122,3 +122,6 @@ class RootInput(Struct, frozen=True, array_like=True):
     rounding_checksum: Unsigned
     clips: tuple[Clip, ...] = ()
     push_checksums: tuple[Unsigned, ...] = ()
+
+    def compute_digest(self) -> bytes:
+        return compute_digest(msgpack.encode(self))

@@ -59,6 +59,7 @@ class Progress(Struct, frozen=True, array_like=True):
         overtime_seconds: What late workers have cost, in waits and in repeated rounds.
         best_position: The position of the best validated model, or 0 if none counts.
         failed_number: The first version whose input failed the audit, or 0.
+        input_digest: That of the latest step's `RootInput`, so that its leader cannot log another.
         recovery_rounds: The steps that the optimizer still needs after the loss of its state.
         idle_count: The latest versions that have only waited, and have their parent's model.
         is_repeating: Whether the position has gone back, other than to start again.
@@ -73,6 +74,7 @@ class Progress(Struct, frozen=True, array_like=True):
     overtime_seconds: Quantity = 0.0
     best_position: Counter = 0
     failed_number: Count = 0
+    input_digest: bytes = b""
     recovery_rounds: Counter = 0
     idle_count: Counter = 0
     is_repeating: bool = False
