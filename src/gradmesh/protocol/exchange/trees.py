@@ -35,7 +35,8 @@ class TreePlan:
     def _find_parent(self, index: int) -> int:
         roster, site = self._roster, self._roster.members[index].site
         reaches_leader = roster.membership.can_dial(index, self._leader)
-        if reaches_leader and len(roster.members) <= FAN_OUT + 1:
+        max_child_count = FAN_OUT // 2 if self._is_pull else FAN_OUT
+        if reaches_leader and len(roster.members) <= max_child_count + 1:
             return self._leader
         parents, leaves = self._order_site(site)
         rank = (parents + leaves).index(index)
