@@ -1,0 +1,58 @@
+"""Simulated weight tests under attack."""
+
+import dataclasses
+from contextlib import suppress
+
+import numpy as np
+
+from benchmarks.attacks.placement import find_role_seed, parse_faults
+from gradmesh.errors import GradmeshError
+from gradmesh.protocol import InfluenceConfig, NetworkConfig, ProtocolSettings
+from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.weight_test import QuadraticSource, create_tree_weight_test
+
+ROUND_COUNT = 100
+# The last term is the third.
+NETWORK = NetworkConfig(reroute_rounds=30, liveness_timeout_seconds=0.5, start_timeout_seconds=0.5)
+TIMEOUT_SECONDS = 30
+
+
+def run_attack(topology, attack="", role="", attackers=(0,), is_defended=False, **options):
+    """Return the simulator when the job has finished, failed or timed out."""
+    plain = create_tree_weight_test(ProtocolSettings(rounds=1), topology)
+    settings = ProtocolSettings(
+        rounds=ROUND_COUNT,
+        seed=find_role_seed(plain.create_membership(), attackers[:1], role, 1),
+        network=NETWORK,
+        influence=InfluenceConfig(enabled=is_defended),
+        **options,
+    )
+    centers = np.eye(len(plain.members), dtype=np.float32)
+    scenario = dataclasses.replace(
+        create_tree_weight_test(settings, topology, best_position=ROUND_COUNT),
+        faults=FaultPlan(faults=parse_faults(attack, attackers)),
+        create_attack_source=lambda i, is_flipped: QuadraticSource(centers[i] * (-1) ** is_flipped),
+    )
+    simulator = TreeSimulator(scenario)
+    with suppress(GradmeshError), np.errstate(all="ignore"):
+        while not simulator.is_finished and simulator.queue.now < TIMEOUT_SECONDS:
+            simulator.step()
+    return simulator
+
+
+def list_harms(simulator, baseline):
+    """Return the ways in which the job of `simulator` is worse than that of `baseline`."""
+    if not simulator.is_finished:
+        return {"time"}
+    honest, audit = simulator.schedule.honest_indexes, simulator.audit()
+    models, expected = simulator.get_final_models(), baseline.get_final_models()[honest[0]]
+    checks = {
+        "time": simulator.queue.now > 2 * baseline.queue.now,
+        "model": not np.allclose(models[honest[0]], expected, rtol=0.1, atol=0),
+        "split": len({models[index].tobytes() for index in honest}) > 1,
+        "audit": audit.violations,
+        "blame": set(honest) & {*audit.missing_workers, *audit.underweighted_workers},
+        "round": simulator.read_states()[honest[0]].round > ROUND_COUNT,
+    }
+    return {name for name, is_harmed in checks.items() if is_harmed}
