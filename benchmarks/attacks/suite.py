@@ -102,6 +102,24 @@ GROUPS = {
         ],
         "leader:3",
     ),
+    "delays": list_cases(
+        [
+            *sweep_key("slow_role operation=gradients", "scale", 0.01, 0.03, 0.4),
+            *sweep_key("slow_role operation=vectors", "scale", 0.005, 0.015, 0.04),
+            *sweep_key("withheld_message field=push", "end", 0.6, 0.95),
+            "withheld_message field=push period_rounds=100",
+            "slow_role operation=vectors scale=0.015 period_rounds=20",
+            "gradient_scale extra_pushes=16",
+            *(
+                f"slow_role scale=0.02 + slow_role operation=vectors scale=0.005 + {attack}"
+                for attack in (
+                    "withheld_message field=push end=0.95",
+                    "slow_role operation=gradients scale=0.4 + false_decision field=times",
+                )
+            ),
+        ],
+        "leader:3",
+    ),
     "protocol": [
         *list_cases(
             [*sweep_fields(faults.FalseEntry), *sweep_fields(faults.FalseState)], "aggregator:3"
