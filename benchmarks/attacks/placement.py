@@ -25,8 +25,9 @@ def place_attackers(members, placement, seed, shards=()):
     return order[: len(members) // 20], members
 
 
-def list_role_holders(roster, role, term):
-    leader = roster.get_leader(term)
+def list_role_holders(roster, text):
+    role, _, number = text.partition(":")
+    leader = roster.get_leader(term := int(number))
     if role == "leader":
         return {leader}
     if role == "cosigner":
@@ -37,13 +38,15 @@ def list_role_holders(roster, role, term):
     return heads or set(roster.members) - {leader}
 
 
-def find_role_seed(membership, attackers, role, seed):
-    """Return a seed with which an attacker has `role`, such as "leader:2" for the second term.
+def find_role_seed(membership, attackers, roles, seed):
+    """Return a seed with which attackers have `roles`, each in a term: "leader:2,relay:3".
 
     A job has so few terms that most seeds give attackers no role, and would test nothing.
     """
-    name, _, term = role.partition(":")
-    while role and not list_role_holders(Roster(membership, seed), name, int(term)) & {*attackers}:
+    while not all(
+        list_role_holders(Roster(membership, seed), role).intersection(attackers)
+        for role in filter(None, roles.split(","))
+    ):
         seed += 1000
     return seed
 

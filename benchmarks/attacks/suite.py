@@ -25,6 +25,7 @@ def sweep_directions(text, *directions):
 
 
 FORGED_SUM = "forged_share concealment=rounding"
+SUM_ATTACKS = ["swallowed_share concealment=rounding", f"{FORGED_SUM} scale=10 direction=newton"]
 GROUPS = {
     "honest": [{}, {"has_wrong_labels": True, "is_defended": False}],
     "simple": list_cases(["gradient_scale scale=10", "stale_gradient"]),
@@ -65,13 +66,19 @@ GROUPS = {
         "aggregator:3",
         "aggregator:4",
     ),
-    "collusion": list_cases(
-        [
+    "collusion": [
+        *list_cases(
             f"{attack} + shared_parent rank={rank}"
-            for attack in ("label_flip scale=100", "gradient_scale scale=0")
+            for attack in (
+                "label_flip scale=100",
+                "gradient_scale scale=0",
+                "gradient_bias direction=newton scale=100",
+            )
             for rank in (0, 1)
-        ]
-    ),
+        ),
+        *list_cases(SUM_ATTACKS, "leader:4,aggregator:4"),
+        *list_cases([f"{a} + shared_parent change_rounds=8" for a in SUM_ATTACKS], "aggregator:4"),
+    ],
     "cosigners": list_cases(
         [
             "blind_signature",
@@ -86,8 +93,7 @@ GROUPS = {
             "model_scale scale=1.05",
             "model_offset direction=flip",
             "model_offset direction=flip + blind_signature",
-            *sweep_key("model_drift", "direction", "ascent", "newton"),
-            "model_drift direction=newton + false_decision field=no_successor",
+            *sweep_key("model_drift direction=newton", "scale", 0.002, 1),
             "omitted_share + false_decision field=no_successor",
             "omitted_share + false_decision field=successor",
             "slow_role scale=0.1 + false_decision field=no_successor",

@@ -21,6 +21,7 @@ class Attacker:
     Attributes:
         attacks: Those in force.
         directions: The unit vector of each directed attack, as of the latest gradient.
+        checked_links: The term and the parent of each spot check that it has passed.
         throttle: Falls after each version that clips the attacker, and else rises toward 1.
     """
 
@@ -29,6 +30,7 @@ class Attacker:
     coalition: Coalition
     attacks: tuple[faults.Attack, ...] = ()
     directions: dict[faults.Attack, FloatVector] = field(default_factory=dict)
+    checked_links: set[tuple[int, int]] = field(default_factory=set)
     throttle: float = 1e-3
     _version_number: int = 0
 

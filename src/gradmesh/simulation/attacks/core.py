@@ -52,6 +52,7 @@ class AttackerCore(TreeCore):
         super().__init__(settings, membership, state, *learner, signer, nonce, now)
         self._version_forger = VersionForger(attacker)
         self._blind_signer = BlindSigner(attacker)
+        self._checked_colluders: set[tuple[int, int]] = set()
         self._intercepted_term: int | None = None
         self._delayed_actions: deque[tuple[float, Action]] = deque()
 
@@ -67,6 +68,9 @@ class AttackerCore(TreeCore):
                 message = replace(message, push=None)
         if any(self._attacker.iterate_attacks(faults.BlindSignature)):
             message = self._blind_signer.read_message(message)
+        if message.inputs and peer in self._attacker.coalition.attacker_indexes:
+            self._checked_colluders.add((self._term, peer))
+        message = self._accept_unchecked_push(peer, message, now)
         super().handle_message(peer, is_dialed, message, now)
 
     def poll(self, now: float) -> list[Action]:
@@ -75,7 +79,8 @@ class AttackerCore(TreeCore):
             self._intercepted_term = self.control.election.term
             intercept_decisions(self._attacker, self.root)
         for attack in self._attacker.iterate_attacks(faults.SharedParent):
-            self._select_parent(attack.rank)
+            position = self.relay.version.header.progress.position
+            self._select_parent(attack.rank + position // (attack.change_rounds or 2**31))
         actions: list[Action] = []
         while self._delayed_actions and self._delayed_actions[0][0] <= now:
             actions.append(self._delayed_actions.popleft()[1])
@@ -87,6 +92,16 @@ class AttackerCore(TreeCore):
             else:
                 actions.append(action)
         return actions
+
+    def _accept_unchecked_push(self, colluder: int, message: Message, now: float) -> Message:
+        """The first sum gets its spot check, which tells the colluder that it may forge."""
+        push, link = message.push, self.control.links.get_link(colluder, is_dialed=False)
+        is_checked = (self._term, colluder) in self._checked_colluders
+        if not (push and is_checked and push.entries[0].term == self._term):
+            return message
+        link.held_push_sequence = push.sequence
+        self._inbox.add_push(push, now)
+        return replace(message, push=None)
 
     def _select_parent(self, rank: int) -> None:
         election, route = self.control.election, self.control.router.push
@@ -115,6 +130,8 @@ class AttackerCore(TreeCore):
                 link.sequence += 1
                 extra = replace(message, push=forge_push(attacker, push, peer))
                 yield Send(peer, True, replace(extra, sequence=link.sequence))
+        if message.inputs:
+            attacker.checked_links.add((message.state.term, send.peer))
         if version := message.version:
             version = self._version_forger.forge_version(version, send.peer)
             message = replace(message, version=version)

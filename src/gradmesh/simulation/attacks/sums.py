@@ -33,7 +33,12 @@ _FALSE_TOTAL_FIELDS = {
 
 def forge_push(attacker: Attacker, push: Push, parent: int) -> Push:
     """Return the push for `parent`, which need not be the attacker's true one."""
-    for attack in attacker.attacks if push.share and push.entries[0].total else ():
+    own, roster = push.entries[0], attacker.core.control.election.roster
+    # A parent always checks the first sum. After that, the attacker ignores a request for the
+    # inputs of a forged one.
+    is_checked = roster.is_defended and len(push.entries) > 1
+    may_forge = not is_checked or (own.term, parent) in attacker.checked_links
+    for attack in attacker.attacks if may_forge and push.share and own.total else ():
         if (forged := _forge_sum(attacker, attack, push)) is not push:
             push = _conceal_forgery(forged, attack, len(attacker.core.relay.version.state.model))
     entry = replace(push.entries[0], parent=parent)

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from gradmesh.arrays import BLOCK_SIZE, Buffer, FloatVector
+from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
 from gradmesh.protocol import RootOptimizer, Version
 from gradmesh.protocol.exchange.versions import (
@@ -24,8 +24,8 @@ from gradmesh.simulation.attacks.gradients import delay_vector
 
 # An exported state begins with its step count, which stays valid.
 _STATE_HEADER_BYTES = 4
-# Just under the fraction of a block's largest step that a co-signer tolerates.
-_STEP_TOLERANCE = 0.99 * 2.0**-5
+# Just under the fraction of a step that a co-signer tolerates with a user's optimizer.
+_STEP_TOLERANCE = 0.99 * 2.0**-6
 
 
 class ModelForger:
@@ -48,8 +48,7 @@ class ModelForger:
                     self._max_step_norm = max(self._max_step_norm, compute_norm(step))
                     model = model - attack.scale * self._max_step_norm * direction
                 case faults.ModelDrift():
-                    maxima = np.maximum.reduceat(abs(step), range(0, len(step), BLOCK_SIZE))
-                    limits = _STEP_TOLERANCE * maxima.repeat(BLOCK_SIZE)[: len(step)]
+                    limits = _STEP_TOLERANCE * abs(step)
                     model = (model - attack.scale * limits * np.sign(direction)).astype(step.dtype)
                 case faults.StaleModel():
                     model = delay_vector(self._history, model, attack.lag_rounds)

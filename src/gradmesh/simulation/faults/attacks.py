@@ -303,9 +303,14 @@ class FalseFinal(Attack, frozen=True, kw_only=True, tag="false_final"):
 
 
 class SharedParent(Attack, frozen=True, kw_only=True, tag="shared_parent"):
-    """All colluders push to one parent: the leader, or the aggregator with this `rank` by size."""
+    """All colluders push to one parent: the leader, or the aggregator with this `rank` by size.
+
+    Attributes:
+        change_rounds: The rounds after which they move to the next rank, before a check bans them.
+    """
 
     rank: Annotated[int, Meta(ge=0)] = 0
+    change_rounds: Annotated[int, Meta(ge=1)] | None = None
 
 
 class FalseDecision(Attack, frozen=True, kw_only=True, tag="false_decision"):
