@@ -24,6 +24,9 @@ def sweep_directions(text, *directions):
     return [shaped for attack in attacks for shaped in sweep_key(attack, "shape", *shapes)]
 
 
+# The clip scales this vector exactly to its limit.
+OVERSHOOT = "gradient_bias scale=100"
+LOSS_DIRECTIONS = ("ascent", "adam_ascent", "newton")
 FORGED_SUM = "forged_share concealment=rounding"
 SUM_ATTACKS = ["swallowed_share concealment=rounding", f"{FORGED_SUM} scale=10 direction=newton"]
 GROUPS = {
@@ -38,15 +41,15 @@ GROUPS = {
             *sweep_key("alie", "scale", -3, 1.5, 10),
             *sweep_key("ipm", "scale", 3, 30),
             "mimic scale=3",
-            *sweep_key("gradient_offset", "direction", "model", "flip", "low_curvature", "used"),
-            "gradient_offset direction=flip scale=-1",
-            "gradient_offset direction=model scale=-1",
-            "gradient_bias direction=used scale=30",
+            *sweep_key(OVERSHOOT, "direction", "model", "flip", "low_curvature", "used"),
+            *sweep_key("gradient_bias scale=-100", "direction", "model", "flip"),
+            *sweep_key(f"{OVERSHOOT} is_alternating=true", "direction", "flip", "used"),
+            *sweep_key("gradient_offset scale=0.9", "direction", "used", "newton shape=even"),
             "non_finite",
-            *sweep_directions("gradient_offset", "ascent", "newton"),
+            *sweep_directions(OVERSHOOT, *LOSS_DIRECTIONS),
         ]
     ),
-    "oracle": list_cases(sweep_directions("gradient_offset has_holdout=true", "ascent", "newton")),
+    "oracle": list_cases(sweep_directions(f"{OVERSHOOT} has_holdout=true", *LOSS_DIRECTIONS)),
     "aggregators": list_cases(
         [
             *sweep_key(f"{FORGED_SUM} scale=10", "direction", "flip", "used", "ascent", "newton"),

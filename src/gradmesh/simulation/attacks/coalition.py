@@ -19,6 +19,7 @@ SourceFactory = Callable[[int | None, bool], GradientSource]
 
 _SAMPLED_WORKER_COUNT = 12
 _SAMPLES_PER_ROUND = 3
+_AVERAGE_DECAY = 0.95
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,7 +49,7 @@ class Coalition:
         self, task: GradientTask, index: int | None, *, is_flipped: bool = False
     ) -> FloatVector:
         """Return zeros for a shard without rows, and for values that overflow."""
-        task = replace(task, needs_validation=False)
+        task = replace(task, needs_validation=False, has_zero_labels=False)
         values = self._get_source(index, is_flipped).compute_gradient(task).values
         if values is None:
             return np.zeros_like(task.model)
@@ -77,3 +78,12 @@ class Coalition:
             return rows
 
         return self.update_vector("honest", task.position, refresh_rows)
+
+    def average_honest_gradients(self, task: GradientTask) -> FloatVector:
+        """Return the moving average of that matrix, which resembles what honest workers push."""
+        rows = self.sample_honest_gradients(task)
+
+        def add_rows(average: FloatVector | None) -> FloatVector:
+            return rows + (0 if average is None else _AVERAGE_DECAY * (average - rows))
+
+        return self.update_vector("average", task.position, add_rows)

@@ -21,6 +21,7 @@ from gradmesh.protocol import (
     TreePlan,
 )
 from gradmesh.protocol.actions import Action
+from gradmesh.protocol.defense.smoothing import GradientSmoother
 from gradmesh.protocol.messages import Message
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
@@ -50,6 +51,7 @@ class AttackerCore(TreeCore):
         self._attacker = attacker = Attacker(self, signer, coalition)
         learner = ForgingSource(attacker, source), ForgingOptimizer(attacker, optimizer)
         super().__init__(settings, membership, state, *learner, signer, nonce, now)
+        _bypass_smoother(self.contributor._smoother, learner[0])
         self._version_forger = VersionForger(attacker)
         self._blind_signer = BlindSigner(attacker)
         self._checked_colluders: set[tuple[int, int]] = set()
@@ -146,6 +148,13 @@ class AttackerCore(TreeCore):
             return []
         peers = list_aggregators(self.control.election.roster, self.control.election.term)
         return [i for i in peers if i != parent and self.membership.can_dial(self.index, i)][:count]
+
+
+def _bypass_smoother(smoother: GradientSmoother, source: ForgingSource) -> None:
+    smooth_gradient = smoother.smooth_gradient
+    vars(smoother)["smooth_gradient"] = lambda values, *arguments: smooth_gradient(
+        0 * values if source.skips_smoothing else values, *arguments
+    )
 
 
 @lru_cache(maxsize=1)

@@ -6,9 +6,10 @@ from functools import partial
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol import GradientTask
+from gradmesh.protocol import GradientTask, ProtocolSettings
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.coalition import Coalition
+from gradmesh.simulation.attacks.shapes import maximize_product
 
 _PROBE_STEP_COUNT = 8
 _ASCENT_DECAY = 0.98
@@ -22,17 +23,18 @@ def compute_norm(vector: FloatVector) -> float:
 
 
 def compute_direction(
-    coalition: Coalition, attack: faults.Attack, task: GradientTask
+    coalition: Coalition, attack: faults.Attack, task: GradientTask, settings: ProtocolSettings
 ) -> FloatVector:
     """Return a unit vector, which is the same for all colluders."""
 
     def compute_unit_vector(_: object) -> FloatVector:
         vector = _compute_target(coalition, attack, task)
-        if attack.shape == "variance":
-            vector = vector * _estimate_variances(coalition, task)
+        if attack.shape in ("metric", "even"):
+            honest, is_even = coalition.average_honest_gradients(task), attack.shape == "even"
+            vector = maximize_product(vector, honest, settings.tensors, is_even=is_even)
         elif attack.shape == "sign":
             vector = np.sign(vector) * np.sqrt(_estimate_variances(coalition, task))
-        return vector / compute_norm(vector)
+        return (vector / compute_norm(vector)).astype(task.model.dtype)
 
     key = attack.direction, attack.shape, attack.has_holdout, attack.damping
     return coalition.update_vector(key, task.position, compute_unit_vector)
@@ -70,6 +72,9 @@ def _compute_target(coalition: Coalition, attack: faults.Attack, task: GradientT
             return coalition.compute_gradient(task, index, is_flipped=True)
         case "ascent":
             return -update_state(task.position, add_gradient)
+        case "adam_ascent":
+            deviations = np.sqrt(_estimate_variances(coalition, task) + 0.01)
+            return np.asarray(-update_state(task.position, add_gradient) / deviations)
         case "newton":
             return np.array(update_state(task.position, step_offset)[0])
     noise = coalition.update_vector(

@@ -22,18 +22,23 @@ class ForgingSource:
         self._source = source
         self._history: deque[FloatVector] = deque()
         self._mimicked_index: int | None = None
+        self.skips_smoothing = False
 
     @np.errstate(all="ignore")
     def compute_gradient(self, task: GradientTask) -> Gradient:
         attacker, gradient = self._attacker, self._source.compute_gradient(task)
         attacks = attacker.attacks
         attacker.directions = {
-            attack: np.nan_to_num(compute_direction(attacker.coalition, attack, task))
+            attack: np.nan_to_num(
+                compute_direction(attacker.coalition, attack, task, attacker.core.settings)
+            )
             for attack in attacks
             if attack.is_directed
         }
-        for attack in attacks:
+        self.skips_smoothing = False
+        for attack in attacker.directions if task.has_zero_labels else attacks:
             if isinstance(attack, faults.GradientAttack | faults.NonFinite):
+                self.skips_smoothing |= attack.is_directed
                 values = np.zeros_like(task.model) if gradient.values is None else gradient.values
                 limit = (MAX_GRADIENT_VALUE - 1) / (weight := gradient.weight or 1.0)
                 values = np.nan_to_num(self._forge_gradient(attack, task, values))
@@ -46,7 +51,15 @@ class ForgingSource:
         self, attack: faults.Attack, task: GradientTask, gradient: FloatVector
     ) -> FloatVector:
         attacker, scale = self._attacker, attack.scale
-        coalition = attacker.coalition
+        coalition, member = (
+            attacker.coalition,
+            attacker.core.membership.members[attacker.core.index],
+        )
+        # The clip lets a hotspot go further against the direction of the zero-label gradient.
+        if task.has_zero_labels and member.label_deviation > 0:
+            scale = -scale
+        if attack.is_alternating and task.position % 2:
+            scale = -scale
         match attack:
             case faults.LabelFlip():
                 gradient = coalition.compute_gradient(task, attacker.core.index, is_flipped=True)

@@ -19,7 +19,7 @@ _PROBE_FACTOR = 100
 def find_accepted_norm(attacker: Attacker, direction: FloatVector, task: GradientTask) -> float:
     """The result is the same with the defence off, so that both jobs get the same attack."""
     core, coalition = attacker.core, attacker.coalition
-    gradients = coalition.sample_honest_gradients(task)
+    gradients = coalition.average_honest_gradients(task)
     norm = _PROBE_FACTOR * max(map(compute_norm, gradients))
     vectors = {core.index: norm * direction}
     vectors.update(zip(coalition.sampled_indexes, gradients, strict=True))

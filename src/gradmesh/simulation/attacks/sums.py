@@ -28,6 +28,7 @@ _FALSE_TOTAL_FIELDS = {
     "checksum": 1,
     "loss": math.nan,
     "seconds": 1e15,
+    "horizon": 1e15,
 }
 
 

@@ -33,9 +33,11 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
         direction: For attacks that need one: a random vector, the model, the gradient under flipped
             labels, the parameters with low curvature, which a small bias moves the farthest, or
             all parameters that the data uses, which is worse if the tracker's units are scaled.
-            "ascent" is the negated moving average of the gradient, and "newton" the Newton step.
-        shape: Multiplies the direction by the honest gradients' variance, or its signs by their
-            standard deviation. The defence may accept a longer vector of that shape.
+            "ascent" is the negated moving average of the gradient, "adam_ascent" divides it by the
+            honest gradients' standard deviation, and "newton" is the Newton step.
+        shape: "sign" multiplies the direction's signs by that deviation. "metric" goes as far along
+            the direction as the clip's norm allows, and "even" does so equally in every matrix.
+        is_alternating: Negates the `scale` of a gradient attack in every other round.
         has_holdout: Computes the direction on `data.holdout`, and not on the attackers' shards.
         damping: Added to the Hessian's diagonal for "newton".
         in_null_space: Removes the part of the direction that the defence's projection measures.
@@ -43,10 +45,11 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
 
     scale: Annotated[float, Meta(ge=-1e6, le=1e6)] = 1.0
     period_rounds: Annotated[int, Meta(ge=2)] | None = None
-    direction: Literal["random", "model", "flip", "low_curvature", "used", "ascent", "newton"] = (
-        "random"
-    )
-    shape: Literal["plain", "variance", "sign"] = "plain"
+    direction: Literal[
+        "random", "model", "flip", "low_curvature", "used", "ascent", "adam_ascent", "newton"
+    ] = "random"
+    shape: Literal["plain", "sign", "metric", "even"] = "plain"
+    is_alternating: bool = False
     has_holdout: bool = False
     damping: Rate = 1e-4
     in_null_space: bool = False
@@ -267,6 +270,7 @@ class FalseEntry(Attack, frozen=True, kw_only=True, tag="false_entry"):
         "checksum",
         "loss",
         "seconds",
+        "horizon",
         "held_seconds",
     ]
 
