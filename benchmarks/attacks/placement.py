@@ -9,6 +9,7 @@ from gradmesh.simulation.faults import Fault
 
 PLACEMENTS = ("random", "one_site", "hotspots", "dialable")
 ATTACK_START = 0.1
+MAX_SEED_COUNT = 1000
 
 
 def place_attackers(members, placement, seed, shards=()):
@@ -41,14 +42,14 @@ def list_role_holders(roster, text):
 def find_role_seed(membership, attackers, roles, seed):
     """Return a seed with which attackers have `roles`, each in a term: "leader:2,relay:3".
 
-    A job has so few terms that most seeds give attackers no role, and would test nothing.
+    A job has so few terms that most seeds give attackers no role, and would test nothing. If no
+    seed gives all roles, as with one attacker, the last role is dropped.
     """
-    while not all(
-        list_role_holders(Roster(membership, seed), role).intersection(attackers)
-        for role in filter(None, roles.split(","))
-    ):
-        seed += 1000
-    return seed
+    for candidate in range(seed, seed + 1000 * MAX_SEED_COUNT, 1000):
+        roster, names = Roster(membership, candidate), filter(None, roles.split(","))
+        if all(list_role_holders(roster, name).intersection(attackers) for name in names):
+            return candidate
+    return find_role_seed(membership, attackers, roles.rpartition(",")[0], seed)
 
 
 def parse_faults(text, workers):
