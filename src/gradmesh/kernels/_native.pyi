@@ -179,7 +179,15 @@ def sum_squares(values: FloatVector, /) -> float: ...
 def blend_vectors(
     output: FloatVector, first: FloatVector, second: FloatVector, weight: float, /
 ) -> None: ...
-def decode_floats(output: FloatVector, share: Buffer, size: int, start: int, /) -> None: ...
+def decode_floats(
+    output: FloatVector,
+    share: Buffer,
+    size: int,
+    start: int,
+    scaled_offsets: NDArray[np.int64],
+    scales: FloatVector,
+    /,
+) -> None: ...
 def find_basis(basis: FloatVector, matrices: FloatVector, count: int, /) -> None: ...
 def add_band_products(
     basis: FloatVector | None, matrices: FloatVector, sums: FloatVector, /

@@ -15,7 +15,7 @@ from gradmesh.kernels import _native
 
 BASIS_SIZE = 4
 # This many values of two dozen shares fit in a core's cache.
-_CHUNK_SIZE = 1 << 14
+_CHUNK_SIZE = 1 << 13
 
 
 class Chunk(NamedTuple):
@@ -23,7 +23,7 @@ class Chunk(NamedTuple):
 
     start: int
     size: int
-    scaled_offsets: NDArray[np.intp]
+    scaled_offsets: NDArray[np.int64]
     scales: NDArray[np.float32]
 
 
@@ -38,7 +38,7 @@ def create_segment(
     start: int, shape: tuple[int, int], row_scales: dict[int, float], *, has_basis: bool
 ) -> Segment:
     (row_count, width), chunks = shape, []
-    rows = np.array(sorted(row_scales), np.intp)
+    rows = np.array(sorted(row_scales), np.int64)
     scales = np.array([row_scales[row] for row in rows.tolist()], np.float32).repeat(width)
     offsets = (rows[:, None] * width + np.arange(width)).ravel()
     size, chunk_size = row_count * width, max(1, _CHUNK_SIZE // width) * width
@@ -63,9 +63,7 @@ def compute_band_products(
         for start, size, scaled_offsets, scales in chunks:
             values = workspace[: count * size].reshape(count, size)
             for row, share in zip(values, shares, strict=True):
-                _native.decode_floats(row, share, padded_size, start)
-            if len(scales):
-                values[:, scaled_offsets] *= scales
+                _native.decode_floats(row, share, padded_size, start, scaled_offsets, scales)
             if width and basis is None:
                 basis = np.empty(2 * BASIS_SIZE * width, np.float32)
                 _native.find_basis(basis, values, count)

@@ -47,7 +47,9 @@ INLINE void multiply_rows(
     ptrdiff_t start = 0;
     for (; start + SUM_LANES <= size; start += SUM_LANES) {
         Lanes values = *(const Lanes *)(vector + start);
-        for (int i = 0; i < count; i++) sums[i] += values * *(const Lanes *)(rows + i * stride + start);
+        for (int i = 0; i < count; i++) {
+            sums[i] += values * *(const Lanes *)(rows + i * stride + start);
+        }
     }
     for (int i = 0; i < count; i++) {
         Lanes sum = sums[i];
@@ -59,7 +61,9 @@ INLINE void multiply_rows(
     }
 }
 
-INLINE float multiply_vectors(const UnalignedFloat *first, const UnalignedFloat *second, ptrdiff_t size) {
+INLINE float multiply_vectors(
+    const UnalignedFloat *first, const UnalignedFloat *second, ptrdiff_t size
+) {
     float product;
     multiply_rows(&product, first, size, second, 0, 1);
     return product;
@@ -121,7 +125,9 @@ KERNEL void find_basis(UnalignedFloat *basis, MatrixStack stack) {
 
 /* For each matrix, add its products with itself and with the last matrix to `sums`: along each row
  * of `basis`, which is optional, and in all directions. */
-KERNEL void add_band_products(UnalignedDouble *sums, MatrixStack stack, const UnalignedFloat *basis) {
+KERNEL void add_band_products(
+    UnalignedDouble *sums, MatrixStack stack, const UnalignedFloat *basis
+) {
     ptrdiff_t width = stack.width;
     const UnalignedFloat *last = stack.data + (stack.count - 1) * stack.size;
     for (ptrdiff_t index = 0; index < stack.count; index++) {
@@ -137,8 +143,10 @@ KERNEL void add_band_products(UnalignedDouble *sums, MatrixStack stack, const Un
             UnalignedDouble *target = sums + 2 * index * BAND_COUNT;
             const UnalignedFloat *row = stack.data + index * stack.size + start;
             multiply_rows(own, row, width, basis, width, BASIS_SIZE);
-            for (int i = 0; i < BASIS_SIZE; i++) target[i] += (double)own[i] * own[i];
-            for (int i = 0; i < BASIS_SIZE; i++) target[BAND_COUNT + i] += (double)own[i] * other[i];
+            for (int i = 0; i < BASIS_SIZE; i++) {
+                target[i] += (double)own[i] * own[i];
+                target[BAND_COUNT + i] += (double)own[i] * other[i];
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ bounds a push whatever the attackers do to those medians.
 
 import math
 from functools import lru_cache
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -78,14 +79,12 @@ def _create_layout(tensors: tuple[TensorProfile, ...], parameter_count: int) -> 
     matrices: list[tuple[Segment, float]] = []
     vectors: list[tuple[Segment, float]] = []
     start = 0
-    for tensor in tensors or [TensorProfile(parameter_count, 1)]:
-        shape = tensor.row_count, tensor.width
-        if min(shape):
-            scales = {row: math.sqrt(tensor.frequency / f) for row, f in tensor.row_frequencies}
-            has_basis = not tensor.is_table and min(shape) > BASIS_SIZE
-            segment = create_segment(start, shape, scales, has_basis=has_basis)
-            group = matrices if has_basis or tensor.is_table else vectors
-            group.append((segment, 1 / tensor.frequency))
+    for tensor in _join_vectors(tensors or (TensorProfile(parameter_count, 1),)):
+        shape, has_basis = (tensor.row_count, tensor.width), _has_basis(tensor)
+        scales = {row: math.sqrt(tensor.frequency / f) for row, f in tensor.row_frequencies}
+        segment = create_segment(start, shape, scales, has_basis=has_basis)
+        group = matrices if has_basis or tensor.is_table else vectors
+        group.append((segment, 1 / tensor.frequency))
         start += math.prod(shape)
     widths = [segment.width for segment, _ in matrices + vectors[:1]]
     fractions = [1 / width if width else 0.0 for width in widths]
@@ -95,3 +94,20 @@ def _create_layout(tensors: tuple[TensorProfile, ...], parameter_count: int) -> 
         np.array([factor for _, factor in matrices + vectors]).reshape(-1, 1, 1, 1),
         np.array([[*[fraction] * BASIS_SIZE, 1 - BASIS_SIZE * fraction] for fraction in fractions]),
     )
+
+
+def _join_vectors(tensors: tuple[TensorProfile, ...]) -> list[TensorProfile]:
+    """Drop empty tensors, and join adjacent unscaled vectors, which saves calls of the kernels."""
+    joined: list[TensorProfile] = []
+    for is_separate, group in groupby(
+        (tensor for tensor in tensors if tensor.row_count * tensor.width),
+        lambda tensor: tensor.is_table or _has_basis(tensor) or bool(tensor.row_frequencies),
+    ):
+        joined += (
+            group if is_separate else [TensorProfile(sum(t.row_count * t.width for t in group), 1)]
+        )
+    return joined
+
+
+def _has_basis(tensor: TensorProfile) -> bool:
+    return not tensor.is_table and min(tensor.row_count, tensor.width) > BASIS_SIZE
