@@ -24,7 +24,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         format_version: The oldest that describes the job. The tree engine needs 4.
         row_counts: The size of each member's shard at provisioning, which fixes the row weighting.
         tensors: As in `ProtocolSettings`.
-        input_moments: The mean square of each numeric input.
+        input_moments: The mean and the mean square of each numeric input.
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
         refinement_rounds: Above 0 only in format 3, because older releases would ignore it.
@@ -39,7 +39,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     row_counts: tuple[int, ...]
     encoding: FeatureEncoding
     tensors: tuple[TensorProfile, ...] = ()
-    input_moments: tuple[float, ...] = ()
+    input_moments: tuple[tuple[float, float], ...] = ()
     model_layout: str
     bucket_frequencies: dict[int, float] = {}
     refinement_rounds: int = 0

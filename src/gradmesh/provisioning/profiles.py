@@ -45,8 +45,9 @@ def add_profiles(
     indexes = [index for index, shard in enumerate(shards) if shard.row_count]
     features = [_summarize_features(manifest, shards[index]) for index in indexes]
     weights = np.array([manifest.compute_objective_weight(shards[i].row_count) for i in indexes])
-    moments = weights @ np.array([shard.moments for shard in features]) / weights.sum()
-    manifest = replace(manifest, input_moments=tuple(map(_round_value, moments)))
+    moments = np.array([(f.means, f.moments) for f in features]).T @ weights / weights.sum()
+    rounded = tuple((_round_value(mean), _round_value(square)) for mean, square in moments)
+    manifest = replace(manifest, input_moments=rounded)
     members = list(manifest.members)
     for index, shard_features in zip(indexes, features, strict=True):
         members[index] = _describe_member(manifest, members[index], shards[index], shard_features)
@@ -76,7 +77,8 @@ def _describe_tensor(manifest: Manifest, tensor: TensorSpec) -> TensorProfile:
         profile = replace(profile, is_table=True, frequency=_compute_offset(manifest))
         frequencies = manifest.bucket_frequencies
     elif tensor.name in _INPUT_TENSOR_NAMES and not manifest.job.model.factory:
-        frequencies = {row: m for row, m in enumerate(manifest.input_moments) if not 0.4 < m < 2.5}
+        moments = enumerate(manifest.input_moments)
+        frequencies = {row: square for row, (_, square) in moments if not 0.4 < square < 2.5}
     else:
         return profile
     rows = tuple((row, f + _compute_offset(manifest)) for row, f in frequencies.items())
@@ -101,15 +103,20 @@ def _describe_member(
     def compute_key_energy(frequencies: Mapping[int, float]) -> float:
         return 1 + sum(f * f / (overall.get(key, 0) + offset) for key, f in frequencies.items())
 
-    key_ratio = compute_key_energy(features.frequencies) / compute_key_energy(overall)
-    moments, job_rate = features.moments.tolist(), manifest.encoding.positive_rate
-    input_ratio = (1 + sum(moments)) / (1 + sum(manifest.input_moments or moments))
+    job_rate = manifest.encoding.positive_rate
+    means, moments = np.reshape(manifest.input_moments, (-1, 2)).T
+    ratios = [
+        1,
+        compute_key_energy(features.frequencies) / compute_key_energy(overall),
+        (1 + features.means @ features.means) / (1 + means @ means),
+        (1 + features.moments.sum()) / (1 + moments.sum()),
+    ]
     noise = _NOISY_POSITIVE_COUNT / max(shard.positive_count, job_rate * shard.row_count)
     weight = manifest.compute_objective_weight(shard.row_count)
     return replace(
         member,
         label_deviation=weight * (shard.positive_count / shard.row_count - job_rate),
-        gradient_scale=round(math.sqrt(max(1, input_ratio, key_ratio) + noise), 2),
+        gradient_scale=round(math.sqrt(max(ratios) + noise), 2),
     )
 
 
@@ -119,7 +126,8 @@ def _compute_similarities(
     """Return the inner products of the shards' mean features, each centered and scaled."""
     overall = manifest.bucket_frequencies
     means = np.array([[*s.means, *(s.frequencies.get(key, 0) for key in overall)] for s in shards])
-    moments = np.array([*manifest.input_moments, *overall.values()]) + _compute_offset(manifest)
+    squares = (square for _, square in manifest.input_moments)
+    moments = np.array([*squares, *overall.values()]) + _compute_offset(manifest)
     scaled: NDArray[np.float64] = (means - weights @ means / weights.sum()) / np.sqrt(moments)
     return scaled @ scaled.T
 

@@ -24,6 +24,7 @@ from gradmesh.protocol.settings import ProtocolSettings
 # multiples of that gradient's norm. A shard's frauds differ from the job's, which adds the latter.
 _PARALLEL_FACTOR = 1.5
 _ORTHOGONAL_FACTOR = 0.9
+_MIN_OVERALL_FRACTION = 0.5
 _TINY = 1e-100
 
 _WorkerValues = tuple[tuple[int, float], ...]
@@ -114,12 +115,13 @@ def _predict_norms(norms: Doubles, weights: Doubles, votes: Doubles) -> Doubles:
 
     A norm grows at most in proportion to the weight, and at least with its square root. The
     conversion takes the upper bound, so inputs of a similar size predict best. Attackers can be
-    most of those, if they all choose one parent, but not most of the workers.
+    most of those, if they all choose one parent, so the median over all workers limits theirs.
     """
     ratios = np.maximum(weights, 1)[:, None] / weights
     predictions = norms * np.maximum(ratios, np.sqrt(ratios))
     similar = compute_medians(predictions, np.minimum(votes, votes[:, None]))
-    return np.minimum(similar, compute_medians(predictions, votes))
+    overall = compute_medians(predictions, votes)
+    return similar.clip(_MIN_OVERALL_FRACTION * overall, overall)
 
 
 @lru_cache(4096)

@@ -103,9 +103,9 @@ def _join_vectors(tensors: tuple[TensorProfile, ...]) -> list[TensorProfile]:
         (tensor for tensor in tensors if tensor.row_count * tensor.width),
         lambda tensor: tensor.is_table or _has_basis(tensor) or bool(tensor.row_frequencies),
     ):
-        joined += (
-            group if is_separate else [TensorProfile(sum(t.row_count * t.width for t in group), 1)]
-        )
+        parts = list(group)
+        size = sum(part.row_count * part.width for part in parts)
+        joined += parts if is_separate else [TensorProfile(size, 1)]
     return joined
 
 

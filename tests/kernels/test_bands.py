@@ -1,0 +1,56 @@
+"""The kernels behind the clip's norm and the moving averages."""
+
+import numpy as np
+import pytest
+
+from gradmesh.kernels.bands import compute_band_products, create_segment
+from gradmesh.kernels.matrices import blend_vectors
+from gradmesh.kernels.shares import decode_share, encode_share
+
+SIZE = 2**15
+
+
+def create_shares(vectors, bits=16):
+    shares = [encode_share(np.resize(vector, SIZE), bits) for vector in vectors]
+    return shares, np.array([decode_share(share, SIZE) for share in shares], float)
+
+
+@pytest.mark.parametrize("bits", [4, 8, 16, 64])
+@pytest.mark.parametrize(("start", "shape"), [(0, (1, 1)), (61, (7, 5)), (3, (800, 37))])
+def test_the_bands_add_up_to_the_scaled_products(bits, start, shape):
+    shares, vectors = create_shares(np.random.default_rng(0).normal(size=(3, SIZE)), bits)
+    segment = create_segment(start, shape, {shape[0] - 1: 30.0}, has_basis=shape[1] > 1)
+    matrices = vectors[:, start : start + np.prod(shape)].reshape(3, *shape)
+    matrices[:, -1] *= 30
+    expected = np.stack([matrices * matrices, matrices * matrices[-1]], axis=1).sum(axis=(2, 3))
+    (products,) = compute_band_products(shares, SIZE, [segment])
+    np.testing.assert_allclose(products.sum(axis=2), expected, atol=1e-5 * expected.max())
+    assert products[:, 0].min() >= 0
+
+
+@pytest.mark.parametrize("noise", [0, 0.01])
+def test_a_long_outlier_does_not_displace_the_common_direction(noise):
+    generator = np.random.default_rng(1)
+    common, other = np.linalg.qr(generator.normal(size=(24, 2))).Q.T
+    matrices = generator.normal(size=(9, 50, 1)) * np.array([common] * 8 + [1e4 * other])[:, None]
+    shares, _ = create_shares(matrices + noise * generator.normal(size=matrices.shape))
+    segment = create_segment(0, (50, 24), {}, has_basis=True)
+    energies = compute_band_products(shares, SIZE, [segment])[0, :, 0]
+    fractions = energies / energies.sum(axis=1, keepdims=True)
+    assert fractions[:8, 0].min() > 0.95 and fractions[8, 0] < 0.05 and fractions.min() > -1e-4
+
+
+def test_a_range_outside_the_share_is_refused():
+    shares, _ = create_shares([np.ones(1)])
+    with pytest.raises(ValueError, match="expected"):
+        compute_band_products(shares, SIZE, [create_segment(1, (SIZE, 1), {}, has_basis=False)])
+    with pytest.raises(ValueError, match="does not encode"):
+        compute_band_products(
+            [shares[0][:-1]], SIZE, [create_segment(0, (1, 1), {}, has_basis=False)]
+        )
+
+
+def test_a_decaying_average_becomes_zero_instead_of_subnormal():
+    values = np.array([1e-30, 4.0], np.float32)
+    blend_vectors(values, values, np.zeros(2, np.float32), 0.25)
+    assert values.tolist() == [0, 3]

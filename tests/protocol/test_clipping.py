@@ -1,0 +1,121 @@
+"""The rule by which a parent scales its children's pushes."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from gradmesh.protocol import (
+    Amendment,
+    InfluenceConfig,
+    Member,
+    Membership,
+    ProtocolSettings,
+    Site,
+    TensorProfile,
+)
+from gradmesh.protocol.defense.clipping import ClipInput, compute_clip_factors
+from gradmesh.protocol.exchange.blocks import encode_vector
+from gradmesh.protocol.exchange.versions import Calibration, create_initial_version
+from gradmesh.protocol.membership.roster import Roster
+
+SIZE = 1024
+LIMIT = InfluenceConfig().limit
+AMENDMENT = Amendment(1, "allow", Member(0, "a"), 4.0)
+
+
+def draw_vectors(count):
+    return np.random.default_rng(0).normal(size=(count, SIZE))
+
+
+def compute_factors(vectors, counts=(), zero_label=None, member=(), amendments=(), **settings):
+    """`counts` has the workers in each of the first pushes, and `member` fields of worker 0."""
+    stops = np.cumsum([*counts, *[1] * (len(vectors) - len(counts))]).tolist()
+    members = [Member(0, "a", **dict(member)), *(Member(i, "a") for i in range(1, stops[-1] + 20))]
+    membership = Membership([Site("a", ("a",))], members, lambda _: AMENDMENT)
+    membership.apply_amendments(amendments)
+    version = create_initial_version(np.zeros(SIZE))
+    if zero_label is not None:
+        calibration = Calibration(encode_vector(zero_label, 8, 0), b"")
+        version = dataclasses.replace(version, calibration=calibration)
+    inputs = [
+        ClipInput(encode_vector(vector, 16, 0), 0, dict.fromkeys(range(start, stop), 1.0), {})
+        for vector, start, stop in zip(vectors, [0, *stops], stops, strict=False)
+    ]
+    roster = Roster(membership.copy_version(membership.version), 0)
+    return compute_clip_factors(inputs, version, roster, ProtocolSettings(rounds=1, **settings))
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({}, LIMIT),
+        ({"influence": InfluenceConfig(allowances={0: 2.0})}, 2 * LIMIT),
+        ({"amendments": [b"signed"]}, 4 * LIMIT),
+        ({"member": {"gradient_scale": 3.0}}, 3 * LIMIT),
+        ({"influence": InfluenceConfig(enabled=False)}, 100),
+    ],
+)
+def test_a_long_push_is_scaled_to_its_radius(options, expected):
+    vectors = draw_vectors(12)
+    vectors[0] *= 100
+    factor, *others = compute_factors(vectors, **options)
+    assert 100 * factor == pytest.approx(expected, rel=0.1) and set(others) == {1}
+
+
+def test_a_push_of_usual_length_is_clipped_in_a_direction_that_others_hardly_use():
+    matrices = draw_vectors(12).reshape(12, 32, 32)
+    matrices[1:, :, 0] *= 100
+    matrices[0] *= np.linalg.norm(matrices[1]) / np.linalg.norm(matrices[0])
+    factor, *others = compute_factors(matrices.reshape(12, -1), tensors=(TensorProfile(32, 32),))
+    assert factor < 0.6 and set(others) == {1} == set(compute_factors(matrices.reshape(12, -1)))
+
+
+def test_a_rare_key_counts_more_than_a_frequent_one():
+    table = TensorProfile(SIZE, 1, True, 1e-4, ((0, 1.0),))
+    factors = compute_factors(np.eye(SIZE)[[1, 0, 0, 0]], tensors=(table,))
+    assert factors == pytest.approx([LIMIT / 100, 1, 1, 1])
+
+
+def test_a_tensor_that_one_worker_uses_is_not_clipped():
+    vectors = draw_vectors(12)
+    vectors[1:, :256] = 0
+    assert set(compute_factors(vectors, tensors=(TensorProfile(16, 16),) * 4)) == {1}
+
+
+@pytest.mark.parametrize(
+    ("multiple", "is_clipped"), [(-10, False), (0, False), (10, True), (-30, True)]
+)
+def test_a_hotspot_gets_its_radius_only_in_the_direction_of_its_labels(multiple, is_clipped):
+    zero_label, *vectors = draw_vectors(13)
+    vectors[0] += multiple * zero_label
+    options = {"member": {"label_deviation": 0.1}, "positive_rate": 0.01}
+    assert (compute_factors(vectors, zero_label=zero_label, **options)[0] < 0.6) == is_clipped
+
+
+def test_a_sum_is_bounded_by_the_other_sums_and_not_by_its_worker_count():
+    vectors = draw_vectors(20)
+    vectors[:5] *= 10
+    vectors[0] *= 10
+    factor, *others = compute_factors(vectors, [100] * 5)
+    assert 10 * factor == pytest.approx(LIMIT, rel=0.1) and set(others) == {1}
+
+
+def test_a_sum_of_most_workers_does_not_set_its_own_radius():
+    vectors = draw_vectors(4)
+    vectors[0] *= 10_000
+    assert 100 * compute_factors(vectors, [100])[0] == pytest.approx(LIMIT, rel=0.1)
+
+
+@pytest.mark.parametrize("scale", [0, 1000])
+def test_colluders_at_one_parent_do_not_set_the_radius_of_single_workers(scale):
+    vectors = draw_vectors(50)
+    vectors[:5] *= 10
+    vectors[10:] *= scale
+    factors = compute_factors(vectors, [100] * 5)
+    assert set(factors[:10]) == {1} and scale * max(factors[10:]) < 1.1 * LIMIT
+
+
+def test_zero_vectors_are_not_clipped():
+    options = {"zero_label": np.zeros(SIZE), "tensors": (TensorProfile(32, 32),)}
+    assert compute_factors(np.zeros((3, SIZE)), **options) == [1, 1, 1]

@@ -1,0 +1,40 @@
+"""Workers average their gradients, and no optimizer notices."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from gradmesh.protocol import InfluenceConfig
+from gradmesh.protocol.defense.smoothing import GradientSmoother, SmoothingInverter
+from gradmesh.training.config import TrainingConfig
+from tests.protocol.cluster import create_settings, create_simulator, list_cores, run_to_position
+
+EXACT_INDEXES = np.array([1])
+
+
+def test_rows_that_are_read_again_count_once():
+    smoother = GradientSmoother(EXACT_INDEXES)
+    for value, steps in [(1.0, range(2)), (100.0, range(2, 4)), (4.0, range(2, 3))]:
+        step_count = smoother.smooth_gradient(values := np.full(2, value), steps, 20)
+    assert (values.tolist(), step_count) == ([2, 4], 3)
+
+
+def test_the_inversion_restores_each_gradient_and_leaves_buffers_unchanged():
+    smoother, inverter = GradientSmoother(EXACT_INDEXES), SmoothingInverter()
+    for index, gradient in enumerate(np.random.default_rng(0).normal(size=(12, 2))):
+        horizon = smoother.smooth_gradient(total := gradient.copy(), range(index, index + 1), 5)
+        assert total[1] == gradient[1]
+        np.testing.assert_allclose(inverter.invert_mean(total, horizon, EXACT_INDEXES), gradient)
+
+
+def test_an_optimizer_with_momentum_takes_the_same_steps_with_the_defense():
+    training = TrainingConfig(rounds=100, optimizer="momentum", learning_rate=0.1)
+    models, horizons = [], []
+    for enabled in (False, True):
+        settings = replace(create_settings(100, 64), influence=InfluenceConfig(enabled=enabled))
+        simulator = create_simulator("six_sites", settings=settings, training=training)
+        run_to_position(simulator, 15)
+        core = max(list_cores(simulator), key=lambda core: core.relay.version.id)
+        models.append(core.relay.version.state.model)
+        horizons.append(round(core.committer.pending.totals[-1].total.horizon))
+    assert horizons == [1, 10]
+    np.testing.assert_allclose(*models, rtol=1e-4)

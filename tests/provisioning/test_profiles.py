@@ -1,0 +1,54 @@
+"""Unusual but honest shards keep their weight, and the same radius bounds an attacker on them."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import gradmesh
+from gradmesh.provisioning.preflight import check_job
+from gradmesh.provisioning.profiles import describe_added_member
+from tests.worker.jobs import TREES
+
+HOTSPOT, TINY, PRIVATE, SHIFTED, SHIFTED_HOTSPOT = range(5)
+
+
+@pytest.fixture
+def job_path(tmp_path):
+    generator = np.random.default_rng(0)
+    for index in range(20):
+        row_count = 30 if index == TINY else 2000
+        values = generator.normal(size=(4, row_count))
+        rate = 0.3 if index in (HOTSPOT, SHIFTED_HOTSPOT) else 0.02
+        labels = generator.random(row_count) < rate * np.exp(values[0] / 2)
+        values[1] += 5 * (index in (SHIFTED, SHIFTED_HOTSPOT))
+        keys = generator.integers(8, size=row_count) + 8 * (index == PRIVATE)
+        columns = dict(zip("abcd", values, strict=True))
+        columns |= {"key": np.char.add("k", keys.astype(str)), "label": labels.astype(int)}
+        pq.write_table(pa.table(columns), tmp_path / f"{index:02}.parquet")
+    path = tmp_path / "job.toml"
+    path.write_text(f'[data]\nshards = "*.parquet"\n[training]\nrounds = 50\n{TREES}')
+    return path
+
+
+def test_the_manifest_describes_each_unusual_shard(job_path):
+    plan = check_job(job_path)
+    members = plan.manifest.members
+    assert members[HOTSPOT].label_deviation == pytest.approx(0.28, abs=0.03)
+    assert members[SHIFTED].residual_deviation < 4 * members[SHIFTED].label_deviation < 0
+    assert min(members[i].gradient_scale for i in (TINY, PRIVATE)) > 2 * members[-1].gradient_scale
+    added = describe_added_member(plan.manifest, members[-1], plan.shards[PRIVATE])
+    assert added.gradient_scale == members[PRIVATE].gradient_scale
+
+
+def test_no_honest_shard_is_clipped(job_path):
+    assert min(gradmesh.simulate_job(job_path).audit.applied_weights.values()) > 0.98
+
+
+def test_a_hotspot_that_negates_its_gradient_is_clipped(job_path):
+    faults_path = job_path.with_name("faults.toml")
+    faults_path.write_text(
+        f'faults = [{{ workers = [{HOTSPOT}], kind = "gradient_scale", scale = -1 }}]'
+    )
+    weights = gradmesh.simulate_job(job_path, faults_path).audit.applied_weights
+    assert weights[HOTSPOT] < 0.5 and min(weights[index] for index in range(5, 20)) > 0.98
