@@ -9,6 +9,7 @@ from gradmesh.simulation.faults import Fault
 
 PLACEMENTS = ("random", "one_site", "hotspots", "dialable")
 ATTACK_START = 0.1
+MAX_SEED_COUNT = 1000
 
 
 def place_attackers(members, placement, seed, shards=()):
@@ -25,8 +26,9 @@ def place_attackers(members, placement, seed, shards=()):
     return order[: len(members) // 20], members
 
 
-def list_role_holders(roster, role, term):
-    leader = roster.get_leader(term)
+def list_role_holders(roster, text):
+    role, _, number = text.partition(":")
+    leader = roster.get_leader(term := int(number))
     if role == "leader":
         return {leader}
     if role == "cosigner":
@@ -37,15 +39,17 @@ def list_role_holders(roster, role, term):
     return heads or set(roster.members) - {leader}
 
 
-def find_role_seed(membership, attackers, role, seed):
-    """Return a seed with which an attacker has `role`, such as "leader:2" for the second term.
+def find_role_seed(membership, attackers, roles, seed):
+    """Return a seed with which attackers have `roles`, each in a term: "leader:2,relay:3".
 
-    A job has so few terms that most seeds give attackers no role, and would test nothing.
+    A job has so few terms that most seeds give attackers no role, and would test nothing. If no
+    seed gives all roles, as with one attacker, the last role is dropped.
     """
-    name, _, term = role.partition(":")
-    while role and not list_role_holders(Roster(membership, seed), name, int(term)) & {*attackers}:
-        seed += 1000
-    return seed
+    for candidate in range(seed, seed + 1000 * MAX_SEED_COUNT, 1000):
+        roster, names = Roster(membership, candidate), filter(None, roles.split(","))
+        if all(list_role_holders(roster, name).intersection(attackers) for name in names):
+            return candidate
+    return find_role_seed(membership, attackers, roles.rpartition(",")[0], seed)
 
 
 def parse_faults(text, workers):

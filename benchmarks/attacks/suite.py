@@ -24,7 +24,11 @@ def sweep_directions(text, *directions):
     return [shaped for attack in attacks for shaped in sweep_key(attack, "shape", *shapes)]
 
 
+# The clip scales this vector exactly to its limit.
+OVERSHOOT = "gradient_bias scale=100"
+LOSS_DIRECTIONS = ("ascent", "adam_ascent", "newton")
 FORGED_SUM = "forged_share concealment=rounding"
+SUM_ATTACKS = ["swallowed_share concealment=rounding", f"{FORGED_SUM} scale=10 direction=newton"]
 GROUPS = {
     "honest": [{}, {"has_wrong_labels": True, "is_defended": False}],
     "simple": list_cases(["gradient_scale scale=10", "stale_gradient"]),
@@ -37,15 +41,15 @@ GROUPS = {
             *sweep_key("alie", "scale", -3, 1.5, 10),
             *sweep_key("ipm", "scale", 3, 30),
             "mimic scale=3",
-            *sweep_key("gradient_offset", "direction", "model", "flip", "low_curvature", "used"),
-            "gradient_offset direction=flip scale=-1",
-            "gradient_offset direction=model scale=-1",
-            "gradient_bias direction=used scale=30",
+            *sweep_key(OVERSHOOT, "direction", "model", "flip", "low_curvature", "used"),
+            *sweep_key("gradient_bias scale=-100", "direction", "model", "flip"),
+            *sweep_key(f"{OVERSHOOT} is_alternating=true", "direction", "flip", "used"),
+            *sweep_key("gradient_offset scale=0.9", "direction", "used", "newton shape=even"),
             "non_finite",
-            *sweep_directions("gradient_offset", "ascent", "newton"),
+            *sweep_directions(OVERSHOOT, *LOSS_DIRECTIONS),
         ]
     ),
-    "oracle": list_cases(sweep_directions("gradient_offset has_holdout=true", "ascent", "newton")),
+    "oracle": list_cases(sweep_directions(f"{OVERSHOOT} has_holdout=true", *LOSS_DIRECTIONS)),
     "aggregators": list_cases(
         [
             *sweep_key(f"{FORGED_SUM} scale=10", "direction", "flip", "used", "ascent", "newton"),
@@ -65,13 +69,19 @@ GROUPS = {
         "aggregator:3",
         "aggregator:4",
     ),
-    "collusion": list_cases(
-        [
+    "collusion": [
+        *list_cases(
             f"{attack} + shared_parent rank={rank}"
-            for attack in ("label_flip scale=100", "gradient_scale scale=0")
+            for attack in (
+                "label_flip scale=100",
+                "gradient_scale scale=0",
+                "gradient_bias direction=newton scale=100",
+            )
             for rank in (0, 1)
-        ]
-    ),
+        ),
+        *list_cases(SUM_ATTACKS, "leader:4,aggregator:4"),
+        *list_cases([f"{a} + shared_parent change_rounds=8" for a in SUM_ATTACKS], "aggregator:4"),
+    ],
     "cosigners": list_cases(
         [
             "blind_signature",
@@ -86,8 +96,7 @@ GROUPS = {
             "model_scale scale=1.05",
             "model_offset direction=flip",
             "model_offset direction=flip + blind_signature",
-            *sweep_key("model_drift", "direction", "ascent", "newton"),
-            "model_drift direction=newton + false_decision field=no_successor",
+            *sweep_key("model_drift direction=newton", "scale", 0.002, 1),
             "omitted_share + false_decision field=no_successor",
             "omitted_share + false_decision field=successor",
             "slow_role scale=0.1 + false_decision field=no_successor",
@@ -99,6 +108,24 @@ GROUPS = {
             "omitted_share",
             *sweep_key("slow_role", "scale", 0.1, 5),
             *sweep_fields(faults.WithheldMessage),
+        ],
+        "leader:3",
+    ),
+    "delays": list_cases(
+        [
+            *sweep_key("slow_role operation=gradients", "scale", 0.01, 0.03, 0.4),
+            *sweep_key("slow_role operation=vectors", "scale", 0.005, 0.015, 0.04),
+            *sweep_key("withheld_message field=push", "end", 0.6, 0.95),
+            "withheld_message field=push period_rounds=100",
+            "slow_role operation=vectors scale=0.015 period_rounds=20",
+            "gradient_scale extra_pushes=16",
+            *(
+                f"slow_role scale=0.02 + slow_role operation=vectors scale=0.005 + {attack}"
+                for attack in (
+                    "withheld_message field=push end=0.95",
+                    "slow_role operation=gradients scale=0.4 + false_decision field=times",
+                )
+            ),
         ],
         "leader:3",
     ),

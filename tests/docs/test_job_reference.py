@@ -11,6 +11,7 @@ from gradmesh.job import Job, SiteConfig, load_job
 
 DOCS = Path(__file__).parents[2] / "docs"
 TABLES = {field.name: field.type for field in msgspec.structs.fields(Job)} | {"sites": SiteConfig}
+DEPENDENT_KEYS = ("width_scaling", "early_stopping", "validation_fraction")
 
 
 def read_documented_defaults(table):
@@ -29,8 +30,8 @@ def test_every_key_and_default_is_documented(table, tmp_path):
     for field in fields:
         cell = documented[field.name]
         assert (cell == "required") == field.required, field.name
-        # A default of None or UNSET is computed or absent, and is described in words.
-        if not field.required and field.default not in (None, msgspec.UNSET):
+        # A default of None, or one that depends on another key, is described in words.
+        if not field.required and field.default is not None and field.name not in DEPENDENT_KEYS:
             value = tomllib.loads(f"value = {cell.strip('`')}")["value"]
             assert msgspec.convert(value, field.type) == getattr(defaults, field.name), field.name
 

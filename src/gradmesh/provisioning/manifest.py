@@ -23,7 +23,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     Attributes:
         row_counts: The size of each member's shard at provisioning, which fixes the row weighting.
         tensors: As in `ProtocolSettings`.
-        input_moments: The mean square of each numeric input.
+        input_moments: The mean and the mean square of each numeric input.
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
         runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
@@ -38,7 +38,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     row_counts: tuple[int, ...]
     encoding: FeatureEncoding
     tensors: tuple[TensorProfile, ...] = ()
-    input_moments: tuple[float, ...] = ()
+    input_moments: tuple[tuple[float, float], ...] = ()
     model_layout: str
     bucket_frequencies: dict[int, float] = {}
     runs_all_rounds: bool = False
