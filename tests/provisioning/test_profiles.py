@@ -26,7 +26,7 @@ def job_path(tmp_path):
         columns |= {"key": np.char.add("k", keys.astype(str)), "label": labels.astype(int)}
         pq.write_table(pa.table(columns), tmp_path / f"{index:02}.parquet")
     path = tmp_path / "job.toml"
-    path.write_text(f'[data]\nshards = "*.parquet"\n[training]\nrounds = 50\n{TREES}')
+    path.write_text('[data]\nshards = "*.parquet"\n[training]\nrounds = 50\n')
     return path
 
 
