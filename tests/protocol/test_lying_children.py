@@ -2,11 +2,13 @@
 
 import random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.protocol.exchange.acceptance import sample_entries
+from gradmesh.protocol.exchange.blocks import encode_vector
 from gradmesh.protocol.exchange.totals import Clip
 from gradmesh.simulation.signer import KeyedHashSigner
 from tests.protocol.parents import (
@@ -15,6 +17,7 @@ from tests.protocol.parents import (
     OTHERS,
     PARENT,
     ROSTER,
+    SIZE,
     Parent,
     create_parent,
     create_push,
@@ -85,6 +88,12 @@ def test_a_cosigner_refuses_only_more_forgeries_than_an_honest_leader_misses():
         sample_entries([forge_entries(push, 4)], ROSTER, KeyedHashSigner(PARENT), sampler)
     with pytest.raises(ValueError, match="5 entries"):
         sample_entries([forge_entries(push, 5)], ROSTER, KeyedHashSigner(PARENT), sampler)
+
+
+def test_a_child_cannot_inflate_the_inputs_that_its_parent_must_show():
+    push = replace(create_push(LIAR, PARENT), share=encode_vector(np.ones(SIZE), 64, 0.0))
+    with pytest.raises(ValueError, match="mantissas of 64 bits"):
+        Parent(PARENT).receive_push(push)
 
 
 def test_a_sum_of_overflowing_pushes_is_valid():

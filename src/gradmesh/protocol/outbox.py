@@ -154,10 +154,6 @@ class Outbox:
             if is_current and link.start_transfer("push", push.sequence):
                 message.push = push
                 self._archive.add_sum(push, self._inputs)
-        if message.state.subtree:
-            batch = self._archive.answer_request(link.input_request, link.push_receipt)
-            if batch and link.start_transfer("inputs", batch.request):
-                message.inputs = batch
         if link.state.is_pulling:
             sent_id = link.find_transfer("version")
             peer_id = sent_id if isinstance(sent_id, VersionId) else link.version_id
@@ -167,6 +163,11 @@ class Outbox:
         is_handover = link.is_dialed and link.state.is_handing_over & message.state.is_handing_over
         if is_handover and link.start_transfer("optimizer", self._election.term):
             message.optimizer_state = self._handover.state
+        # An optimizer's state and a batch of inputs do not fit in one message.
+        if message.state.subtree and message.optimizer_state is None:
+            batch = self._archive.answer_request(link.input_request, link.push_receipt)
+            if batch and link.start_transfer("inputs", batch.request):
+                message.inputs = batch
         has_vectors = self._attach_root_inputs(link, message) or message.optimizer_state is not None
         if not (has_vectors or message.push or message.inputs or message.version):
             return False
