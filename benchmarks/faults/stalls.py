@@ -28,7 +28,7 @@ from gradmesh.launcher.train import train_job
 from gradmesh.protocol import NetworkConfig, decode_message
 from gradmesh.worker.observer import Observer
 
-SITE_SIZE = 4
+SITE_SIZE = 5
 MAX_VERSION_COUNT = 200_000
 QUIET_SECONDS = 15
 FAULT_SECONDS = 2.5

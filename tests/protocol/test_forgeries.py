@@ -108,3 +108,12 @@ def test_a_version_that_a_relay_has_altered_is_not_installed():
     forger.simulator.run_until_finished()
     assert "does not have the digest" in list_events(forger.simulator, "invalid_version")[0]
     assert forger.simulator.audit().passed
+
+
+def test_a_peer_cannot_keep_a_worker_busy_with_altered_versions():
+    forger = Forger()
+    for _ in range(3):
+        header = forger.create_header(forger.leader, digest=bytes(32))
+        forger.send(version=EncodedVersion(header, Delta()))
+        forger.simulator.step()
+    assert len(list_events(forger.simulator, "invalid_version")) == 1

@@ -357,10 +357,10 @@ class TreeCore:
 
     def _receive_version(self, link: Link, encoded: EncodedVersion) -> None:
         is_root = self.root and self.root.has_stepped and not self.control.completion.final
-        if not is_root and self.relay.is_needed(encoded.header):
+        if not is_root and self.relay.is_needed(encoded.header, link.peer):
             if not self._accepts_import(encoded.header):
                 self._verifier.verify_header(encoded.header)
-            link.needs_answer |= not self.relay.receive_version(encoded)
+            link.needs_answer |= not self.relay.receive_version(encoded, link.peer)
 
     def _accepts_import(self, header: Header, *, is_final: bool = False) -> bool:
         """Any signed version replaces an imported one, but nothing replaces a final one.

@@ -19,7 +19,9 @@ from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, sign_struct
 
 # A push stays in the sum for this many rounds after its own, unless a newer one replaces it.
-_HOLD_ROUNDS = 3
+# So a distant site keeps its weight when a defended job does not wait for it.
+_HOLD_ROUNDS = 8
+_FIRST_GRACE_FACTOR = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,8 +62,8 @@ class Inbox:
         return self.pacer.started_at
 
     def expect_all_workers(self) -> None:
-        """A term's first round has no earlier pushes to use, so wait as long as those last."""
-        self.pacer.grace_seconds *= _HOLD_ROUNDS
+        """A term's first round has no earlier pushes to use, so it waits longer."""
+        self.pacer.grace_seconds *= _FIRST_GRACE_FACTOR
 
     def start_round(self, version: Version) -> None:
         self.version = version

@@ -14,8 +14,8 @@ from gradmesh.protocol.exchange.versions import Version, VersionId
 
 # A round's deadline is this multiple of the time that its pushes typically take.
 GRACE_FACTOR = 1.5
-# Slow attackers can add this fraction to each round, which makes it 1 / (1 - 0.4) times as long.
-_SLACK_ROUNDS = 0.4
+# Slow attackers can add this fraction to each round, which makes it 1 / (1 - 0.3) times as long.
+_SLACK_ROUNDS = 0.3
 # Each level below the leader waits less, so that its sum arrives before its parent stops waiting.
 _SLACK_PER_LEVEL = 2 / 3
 # A term's first round has no earlier pushes that could replace late ones.

@@ -15,7 +15,12 @@ from gradmesh.protocol.exchange.versions import (
 
 
 class Relay:
-    """`handle_version` is called with the time, after each change of `version`."""
+    """`handle_version` is called with the time, after each change of `version`.
+
+    Attributes:
+        refused_senders: The peers that have sent an altered version in this term. While such a
+            version is being decoded, the true one is dropped as a duplicate.
+    """
 
     def __init__(
         self,
@@ -24,32 +29,33 @@ class Relay:
         log: Callable[[Log], None],
     ) -> None:
         self.version = version
+        self.refused_senders: set[int] = set()
         self._final_digest: bytes | None = None
         self._handle_version = handle_version
         self._log = log
-        self._queue: deque[EncodedVersion] = deque()
+        self._queue: deque[tuple[EncodedVersion, int]] = deque()
         self._decoding_id: VersionId | None = None
 
     @property
     def received_id(self) -> VersionId:
         """The version that this worker will have once it has decoded what has arrived."""
-        return self._queue[-1].header.id if self._queue else self._decoding_id or self.version.id
+        return self._queue[-1][0].header.id if self._queue else self._decoding_id or self.version.id
 
     def require_digest(self, final_digest: bytes | None) -> None:
         """Accept only the final version, whether or not it is newer. None ends that rule."""
         self._final_digest = final_digest
         self._queue.clear()
 
-    def is_needed(self, header: Header) -> bool:
-        return self._is_preferred(header, self.received_id)
+    def is_needed(self, header: Header, sender: int) -> bool:
+        return sender not in self.refused_senders and self._is_preferred(header, self.received_id)
 
-    def receive_version(self, encoded: EncodedVersion) -> bool:
+    def receive_version(self, encoded: EncodedVersion, sender: int) -> bool:
         """Queue a version with a verified header. Return False if its parent is missing."""
         if encoded.delta is None:
             self._queue.clear()
         elif encoded.header.parent != self.received_id:
             return False
-        self._queue.append(encoded)
+        self._queue.append((encoded, sender))
         return True
 
     def install_version(self, version: Version, now: float) -> None:
@@ -60,22 +66,23 @@ class Relay:
     def poll(self) -> Compute[Version | Log] | None:
         if self._decoding_id or not self._queue:
             return None
-        encoded = self._queue.popleft()
+        encoded, sender = self._queue.popleft()
         self._decoding_id = encoded.header.id
         run = partial(_try_decoding, encoded, self.version)
-        return Compute("vectors", run, self._finish_decoding)
+        return Compute("vectors", run, partial(self._finish_decoding, sender))
 
     def _is_preferred(self, header: Header, held_id: VersionId) -> bool:
         if self._final_digest is None:
             return header.id > held_id
         return header.digest == self._final_digest != self.version.header.digest
 
-    def _finish_decoding(self, result: Version | Log, now: float) -> None:
+    def _finish_decoding(self, sender: int, result: Version | Log, now: float) -> None:
         self._decoding_id = None
         if isinstance(result, Version):
             self.install_version(result, now)
         else:
             self._queue.clear()
+            self.refused_senders.add(sender)
             self._log(result)
 
 

@@ -64,7 +64,7 @@ class ControlPlane:
         self.handover = Handover(index, self.election, self.links)
         finished_mask = decode_mask(state.finished)
         self.completion = Completion(index, settings.network, verifier.signer, finished_mask)
-        self.leader_timer = LeaderTimer(settings.network, now)
+        self.leader_timer = LeaderTimer(settings.network, relay.version, now)
         self.is_leading = False
         self.wait_reason: WaitReason | None = None
         self._exclusions = Exclusions()
@@ -72,7 +72,8 @@ class ControlPlane:
         self._reroute_rounds = settings.network.reroute_rounds
         self._inherited_id = relay.version.id
         self._tick_seconds = self._timeout_seconds / TICKS_PER_TIMEOUT
-        self.deliveries = DeliveryMonitor(index, self.router, self._tick_seconds)
+        round_seconds = max(self._tick_seconds, self.leader_timer.reference_seconds)
+        self.deliveries = DeliveryMonitor(index, self.router, round_seconds)
         # Workers that start together must not probe and dial together.
         self._tick_at = now + self._tick_seconds * index / verifier.rosters.membership.index_count
         self.version_at = self._quorum_at = self._batch_end = now
@@ -96,6 +97,7 @@ class ControlPlane:
         self.handover.start_term(now)
         self.leader_timer.start_term(now, is_defended=election.roster.is_defended)
         self.deliveries.start_term(now, is_defended=election.roster.is_defended)
+        self._relay.refused_senders.clear()
         self._source = sources.SourceSelector()
         attacker_count = election.roster.attacker_count
         self._omissions = OmissionCounter(self._present_mask, attacker_count, self._reroute_rounds)

@@ -6,11 +6,13 @@ or a pause of the user's loop is not charged to the leader.
 
 import math
 
-from gradmesh.protocol.exchange.versions import Header
+from gradmesh.protocol.exchange.versions import Header, Version
 from gradmesh.protocol.settings import NetworkConfig
 from gradmesh.protocol.status import WaitReason
 
 INITIAL_ROUND_SECONDS = 0.02
+# Until a round has been timed, a large model is assumed to add one transfer at this rate.
+_ASSUMED_BYTES_PER_SECOND = 2e7
 # The limit on a term's delay is a number of liveness timeouts, and a number of reference rounds.
 _DEFENDED_TIMEOUTS, _TRUSTED_TIMEOUTS, _DELAY_ROUNDS = 1, 5, 5
 # Each late term raises the limit, so that a slow step ends in some term.
@@ -28,9 +30,11 @@ class LeaderTimer:
         start_wait_at: When a leader began to wait for members to start, since the latest version.
     """
 
-    def __init__(self, network: NetworkConfig, now: float) -> None:
+    def __init__(self, network: NetworkConfig, version: Version, now: float) -> None:
         self._network = network
-        self.reference_seconds = INITIAL_ROUND_SECONDS
+        mean_seconds = version.header.progress.regular_seconds / max(1, version.header.number)
+        transfer_seconds = version.state.model.nbytes / _ASSUMED_BYTES_PER_SECOND
+        self.reference_seconds = max(mean_seconds, INITIAL_ROUND_SECONDS + transfer_seconds)
         self.start_wait_at = math.inf
         self._is_defended = self._is_computing = False
         self._delay_seconds = 0.0
