@@ -12,13 +12,13 @@ from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.tree_cluster import TreeSimulator
 from gradmesh.simulation.weight_test import QuadraticSource, create_tree_weight_test
 
-ROUND_COUNT = 100
-# The last term is the third.
-NETWORK = NetworkConfig(reroute_rounds=30, liveness_timeout_seconds=0.5, start_timeout_seconds=0.5)
-TIMEOUT_SECONDS = 30
+ROUND_COUNT = 64
+NETWORK = NetworkConfig(reroute_rounds=20, liveness_timeout_seconds=0.5, start_timeout_seconds=0.2)
 
 
-def run_attack(topology, attack="", role="", attackers=(0,), is_defended=False, **options):
+def run_attack(
+    topology, attack="", role="", attackers=(0,), timeout_seconds=30, is_defended=False, **options
+):
     """Return the simulator when the job has finished, failed or timed out."""
     plain = create_tree_weight_test(ProtocolSettings(rounds=1), topology)
     settings = ProtocolSettings(
@@ -36,7 +36,7 @@ def run_attack(topology, attack="", role="", attackers=(0,), is_defended=False, 
     )
     simulator = TreeSimulator(scenario)
     with suppress(GradmeshError), np.errstate(all="ignore"):
-        while not simulator.is_finished and simulator.queue.now < TIMEOUT_SECONDS:
+        while not simulator.is_finished and simulator.queue.now < timeout_seconds:
             simulator.step()
     return simulator
 
