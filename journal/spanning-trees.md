@@ -33,6 +33,41 @@ A round of the trees takes up to twice as long, because nothing overlaps: gradie
 version that is 1% worse than running in full. A profile of one worker is flat; the sync and the gradient are its largest parts.
 We have done no speed work beyond the table below.
 
+## The switch
+
+Gossip was to be deleted once trees, with their defence, were at least as good under the standard fault mix. We ran
+`benchmarks.faults.time_to_target --seed 7`: 24 processes in six sites on 32 idle cores, the MLP on the long task, no attacker.
+Tuned central Adam reaches 0.03879. Cells are the seconds until every worker stays within that distance of it: the median of three
+alternating runs of 44840b1, and the slowest.
+
+| Job, in rounds x rows a worker | +0.5% | +1% | +2% | +3% | Final loss |
+|---|---|---|---|---|---|
+| Trees, 128 x 4,096 | 15.6 (16.8) | 15.4 (15.6) | 14.4 (15.2) | 12.7 (15.2) | 0.03834 to 0.03877 |
+| Trees, 96 x 2,048 | never | 15.8 (never) | 13.4 (19.0) | 13.4 (17.0) | 0.03901 to 0.03953 |
+| Trees, 64 x 4,096 | never | never | 12.9 (13.6) | 11.9 (13.5) | 0.03919 to 0.03929 |
+| Gossip, 1,024 x 1,024 | never | never | never | 10.4 (10.7) | 0.03985 to 0.03987 |
+| Gossip, tuned, 512 x 1,536 | never | never | 5.5 (6.2) | 4.8 (5.6) | 0.03941 to 0.03946 |
+| Gossip, tuned, 1,024 x 768 | never | never | 9.4 (10.6) | 8.4 (8.8) | 0.03929 to 0.03937 |
+
+"Tuned" is `l2 = 1.3e-6`, `epsilon = 1e-5` and a rate of 0.04 or 0.03. We tried 15 settings of gossip on this data, with up to 4,096
+rounds (37 s), and none ended below 0.03926. For trees we varied only the rounds and the rows, in seven settings.
+
+So trees win at the 1% target that the other benchmarks use, because gossip does not reach it. They lose by a factor of 2.3 at 2%. We
+had expected them to win at every target, from the round counts alone. But a round of this small model is latency: about 90 ms against
+gossip's 11 ms. Seconds for 128 rounds at abdfa4d, one run each, with terms of 60 and of 4 rounds:
+
+| | Defence off | Defence on |
+|---|---|---|
+| No faults | 4.4, 8.5 (with 30 repeated rounds) | 11.4, 14.4 |
+| Message faults only | 5.3, 7.7 | 13.1, 15.1 |
+| The whole mix, with 66 to 68 repeated rounds | 8.5, 11.0 | 19.9, 22.3 |
+
+We had blamed message loss, as in the simulation below. It is the smallest part. The co-signers' serial work costs most, then the rounds
+that restore the weight of the site that was cut off, which gossip never checked. Those are the two leads for speed.
+
+Running gossip's tests of commands on trees found faults that the trees' own tests had missed: a corrupt log left no finding,
+`simulate` dropped all findings, and one worker with a high version number could both choose what `status` showed and fail the online audit.
+
 ## Choices in the exchange
 
 Simulated weight test, 600 rounds with 10 ms gradients, the standard fault mix without attackers, mean of three seeds. One
