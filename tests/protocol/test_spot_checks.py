@@ -103,12 +103,12 @@ def test_inputs_that_exceed_a_message_arrive_in_batches():
     assert not CheckedAggregator(child_count=len(OTHERS)).send_sum(hide_child)
 
 
-def test_after_an_ignored_request_every_sum_is_checked():
+@pytest.mark.parametrize("alter", [None, hide_child])
+def test_sums_wait_while_a_request_is_ignored(alter):
     aggregator = CheckedAggregator()
-    accepted_count = sum(aggregator.send_sum(is_answering=False) for _ in range(10))
+    accepted_count = sum(aggregator.send_sum(alter, is_answering=False) for _ in range(6))
     assert accepted_count == 1 + MAX_OVERTAKING_SUMS
-    assert aggregator.send_sum() and aggregator.send_sum() and not aggregator.leader.logs
-    assert not aggregator.send_sum(hide_child)
+    assert aggregator.send_sum() == (alter is None)
 
 
 def test_a_sum_counts_only_once_the_parent_has_its_version():

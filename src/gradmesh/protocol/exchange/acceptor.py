@@ -56,10 +56,10 @@ class Acceptor:
         self._send_request = send_request
         self._log = log
         self._versions: dict[VersionId | None, Version] = {}
-        # By sender: a sum of a version that has not arrived, and the next push to verify.
-        self._early_sums: dict[int, Push] = {}
+        # By sender: a sum that waits for its version or for a check, and the next push to verify.
+        self._deferred_sums: dict[int, Push] = {}
         self._pending: dict[int, ReceivedPush] = {}
-        self._pending_checks: dict[int, ReceivedPush] = {}
+        self._pending_checks: list[tuple[int, ReceivedPush]] = []
         self._spot_checks: dict[int, SpotCheck] = {}
         self._listed_indexes: dict[int, set[int]] = {}
         self._faulty_senders: set[int] = set()
@@ -76,7 +76,7 @@ class Acceptor:
         )
         if len(self._versions) > _MAX_VERSION_COUNT:
             del self._versions[next(iter(self._versions))]
-        for sender, push in list(self._early_sums.items()):
+        for sender, push in list(self._deferred_sums.items()):
             self._queue_push(push, sender)
 
     def receive_push(self, push: Push, sender: int, now: float) -> None:
@@ -91,17 +91,17 @@ class Acceptor:
     def receive_inputs(self, batch: InputBatch, sender: int) -> None:
         check = self._spot_checks.get(sender)
         if check and (received := check.add_inputs(batch)):
-            # A second sum must not displace one that is still waiting for its check.
-            check.is_trusted &= sender not in self._pending_checks
-            (self._pending_checks if check.is_trusted else self._pending)[sender] = received
+            self._pending_checks.append((sender, received))
+            if push := self._deferred_sums.get(sender):
+                self._queue_push(push, sender)
         self._send_request(sender, check.request if check else None)
 
     def poll(self) -> Compute[dict[int, ValueError]] | None:
         if self._is_verifying or not (self._pending or self._pending_checks):
             return None
         pushes, checks = self._pending, self._pending_checks
-        self._pending, self._pending_checks, self._is_verifying = {}, {}, True
-        run = partial(self._find_errors, [*checks.items(), *pushes.items()])
+        self._pending, self._pending_checks, self._is_verifying = {}, [], True
+        run = partial(self._find_errors, [*checks, *pushes.items()])
         return Compute("vectors", run, partial(self._finish_verification, pushes))
 
     @cached_property
@@ -109,19 +109,17 @@ class Acceptor:
         return create_sampler(self._signer, self._term)
 
     def _queue_push(self, push: Push, sender: int) -> None:
-        self._early_sums.pop(sender, None)
+        self._deferred_sums.pop(sender, None)
         if len(push.entries) == 1 or not push.share:
             self._pending[sender] = ReceivedPush(push, self._inbox.version)
-        elif version := self._versions.get(push.clip_version):
-            if sender not in self._spot_checks:
-                self._spot_checks[sender] = SpotCheck(self._sampler)
-            check = self._spot_checks[sender]
-            check.count_sum(ReceivedPush(push, version))
-            if check.is_trusted:
-                self._pending[sender] = ReceivedPush(push, version)
-            self._send_request(sender, check.request)
+            return
+        check = self._spot_checks.setdefault(sender, SpotCheck(self._sampler))
+        if (version := self._versions.get(push.clip_version)) and not check.is_overdue:
+            self._pending[sender] = ReceivedPush(push, version)
+            check.count_sum(self._pending[sender])
         else:
-            self._early_sums[sender] = push
+            self._deferred_sums[sender] = push
+        self._send_request(sender, check.request)
 
     def _find_errors(self, batch: list[tuple[int, ReceivedPush]]) -> dict[int, ValueError]:
         errors = {}

@@ -44,19 +44,17 @@ class ReceivedPush(NamedTuple):
 
 
 class SpotCheck:
-    """Selects among the sums of one child, beginning with the first, and collects their inputs.
-
-    Attributes:
-        is_trusted: False after an ignored request. Each sum then counts only with its inputs,
-            because a restart and an evasion look the same.
-    """
+    """Selects among the sums of one child, beginning with the first, and collects their inputs."""
 
     def __init__(self, sampler: random.Random) -> None:
         self._sampler = sampler
         self._selected: ReceivedPush | None = None
-        self._latest: ReceivedPush | None = None
         self._countdown = 0
-        self.is_trusted = True
+
+    @property
+    def is_overdue(self) -> bool:
+        """Whether further sums must wait for the requested inputs."""
+        return self._countdown <= -MAX_OVERTAKING_SUMS
 
     @property
     def request(self) -> InputRequest | None:
@@ -64,9 +62,7 @@ class SpotCheck:
         return InputRequest(selected.push.signature, len(selected.inputs)) if selected else None
 
     def count_sum(self, received: ReceivedPush) -> None:
-        self._countdown, self._latest = self._countdown - 1, received
-        if self._selected and self._countdown < -MAX_OVERTAKING_SUMS:
-            self._selected, self.is_trusted = None, False
+        self._countdown -= 1
         if not self._selected and self._countdown <= 0:
             self._selected, self._countdown = received, 0
 
@@ -79,9 +75,7 @@ class SpotCheck:
         )
         if sum(len(push.entries) for push in selected.inputs) < len(selected.push.entries):
             return None
-        is_latest = self._latest and self._latest.push is selected.push
-        self._selected = None if self.is_trusted or is_latest else self._latest
-        self._countdown = self._sampler.randint(1, MAX_CHECK_INTERVAL) if self.is_trusted else 0
+        self._selected, self._countdown = None, self._sampler.randint(1, MAX_CHECK_INTERVAL)
         return selected
 
 
