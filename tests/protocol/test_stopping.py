@@ -127,3 +127,11 @@ def test_a_worker_that_keeps_missing_rounds_cannot_keep_an_early_version_the_bes
     ]
     simulator, _ = run_job(lambda index, position: 1 + abs(position - 150) / 100, faults)
     assert get_final_header(simulator).progress.best_position == 150
+
+
+def test_the_job_does_not_start_again_for_a_worker_that_is_still_stalled():
+    faults = [{"kind": "stall", "operation": "gradients", "workers": [4], "start": 0.02}]
+    simulator, models = run_job(lambda index, position: abs(position - 40), faults)
+    assert get_final_bytes(simulator) == models[40]
+    assert get_final_header(simulator).progress.skipped_rounds > 0
+    assert simulator.audit().missing_workers == (4,)

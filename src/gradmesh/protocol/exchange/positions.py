@@ -99,6 +99,7 @@ class _Planner(NamedTuple):
             return None
         counts = self._count_needed_rounds(restore_tally(budget.tally, best.tally), 0)[0]
         is_late = counts > max(0, progress.best_position - progress.repeated_rounds)
+        is_late &= budget.tally["presence"] != Presence.CONNECTED.value
         if not is_late.any() or budget.shared_seconds <= 0:
             return None
         count = max(progress.best_position, progress.position - progress.skipped_rounds)
