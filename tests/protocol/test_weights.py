@@ -123,3 +123,8 @@ def test_the_audited_weight_of_a_departed_worker_is_that_of_an_adaptive_optimize
     simulator = run_simulator("flat", 200, [{"kind": "kill", "workers": [1], "start": start}])
     model, weights = simulator.get_final_models()[0], simulator.audit().applied_weights
     np.testing.assert_allclose(list(weights.values()), model / model.max(), atol=0.02)
+
+
+def test_a_long_job_repeats_its_whole_last_part_after_a_late_departure():
+    simulator = run_simulator("pair", 1500, [{"kind": "kill", "workers": [1], "start": 0.99}])
+    assert get_final_header(simulator).progress.repeated_rounds >= 75

@@ -152,6 +152,11 @@ class _Planner(NamedTuple):
         if not schedule.is_last_part(settings, progress.position):
             # A repeat waits for a stalled worker, which can still recover while the others train.
             counts *= budget.tally["presence"] != Presence.CONNECTED.value
+        if not remaining_rounds:
+            # A long job's last rates are too small to reach the optimum without a departed worker.
+            length = schedule.count_last_part_rounds(settings)
+            absences = budget.tally["absent_rounds"]
+            counts = np.maximum(counts, length * ((absences > 0) & (absences < length)))
         if remaining_rounds or counts.any():
             leader = closed.roster.get_leader(closed.term)
             counts[leader] = max(counts[leader], progress.recovery_rounds)

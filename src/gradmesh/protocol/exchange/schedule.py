@@ -22,7 +22,7 @@ _SEARCH_STEP_COUNT = 1000
 
 
 def is_last_part(settings: ProtocolSettings, position: int) -> bool:
-    return settings.rounds - position <= _count_last_part_rounds(settings)
+    return settings.rounds - position <= count_last_part_rounds(settings)
 
 
 def requires_all_totals(settings: ProtocolSettings, progress: Progress) -> bool:
@@ -31,7 +31,7 @@ def requires_all_totals(settings: ProtocolSettings, progress: Progress) -> bool:
 
 
 def compute_regular_max_age(settings: ProtocolSettings) -> int:
-    return min(_MAX_AGE_ROUNDS, _count_last_part_rounds(settings) // 2)
+    return min(_MAX_AGE_ROUNDS, count_last_part_rounds(settings) // 2)
 
 
 def compute_discount(settings: ProtocolSettings, rate_factor: float) -> float:
@@ -60,5 +60,5 @@ def _count_steps(discounts: Iterable[float], ratios: NDArray[np.float64]) -> NDA
     return np.searchsorted([*takewhile(lambda divisor: divisor < max_ratio, divisors)], ratios)
 
 
-def _count_last_part_rounds(settings: ProtocolSettings) -> int:
+def count_last_part_rounds(settings: ProtocolSettings) -> int:
     return max(_MIN_LAST_PART_ROUNDS, int(_LAST_PART_FRACTION * settings.rounds))

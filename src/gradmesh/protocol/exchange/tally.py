@@ -49,6 +49,7 @@ TALLY_TYPE = np.dtype(
         ("parent", "<u2"),  # The worker that summed its total in the latest round.
         ("is_empty", "?"),
         ("recent_absence", "<f8"),  # The fraction of rounds that it missed, at RECENT_DISCOUNT.
+        ("absent_rounds", "<i4"),  # The steps since it last reported.
         ("overtime_seconds", "<f8"),  # What it has spent of its budget.
         ("silent_seconds", "<f4"),  # The time since it last reported, connected or disconnected.
     ]
@@ -80,6 +81,7 @@ def add_contributions(
     np.copyto(tally["round"], contributions["round"], where=has_reported)
     np.copyto(tally["loss"], contributions["loss"], where=has_reported)
     np.copyto(tally["is_empty"], ~is_contributing, where=has_reported)
+    tally["absent_rounds"] = (tally["absent_rounds"] + 1) * ~(has_reported | tally["is_empty"])
     recent_discount = max(RECENT_DISCOUNT, discount)
     absence = tally["recent_absence"] * (1 - recent_discount) + ~has_reported * recent_discount
     # A subnormal number is slow, and some libraries make the processor flush it to zero.
