@@ -14,12 +14,14 @@ from gradmesh.protocol import (
     Site,
     TensorProfile,
 )
+from gradmesh.protocol.defense.calibration import encode_calibration
 from gradmesh.protocol.defense.clipping import ClipInput, compute_clip_factors
 from gradmesh.protocol.exchange.blocks import encode_vector
 from gradmesh.protocol.exchange.versions import Calibration, create_initial_version
 from gradmesh.protocol.membership.roster import Roster
 
 SIZE = 1024
+LOSS = 300.0
 LIMIT = InfluenceConfig().limit
 AMENDMENT = Amendment(1, "allow", Member(0, "a"), 4.0)
 
@@ -36,10 +38,10 @@ def compute_factors(vectors, counts=(), zero_label=None, member=(), amendments=(
     membership.apply_amendments(amendments)
     version = create_initial_version(np.zeros(SIZE))
     if zero_label is not None:
-        calibration = Calibration(encode_vector(zero_label, 8, 0), b"")
+        calibration = Calibration(encode_calibration(zero_label, np.ones(SIZE), []), b"")
         version = dataclasses.replace(version, calibration=calibration)
     inputs = [
-        ClipInput(encode_vector(vector, 16, 0), 0, dict.fromkeys(range(start, stop), 1.0), {})
+        ClipInput(encode_vector(vector, 16, 0), 0, dict.fromkeys(range(start, stop), 1.0), LOSS)
         for vector, start, stop in zip(vectors, [0, *stops], stops, strict=False)
     ]
     roster = Roster(membership.copy_version(membership.version), 0)
@@ -93,6 +95,22 @@ def test_a_hotspot_gets_its_radius_only_in_the_direction_of_its_labels(multiple,
     assert (compute_factors(vectors, zero_label=zero_label, **options)[0] < 0.6) == is_clipped
 
 
+@pytest.mark.parametrize(("multiple", "is_clipped"), [(-10, False), (0, True)])
+def test_a_hotspot_must_push_its_frauds_to_get_its_orthogonal_radius(multiple, is_clipped):
+    zero_label, *vectors = draw_vectors(13)
+    vectors[0] = 6.5 * vectors[0] + multiple * zero_label
+    options = {"member": {"label_deviation": 0.1}, "positive_rate": 0.01}
+    assert (compute_factors(vectors, zero_label=zero_label, **options)[0] < 1) == is_clipped
+
+
+@pytest.mark.parametrize(("value", "is_clipped"), [(-1, True), (1, False)])
+def test_a_push_of_usual_length_is_clipped_if_it_only_enlarges_the_model(value, is_clipped):
+    zero_label, *vectors = draw_vectors(13)
+    vectors[0] = np.full(SIZE, float(value))
+    factor, *others = compute_factors(vectors, zero_label=zero_label)
+    assert (0.1 < factor < 0.2 if is_clipped else factor == 1) and set(others) == {1}
+
+
 def test_a_sum_is_bounded_by_the_other_sums_and_not_by_its_worker_count():
     vectors = draw_vectors(20)
     vectors[:5] *= 10
@@ -113,7 +131,12 @@ def test_colluders_at_one_parent_do_not_set_the_radius_of_single_workers(scale):
     vectors[:5] *= 10
     vectors[10:] *= scale
     factors = compute_factors(vectors, [100] * 5)
-    assert set(factors[:10]) == {1} and scale * max(factors[10:]) < 1.1 * LIMIT
+    assert set(factors[:10]) == {1} and scale * max(factors[10:]) < 1.25 * LIMIT
+
+
+def test_a_sum_that_cancels_does_not_shrink_the_radius_of_the_only_other_push():
+    vector = draw_vectors(1)[0]
+    assert compute_factors([-vector, vector], [100]) == [1, 1]
 
 
 def test_zero_vectors_are_not_clipped():

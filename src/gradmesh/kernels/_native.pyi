@@ -186,8 +186,9 @@ def decode_floats(
     start: int,
     scaled_offsets: NDArray[np.int64],
     scales: FloatVector,
+    model: FloatVector,
     /,
-) -> None: ...
+) -> float: ...
 def find_basis(basis: FloatVector, matrices: FloatVector, count: int, /) -> None: ...
 def add_band_products(
     basis: FloatVector | None, matrices: FloatVector, sums: FloatVector, /

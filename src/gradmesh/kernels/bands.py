@@ -50,24 +50,35 @@ def create_segment(
 
 
 def compute_band_products(
-    shares: Sequence[Buffer], padded_size: int, segments: Sequence[Segment]
-) -> NDArray[np.float64]:
+    shares: Sequence[Buffer],
+    model_share: Buffer | None,
+    padded_size: int,
+    segments: Sequence[Segment],
+) -> tuple[NDArray[np.float64], list[float]]:
     """Return each share's products with itself and with the last share, in fixed-point units.
 
-    The shape is (segment, share, 2, band). A segment's first chunk determines its directions.
+    The shape is (segment, share, 2, band). A segment's first chunk determines its directions. The
+    second result has each share's unscaled product with `model_share`.
     """
     count = len(shares)
+    model_products = [0.0] * count
     products = np.zeros((len(segments), count, 2, BASIS_SIZE + 1))
     for sums, (chunks, width) in zip(products, segments, strict=True):
         workspace, basis = np.empty(count * chunks[0].size, np.float32), None
         for start, size, scaled_offsets, scales in chunks:
             values = workspace[: count * size].reshape(count, size)
-            for row, share in zip(values, shares, strict=True):
-                _native.decode_floats(row, share, padded_size, start, scaled_offsets, scales)
+            part = np.zeros(size, np.float32)
+            if model_share:
+                unscaled = scaled_offsets[:0], scales[:0]
+                _native.decode_floats(part, model_share, padded_size, start, *unscaled, part)
+            for index, row in enumerate(values):
+                model_products[index] += _native.decode_floats(
+                    row, shares[index], padded_size, start, scaled_offsets, scales, part
+                )
             if width and basis is None:
                 basis = np.empty(2 * BASIS_SIZE * width, np.float32)
                 _native.find_basis(basis, values, count)
             _native.add_band_products(basis, values, sums)
     for band in range(BASIS_SIZE):
         products[..., -1] -= products[..., band]
-    return products
+    return products, model_products

@@ -24,7 +24,7 @@ from gradmesh.training.learner import MIN_TABLE_ROW_COUNT
 # The manifest lists no bucket below this frequency.
 _MIN_FREQUENCY = 1 / 1024
 # With this many positive rows, a shard's sampling noise is about as long as their mean gradient.
-_NOISY_POSITIVE_COUNT = 30
+_NOISY_POSITIVE_COUNT = 100
 # A model can tell shards apart whose mean features have a larger squared distance than this.
 _RIDGE_PENALTY = 0.3
 # The tensors of the built-in models whose first rows belong to the numeric inputs.

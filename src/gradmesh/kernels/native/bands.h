@@ -12,8 +12,11 @@
 
 typedef float Lanes __attribute__((vector_size(SUM_LANES * sizeof(float)), aligned(1), may_alias));
 
-/* Store the values of `share` from `start` on, in fixed-point units. */
-KERNEL void decode_floats(UnalignedFloat *output, ptrdiff_t size, Share share, ptrdiff_t start) {
+/* Store the values of `share` from `start` on, and return their dot product with `model`. */
+KERNEL float decode_floats(UnalignedFloat *output, Share share, ptrdiff_t start, Vector model) {
+    const UnalignedFloat *factors = (void *)model.data;
+    float sums[BLOCK_SIZE] = {0};
+    ptrdiff_t size = model.size;
     int bits = share.data[0];
     for (ptrdiff_t block = start / BLOCK_SIZE; block * BLOCK_SIZE < start + size; block++) {
         const void *data = share.data + 1 + share.block_count + block * BLOCK_SIZE * bits / 8;
@@ -32,10 +35,16 @@ KERNEL void decode_floats(UnalignedFloat *output, ptrdiff_t size, Share share, p
         ptrdiff_t first = MAX(0, -offset), count = MIN(BLOCK_SIZE, size - offset) - first;
         if (count == BLOCK_SIZE) {
             FOR_EACH_LANE(i) output[offset + i] = values[i];
+            FOR_EACH_LANE(i) sums[i] += factors[offset + i] * values[i];
         } else {
             memcpy(output + offset + first, values + first, count * sizeof(float));
+            for (int i = first; i < first + count; i++) sums[i] += factors[offset + i] * values[i];
         }
     }
+    for (int half = BLOCK_SIZE / 2; half; half /= 2) {
+        for (int i = 0; i < half; i++) sums[i] += sums[half + i];
+    }
+    return sums[0];
 }
 
 /* Store the dot product of `vector` with each of `count` rows that are `stride` apart. */

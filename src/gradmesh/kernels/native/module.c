@@ -571,20 +571,21 @@ BIND(blend_vectors, "Fffn") {
     Py_RETURN_NONE;
 }
 
-BIND(decode_floats, "Fbnnif") {
-    Vector output = vectors[0], offsets = vectors[2], scales = vectors[3];
+BIND(decode_floats, "Fbnniff") {
+    Vector output = vectors[0], offsets = vectors[2], scales = vectors[3], model = vectors[4];
     double size = numbers[0], start = numbers[1];
     REQUIRE(output.item_bytes == 4 && start >= 0 && start + output.size <= size && size < 0x1p48);
+    REQUIRE(model.item_bytes == 4 && model.size == output.size);
     REQUIRE(scales.item_bytes == 4 && scales.size == offsets.size);
     if (!check_share(vectors[1], size)) return NULL;
     Share share = {.data = (uint8_t *)vectors[1].data, .block_count = size / BLOCK_SIZE};
-    decode_floats((void *)output.data, output.size, share, start);
+    float product = decode_floats((void *)output.data, share, start, model);
     for (ptrdiff_t i = 0; i < offsets.size; i++) {
         int64_t offset = ((UnalignedInt64 *)offsets.data)[i];
         REQUIRE(offset >= 0 && offset < output.size);
         ((UnalignedFloat *)output.data)[offset] *= ((UnalignedFloat *)scales.data)[i];
     }
-    Py_RETURN_NONE;
+    return PyFloat_FromDouble(product);
 }
 
 /* Its count is 0 unless `values` has `count` matrices, whose rows fit the optional `basis`. */

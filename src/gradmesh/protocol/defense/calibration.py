@@ -4,7 +4,12 @@ Their mean is the zero-label gradient. It tells the clip which direction and len
 rate explains. Gradients alone cannot: the others' sum opposes a hotspot and an attacker alike.
 """
 
-from gradmesh.protocol.exchange.versions import Version
+import numpy as np
+from numpy.typing import NDArray
+
+from gradmesh.arrays import FloatVector
+from gradmesh.protocol.exchange.blocks import encode_vector
+from gradmesh.protocol.exchange.versions import CALIBRATION_BITS, Version
 from gradmesh.protocol.settings import ProtocolSettings
 
 # A new model changes fastest. Each is even, so none ends a validation window.
@@ -17,3 +22,12 @@ def is_calibration_due(settings: ProtocolSettings, version: Version) -> bool:
     position = version.header.progress.position
     is_scheduled = position in _EARLY_POSITIONS or position % _INTERVAL_ROUNDS == 0
     return settings.positive_rate > 0 and is_scheduled and position + 1 < settings.rounds
+
+
+def encode_calibration(
+    mean: FloatVector, model: FloatVector, exact_indexes: NDArray[np.intp]
+) -> bytes:
+    """Return the value of `Delta.calibration`. Buffers are no weights, and may be infinite."""
+    weights = model.copy()
+    weights[exact_indexes] = 0
+    return b"".join(encode_vector(values, CALIBRATION_BITS, 0.0) for values in (mean, weights))

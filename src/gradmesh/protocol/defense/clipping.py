@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gradmesh.arrays import Buffer
+from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.protocol.defense.medians import Doubles, compute_medians
 from gradmesh.protocol.defense.metric import compute_products
 from gradmesh.protocol.exchange.versions import Version
@@ -25,6 +26,10 @@ from gradmesh.protocol.settings import ProtocolSettings
 _PARALLEL_FACTOR = 1.5
 _ORTHOGONAL_FACTOR = 0.9
 _MIN_OVERALL_FRACTION = 0.5
+_MIN_ALIGNMENT = 0.5
+# Larger weights lengthen all gradients, and with them every radius. So a push may enlarge the model
+# only by this multiple of the typical loss, which has the unit of a gradient times the model.
+_GROWTH_FACTOR = 0.3
 _TINY = 1e-100
 
 _WorkerValues = tuple[tuple[int, float], ...]
@@ -35,13 +40,13 @@ class ClipInput(NamedTuple):
 
     Attributes:
         weights: The objective weight in each of its totals, by worker index.
-        factors: The product of the clip factors that each total has had so far, by worker index.
+        loss: The median training loss of its totals, or 0 if it is unknown.
     """
 
     share: Buffer
     shift: int
     weights: Mapping[int, float]
-    factors: Mapping[int, float]
+    loss: float = 0.0
 
 
 class _Expectation(NamedTuple):
@@ -60,6 +65,20 @@ class _Expectation(NamedTuple):
     spread: float
 
 
+class _Measurement(NamedTuple):
+    """Each input's signed length along the zero-label gradient, and its length across it.
+
+    Attributes:
+        growths: Each input's negated dot product with the model.
+        unit: The norm of the gradient that a label deviation of 1 causes.
+    """
+
+    parallel: Doubles
+    orthogonal: Doubles
+    growths: Doubles
+    unit: float
+
+
 def compute_clip_factors(
     inputs: Sequence[ClipInput], version: Version, roster: Roster, settings: ProtocolSettings
 ) -> list[float]:
@@ -73,15 +92,30 @@ def compute_clip_factors(
     # No push has a majority, so none sets its own radius.
     votes = np.array([len(item.weights) for item in inputs], float)
     votes = np.minimum(votes, sorted(votes.tolist())[-2])
-    parallel, orthogonal, unit = _measure_inputs(inputs, weights, votes, version, settings)
-    explained = _PARALLEL_FACTOR * unit * ((parallel < 0) * surpluses + (parallel > 0) * deficits)
-    unexplained = np.maximum(np.abs(parallel) - explained, 0)
-    radii = _predict_norms(np.sqrt(orthogonal + unexplained * unexplained), weights, votes)
-    radii *= settings.influence.limit * np.maximum(scales / statistics.median(scales.tolist()), 1)
-    squared_radii, extra = radii * radii + _TINY, _ORTHOGONAL_FACTOR * unit * spreads
-    scores = parallel * parallel / (squared_radii + explained * explained)
-    scores += orthogonal / (squared_radii + extra * extra)
-    return list((1 / np.maximum(np.sqrt(scores) / allowances, 1)).tolist())
+    parallel, orthogonal, growths, unit = _measure_inputs(inputs, weights, votes, version, settings)
+    limits = settings.influence.limit * np.maximum(scales / statistics.median(scales.tolist()), 1)
+    deviations = (parallel < 0) * surpluses + (parallel > 0) * deficits
+    parallel, explained = np.abs(parallel), _PARALLEL_FACTOR * unit * deviations
+    unexplained = _add_squares(orthogonal, np.maximum(parallel - explained, 0))
+    radii = limits * _predict_norms(unexplained, weights, votes) + _TINY
+    # An honest shard's orthogonal part comes with a parallel one, which an attacker would omit.
+    alignments = parallel * spreads * (deviations > 0)
+    alignments /= orthogonal * np.maximum(deviations, spreads / scales) + _TINY
+    extra = _ORTHOGONAL_FACTOR * unit * spreads * alignments.clip(_MIN_ALIGNMENT, 1)
+    scores = _add_squares(
+        parallel / _add_squares(radii, explained), orthogonal / _add_squares(radii, extra)
+    )
+    losses = [item.loss if item.loss > 0 else math.inf for item in inputs]
+    growth, loss = compute_medians(np.array([np.abs(growths) / weights, losses]), votes)
+    loss_weights = np.maximum(weights, 1) * scales + spreads / (settings.positive_rate or 1.0)
+    max_growths = limits * growth * weights + _GROWTH_FACTOR * loss * loss_weights + _TINY
+    scores = np.fmax(scores, growths / max_growths)
+    return list((1 / np.maximum(scores / allowances, 1)).tolist())
+
+
+def _add_squares(first: Doubles, second: Doubles) -> Doubles:
+    """Return the root of the sum. The bits of `np.hypot` depend on the C library."""
+    return np.sqrt(first * first + second * second)
 
 
 def _measure_inputs(
@@ -90,24 +124,23 @@ def _measure_inputs(
     votes: Doubles,
     version: Version,
     settings: ProtocolSettings,
-) -> tuple[Doubles, Doubles, float]:
-    """Return each input's component along the zero-label gradient, and its other energy.
-
-    The third value is the norm of the gradient that a label deviation of 1 causes.
-    """
-    reference = [version.calibration.share] if version.calibration else []
+) -> _Measurement:
+    reference, count = [version.calibration.share] if version.calibration else [], len(inputs)
     units, padding = np.array([1 << item.shift for item in inputs], float), [0.0] * len(reference)
-    energies, products = compute_products(
+    energies, products, model_products = compute_products(
         [item.share for item in inputs] + reference,
         np.concatenate([units * units / weights, padding]),
         np.concatenate([votes, padding]),
         settings.tensors,
         len(version.state.model),
+        version.calibration.model_share if version.calibration else None,
     )
     norm = math.sqrt(energies[-1]) if reference else 0.0
-    parallel = products[: len(inputs)] * units * (1 / norm if norm else 0.0)
-    orthogonal = np.maximum(energies[: len(inputs)] * units * units - parallel * parallel, 0)
-    return parallel, orthogonal, norm / (settings.positive_rate or 1.0)
+    parallel = products[:count] * units * (1 / norm if norm else 0.0)
+    orthogonal = np.sqrt(np.maximum(energies[:count] * units * units - parallel * parallel, 0))
+    growths = units * model_products[:count] / -(FIXED_POINT_SCALE * FIXED_POINT_SCALE)
+    unit = norm / (settings.positive_rate or 1.0)
+    return _Measurement(parallel, orthogonal, growths, unit)
 
 
 def _predict_norms(norms: Doubles, weights: Doubles, votes: Doubles) -> Doubles:
@@ -118,7 +151,9 @@ def _predict_norms(norms: Doubles, weights: Doubles, votes: Doubles) -> Doubles:
     most of those, if they all choose one parent, so the median over all workers limits theirs.
     """
     ratios = np.maximum(weights, 1)[:, None] / weights
-    predictions = norms * np.maximum(ratios, np.sqrt(ratios))
+    # At the optimum all gradients cancel, so a sum of most workers is as short as that of the rest.
+    remainders = np.maximum(1 - weights / math.fsum(weights.tolist()), _TINY)
+    predictions = norms * np.maximum(ratios, np.sqrt(np.minimum(ratios / remainders, 1)))
     similar = compute_medians(predictions, np.minimum(votes, votes[:, None]))
     overall = compute_medians(predictions, votes)
     return similar.clip(_MIN_OVERALL_FRACTION * overall, overall)

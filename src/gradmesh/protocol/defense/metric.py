@@ -45,15 +45,18 @@ def compute_products(
     votes: Doubles,
     tensors: tuple[TensorProfile, ...],
     parameter_count: int,
-) -> tuple[Doubles, Doubles]:
-    """Return the squared norm of each share, and its inner product with the last share.
+    model_share: Buffer | None,
+) -> tuple[Doubles, Doubles, list[float]]:
+    """Return each share's squared norm, its product with the last, and with the model.
 
     Args:
         scales: Converts each share's energy to that of one worker, for the medians.
         votes: The weight of each share in the medians.
     """
     layout = _create_layout(tensors, parameter_count)
-    products = compute_band_products(shares, compute_padded_size(parameter_count), layout.segments)
+    products, model_products = compute_band_products(
+        shares, model_share, compute_padded_size(parameter_count), layout.segments
+    )
     products *= layout.factors
     products = _merge_vectors(products, layout.matrix_count).transpose(2, 0, 3, 1)
     np.maximum(products[0], 0, out=products[0])
@@ -65,7 +68,7 @@ def compute_products(
     weights = layout.dimensions / (fractions * damped * len(energies))
     weights += 1 / math.fsum(energies.ravel().tolist())
     squared_norms, cross_products = (products * weights.reshape(-1, 1)).cumsum(axis=1)[:, -1]
-    return squared_norms, cross_products
+    return squared_norms, cross_products, model_products
 
 
 def _merge_vectors(products: Doubles, matrix_count: int) -> Doubles:

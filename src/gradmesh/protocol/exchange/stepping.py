@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.errors import DivergenceError
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
-from gradmesh.protocol.defense.calibration import is_calibration_due
+from gradmesh.protocol.defense.calibration import encode_calibration, is_calibration_due
 from gradmesh.protocol.defense.smoothing import SmoothingInverter, compute_horizon
 from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.blocks import (
@@ -37,7 +37,6 @@ from gradmesh.protocol.exchange.totals import (
     Total,
 )
 from gradmesh.protocol.exchange.versions import (
-    CALIBRATION_BITS,
     Delta,
     Header,
     Version,
@@ -115,8 +114,9 @@ class Stepper:
         )
         step, exact_step, calibration = None, b"", None
         if closed.roster.is_defended and is_calibration_due(self.settings, parent):
+            exact_indexes, discount = get_exact_indexes(self.optimizer), 0.0
+            calibration = encode_calibration(mean, parent.state.model, exact_indexes)
             # The optimizer gets the previous mean, as if all workers had repeated their totals.
-            calibration, discount = encode_vector(mean, CALIBRATION_BITS, 0.0), 0.0
             mean = mean if self.inverter.previous is None else self.inverter.previous
         if calibration is None or mean is self.inverter.previous or target is not None:
             gradient = self._invert_smoothing(mean, totals) if closed.roster.is_defended else mean

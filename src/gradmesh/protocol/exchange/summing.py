@@ -5,6 +5,7 @@ equals the sum of the checksums that the workers signed, each times the factors 
 """
 
 import math
+import statistics
 from collections.abc import Mapping, Sequence
 from itertools import accumulate
 from typing import NamedTuple
@@ -57,7 +58,8 @@ def compute_numerators(
 def create_clip_input(push: Push) -> ClipInput:
     assert push.share is not None
     weights = {entry.index: entry.total.weight for entry in push.entries if entry.total}
-    return ClipInput(push.share, push.shift, weights, compute_cumulative_factors(push))
+    losses = [entry.total.loss for entry in push.entries if entry.total and entry.total.loss > 0]
+    return ClipInput(push.share, push.shift, weights, statistics.median_low(losses or [0.0]))
 
 
 def compute_cumulative_factors(summed: Push | RootInput) -> dict[int, float]:

@@ -148,7 +148,7 @@ class Delta(Struct, frozen=True, array_like=True):
         step: A share, which is subtracted from the model.
         exact_step: The values of the step that are not in the share.
         clip_factors: Each worker's factor in the sum, as float32. Empty if none was clipped.
-        calibration: A share with a new zero-label gradient.
+        calibration: The two shares of a new `Calibration`, concatenated.
     """
 
     validation_losses: bytes = b""
@@ -183,10 +183,18 @@ class EncodedVersion(Struct, frozen=True, array_like=True):
 
 
 class Calibration(NamedTuple):
-    """The latest zero-label gradient."""
+    """The latest zero-label gradient, and the model at which it was computed."""
 
-    share: bytes
+    shares: bytes
     digest: bytes
+
+    @property
+    def share(self) -> Buffer:
+        return memoryview(self.shares)[: len(self.shares) // 2]
+
+    @property
+    def model_share(self) -> Buffer:
+        return memoryview(self.shares)[len(self.shares) // 2 :]
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -275,7 +283,7 @@ def encode_version(version: Version, receiver_id: VersionId | None) -> EncodedVe
         return EncodedVersion(version.header, version.delta)
     states = filter(None, (version.state, version.best))
     snapshots = (Snapshot(view_bytes(state.model), state.tally.tobytes()) for state in states)
-    calibration = version.calibration.share if version.calibration else None
+    calibration = version.calibration.shares if version.calibration else None
     return EncodedVersion(version.header, None, tuple(snapshots), calibration)
 
 
@@ -293,12 +301,14 @@ def decode_version(encoded: EncodedVersion, current: Version) -> Version:
     return version
 
 
-def _decode_calibration(share: Buffer | None, state: ModelState) -> Calibration | None:
-    if share is None:
+def _decode_calibration(shares: Buffer | None, state: ModelState) -> Calibration | None:
+    if shares is None:
         return None
-    check_share(share, len(state.model), (CALIBRATION_BITS,))
     # The copy releases the message that it arrived in.
-    return Calibration(bytes(share), compute_digest(share))
+    calibration = Calibration(bytes(shares), compute_digest(shares))
+    for share in (calibration.share, calibration.model_share):
+        check_share(share, len(state.model), (CALIBRATION_BITS,))
+    return calibration
 
 
 def _decode_snapshot(snapshot: Snapshot, template: FloatVector) -> ModelState:

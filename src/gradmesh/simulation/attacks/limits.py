@@ -30,4 +30,4 @@ def find_accepted_norm(attacker: Attacker, direction: FloatVector, task: Gradien
 
 
 def _create_input(vector: FloatVector, weights: Mapping[int, float]) -> ClipInput:
-    return ClipInput(encode_vector(np.nan_to_num(vector), MIN_SUM_BITS, 0.0), 0, weights, weights)
+    return ClipInput(encode_vector(np.nan_to_num(vector), MIN_SUM_BITS, 0.0), 0, weights)
