@@ -78,7 +78,6 @@ the job now starts again from the initial model, and the same fault ends at -0.5
 Fault files name fractions of the rounds, and skipping passed over them. A run with one keeps the best version, and skips nothing.
 
 Nobody waits for a slow worker's validation loss, so it can lack a say in the choice of the version, though never its weight in it.
-Validation losses are trusted.
 
 ## The rows
 
@@ -86,3 +85,39 @@ Selecting by a hash of the content needs no state, but withholds all copies of a
 column of 20 values, a value would never be learned. Selecting by position in a file fails when files are
 compacted, and a large CSV file is first read in slices without row numbers. So rows are selected once
 by position in the shuffled order, stored, and then recognized by content, unless the sample has another copy.
+
+## False validation losses
+
+We recorded each worker's loss at every validation of 18 simulated MLP jobs (hotspots, tiny shards, tenfold fraud rates; three seeds), and
+replayed the selection. The liars are 5% of the workers, random or the hotspots, and aim at the first or the last version. The table has the
+worst increase of held-out loss over the honest mean, in percent. The rule was chosen on these runs.
+
+| Sum of the workers' changes | 20 workers: honest | attacked | 100: honest | attacked |
+|---|---|---|---|---|
+| Mean | 0 | 13.0 | 0 | 9.5 |
+| Trimmed mean | 0.4 | 1.5 | 0.1 | 4.6 |
+| Median | 0.3 | 1.1 | 0.5 | 0.5 |
+| Clipped at the size of rank `f + 1` | 0.4 | 1.5 | 0.1 | 7.3 |
+| Clipped at twice that of rank `2f + 1` | 0.0 | 1.7 | 0.0 | 6.8 |
+| Clipped at rank `2f + 1` | 0.4 | 1.5 | 0.1 | 1.1 |
+| **The same, with a veto** | 0.4 | 1.5 | 0.1 | 1.1 |
+| Rank `4f + 1`, with a veto | 1.0 | 1.5 | 0.1 | 0.6 |
+| Rank `4f + 1`, outliers count both ways | 0.0 | 3.4 | 0.1 | 0.6 |
+
+Our first guess was the factor of two. But liars fill the top `f` ranks, so the limit is a hotspot's change, and twice that outvotes everybody.
+The median ignores a hotspot.
+
+Any clip fails the weight test, as the fuzzer showed in about 1% of its seeds, by up to 17%. A version that neglects one worker is slightly
+better for all others, and that worker's protest is clipped. So its change counts up to `2 / n` of a typical loss. Before the last round
+it can only keep the best version, because liars would otherwise accept a slightly worse one at every validation.
+
+On two new seeds in the whole engine, with 20 workers, three attacks cost 0.0%, and a lying hotspot that never stops 1.6%.
+
+## Underweighted versions
+
+An underweighted version could never replace a best one with equal weights. A worker that flaps from round 30 on could thus keep round 20 as
+the result, and two fuzzer seeds returned the models of rounds 2 and 4. Unequal weights now cost a version 1% of its loss. The last version is
+repaired before it is compared, and a restored best version stays as the fallback if a long repair overfits. A short repair has no
+fallback: on one new seed it lost to the best version by noise again and again, until three honest workers had no budget and were named.
+
+The restart moved from the end of the schedule to the plateau. With a flapping worker, the job took 3.3 times its regular time before, and 1.5 after.

@@ -135,3 +135,12 @@ def test_the_job_does_not_start_again_for_a_worker_that_is_still_stalled():
     assert get_final_bytes(simulator) == models[40]
     assert get_final_header(simulator).progress.skipped_rounds > 0
     assert simulator.audit().missing_workers == (4,)
+
+
+def test_a_best_version_that_one_worker_did_not_validate_is_repaired_once():
+    def compute_loss(index, position):
+        return None if (index, position) == (3, 40) else min(abs(position - 40), 50)
+
+    simulator, _ = run_job(compute_loss)
+    assert 16 <= get_final_header(simulator).progress.repeated_rounds < 32
+    assert_equal_weights(simulator)

@@ -135,6 +135,9 @@ class _Planner(NamedTuple):
                 repeated_rounds=progress.repeated_rounds + count,
                 is_repeating=True,
             )
+            if closed.parent.is_restored and count <= 2 * schedule.count_last_part_rounds(settings):
+                # Such a repair cannot overfit, but noise could make it lose to the best version.
+                progress = replace(progress, best_position=0)
         if progress.position < settings.rounds:
             step, rounds = Step(progress.position), max(0, progress.recovery_rounds - 1)
             progress = replace(progress, position=step.position + 1, recovery_rounds=rounds)
