@@ -127,3 +127,20 @@ def test_a_worker_that_keeps_missing_rounds_cannot_keep_an_early_version_the_bes
     ]
     simulator, _ = run_job(lambda index, position: 1 + abs(position - 150) / 100, faults)
     assert get_final_header(simulator).progress.best_position == 150
+
+
+def test_the_job_does_not_start_again_for_a_worker_that_is_still_stalled():
+    faults = [{"kind": "stall", "operation": "gradients", "workers": [4], "start": 0.02}]
+    simulator, models = run_job(lambda index, position: abs(position - 40), faults)
+    assert get_final_bytes(simulator) == models[40]
+    assert get_final_header(simulator).progress.skipped_rounds > 0
+    assert simulator.audit().missing_workers == (4,)
+
+
+def test_a_best_version_that_one_worker_did_not_validate_is_repaired_once():
+    def compute_loss(index, position):
+        return None if (index, position) == (3, 40) else min(abs(position - 40), 50)
+
+    simulator, _ = run_job(compute_loss)
+    assert 16 <= get_final_header(simulator).progress.repeated_rounds < 32
+    assert_equal_weights(simulator)

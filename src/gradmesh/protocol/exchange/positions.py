@@ -99,6 +99,7 @@ class _Planner(NamedTuple):
             return None
         counts = self._count_needed_rounds(restore_tally(budget.tally, best.tally), 0)[0]
         is_late = counts > max(0, progress.best_position - progress.repeated_rounds)
+        is_late &= budget.tally["presence"] != Presence.CONNECTED.value
         if not is_late.any() or budget.shared_seconds <= 0:
             return None
         count = max(progress.best_position, progress.position - progress.skipped_rounds)
@@ -134,6 +135,9 @@ class _Planner(NamedTuple):
                 repeated_rounds=progress.repeated_rounds + count,
                 is_repeating=True,
             )
+            if closed.parent.is_restored and count <= 2 * schedule.count_last_part_rounds(settings):
+                # Such a repair cannot overfit, but noise could make it lose to the best version.
+                progress = replace(progress, best_position=0)
         if progress.position < settings.rounds:
             step, rounds = Step(progress.position), max(0, progress.recovery_rounds - 1)
             progress = replace(progress, position=step.position + 1, recovery_rounds=rounds)
@@ -151,6 +155,11 @@ class _Planner(NamedTuple):
         if not schedule.is_last_part(settings, progress.position):
             # A repeat waits for a stalled worker, which can still recover while the others train.
             counts *= budget.tally["presence"] != Presence.CONNECTED.value
+        if not remaining_rounds:
+            # A long job's last rates are too small to reach the optimum without a departed worker.
+            length = schedule.count_last_part_rounds(settings)
+            absences = budget.tally["absent_rounds"]
+            counts = np.maximum(counts, length * ((absences > 0) & (absences < length)))
         if remaining_rounds or counts.any():
             leader = closed.roster.get_leader(closed.term)
             counts[leader] = max(counts[leader], progress.recovery_rounds)
