@@ -100,8 +100,8 @@ Time relative to the fault-free job, with a start timeout too short to matter. N
 |---|---|---|---|
 | Never push | 1.10 | 1.60 | 1.08 |
 | Flap throughout | 1.70 | 1.49 | 1.77 |
-| Flap in the last rounds | 1.49 | 1.49 | |
-| Stall in the last rounds | 1.65 | 1.68 | |
+| Flap in the last rounds, in turn | 1.49 | 1.49 | 1.84 |
+| Stall in the last rounds, in turn | 1.65 | 1.68 | 1.84 |
 | Return in the last rounds | 1.51 | 1.88 | |
 
 The 1.60 was a restart for a worker that was still stalled, which no longer happens. Slow rounds count as regular time, so their

@@ -93,7 +93,14 @@ def test_false_times_are_not_signed(times, reason):
     liar = find_leader(simulator)
     collector = simulator.workers[liar].core.root.collector
     add_round = collector.add_round
-    collector.add_round = lambda closed, *a: add_round(dataclasses.replace(closed, times=times), *a)
+
+    def add_false_round(closed, *arguments):
+        # The leader's own step would fail on the invalid masks.
+        closed = dataclasses.replace(closed) if reason else closed
+        object.__setattr__(closed, "times", times)
+        return add_round(closed, *arguments)
+
+    collector.add_round = add_false_round
     run_to_position(simulator, 10)
     assert find_leader(simulator) != liar
     progress, refusals = get_progress(simulator), list_events(simulator, "refused_version")

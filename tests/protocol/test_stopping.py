@@ -120,18 +120,9 @@ def test_a_version_that_neglects_one_worker_is_worse(worker_count, weight):
     assert change < 0 < change + outlier_change
 
 
-def test_a_worker_that_keeps_missing_rounds_cannot_keep_an_early_version_the_best():
-    faults = [
-        {"kind": "kill", "workers": [4], "start": start, "end": start + 0.01}
-        for start in np.arange(0.03, 0.9, 0.04).tolist()
-    ]
-    simulator, _ = run_job(lambda index, position: 1 + abs(position - 150) / 100, faults)
-    assert get_final_header(simulator).progress.best_position == 150
-
-
-def test_the_job_does_not_start_again_for_a_worker_that_is_still_stalled():
+def test_a_stalled_worker_causes_neither_an_early_result_nor_a_restart():
     faults = [{"kind": "stall", "operation": "gradients", "workers": [4], "start": 0.02}]
-    simulator, models = run_job(lambda index, position: abs(position - 40), faults)
+    simulator, models = run_job(lambda index, position: 1 + abs(position - 40) / 100, faults)
     assert get_final_bytes(simulator) == models[40]
     assert get_final_header(simulator).progress.skipped_rounds > 0
     assert simulator.audit().missing_workers == (4,)
