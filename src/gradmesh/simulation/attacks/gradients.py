@@ -11,7 +11,7 @@ from gradmesh.protocol.exchange.contributor import MAX_GRADIENT_VALUE
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
 from gradmesh.simulation.attacks.directions import compute_direction, compute_norm
-from gradmesh.simulation.attacks.limits import find_accepted_norm
+from gradmesh.simulation.attacks.limits import disguise_direction, find_accepted_norm
 
 
 class ForgingSource:
@@ -28,13 +28,7 @@ class ForgingSource:
     def compute_gradient(self, task: GradientTask) -> Gradient:
         attacker, gradient = self._attacker, self._source.compute_gradient(task)
         attacks = attacker.attacks
-        attacker.directions = {
-            attack: np.nan_to_num(
-                compute_direction(attacker.coalition, attack, task, attacker.core.settings)
-            )
-            for attack in attacks
-            if attack.is_directed
-        }
+        attacker.directions = {a: self._find_direction(a, task) for a in attacks if a.is_directed}
         self.skips_smoothing = False
         for attack in attacker.directions if task.has_zero_labels else attacks:
             if isinstance(attack, faults.GradientAttack | faults.NonFinite):
@@ -46,6 +40,11 @@ class ForgingSource:
             elif isinstance(attack, faults.FalseValidation) and task.needs_validation:
                 gradient = replace(gradient, validation_loss=attack.scale * task.position)
         return gradient
+
+    def _find_direction(self, attack: faults.Attack, task: GradientTask) -> FloatVector:
+        attacker = self._attacker
+        direction = compute_direction(attacker.coalition, attack, task, attacker.core.settings)
+        return np.nan_to_num(disguise_direction(attacker, attack, direction, task))
 
     def _forge_gradient(
         self, attack: faults.Attack, task: GradientTask, gradient: FloatVector

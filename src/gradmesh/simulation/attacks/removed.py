@@ -12,7 +12,6 @@ _KIND_REPLACEMENTS = {
 }
 _KEY_REPLACEMENTS = {
     "in_null_space": "shape",
-    "has_decoy": "shape",
     "cancel_rounds": "period_rounds",
     "withholds_receipts": 'a fault of kind "omitted_share"',
 }

@@ -38,6 +38,17 @@ def maximize_product(
     return result * scales
 
 
+def select_correction(
+    model: FloatVector, tensors: Sequence[TensorProfile], *, uses_matrices: bool
+) -> FloatVector:
+    """Return a vector that has a large inner product with `model` for its norm."""
+    scales, groups = _split_tensors(tensors or [TensorProfile(len(model), 1)])
+    correction: FloatVector = model * scales**2
+    for indexes in () if uses_matrices else groups[:-1]:
+        correction[indexes] = 0
+    return correction
+
+
 def _split_tensors(tensors: Sequence[TensorProfile]) -> tuple[FloatVector, list[NDArray[np.intp]]]:
     """Return each parameter's scale, and the indexes of each matrix and then of all vectors."""
     matrices: list[NDArray[np.intp]] = []

@@ -37,6 +37,8 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
             honest gradients' standard deviation, and "newton" is the Newton step.
         shape: "sign" multiplies the direction's signs by that deviation. "metric" goes as far along
             the direction as the clip's norm allows, and "even" does so equally in every matrix.
+        has_decoy: Adds as much of a fraud hotspot's usual direction, which raises its limit.
+        cancels_growth: The tensors in which it offsets its inner product with the model.
         is_alternating: Negates the `scale` of a gradient attack in every other round.
         has_holdout: Computes the direction on `data.holdout`, and not on the attackers' shards.
         damping: Added to the Hessian's diagonal for "newton".
@@ -49,6 +51,8 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
         "random", "model", "flip", "low_curvature", "used", "ascent", "adam_ascent", "newton"
     ] = "random"
     shape: Literal["plain", "sign", "metric", "even"] = "plain"
+    has_decoy: bool = False
+    cancels_growth: Literal["none", "vectors", "all"] = "none"
     is_alternating: bool = False
     has_holdout: bool = False
     damping: Rate = 1e-4
