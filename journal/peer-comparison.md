@@ -258,3 +258,10 @@ rounds old. Lowering `stale_rounds` to 5 caused repeated extensions, and the job
 
 One more run under faults had 20 rounds and the default 120 refinement rounds, on 12 cores and on seed 2, which had missed by 2.9%.
 It reached the target after 96 s, and ended 2.7% below it.
+
+## After the switch to trees
+
+Every gradmesh figure above is gossip's. On the small model, with the same PyTorch module, tuned gossip needed 0.79 s on loopback, 1.70 s
+under faults and 1.43 s over the emulated WAN. Trees at 3d663af need 1.19, 3.96 and 3.57 s, with settings that we guessed and ran once
+on the tuning seed. DDP in fp16 needs 0.46, 1.96 and 2.34 s, so the lead under faults and over the WAN is gone. A tree round waits for
+a round trip, and gossip's did not. We have neither run `tune` for trees, nor the large model.
