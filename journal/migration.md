@@ -71,6 +71,24 @@ schedule would oscillate in a longer job. Hence `training.scheduler_rounds`. A l
 nor is its size, so 64 are assumed where the job had refinement rounds or under 100 rounds. A large model of 0.1.0 or 0.2.0
 with more rounds than that continues with two minibatches a round.
 
+## The clip without its statistics
+
+The clip's radius comes from statistics that an old manifest has only in part. I first kept the members as they were, which
+was the worst option. These are simulated runs of the MLP on 20 workers, one seed, at commit `51195b4`, with a manifest that
+has only what 0.3.0 stored. The attacker holds the fraud hotspot.
+
+| Manifest | Lowest honest weight with tiny shards | Loss with gradients times 10 | Inner-product attack | Newton offset |
+|---|---|---|---|---|
+| As stored | 0.96 | +9.8% | +2,528% | +37% |
+| Allowance 1 where the label deviation is known | 0.96 | +1.4% | +8.7% | +9.1% |
+| That, and tensor profiles from the worker's model | 0.77 | +1.0% | +9.8% | +4.2% |
+| That allowance, and a noise factor from the row count | 1.00 | +1.3% | +8.9% | +9.4% |
+| **All three** | 1.00 | +1.0% | +10.0% | +4.2% |
+| A new manifest | 1.00 | +1.0% | +10.3% | +4.4% |
+
+Release 0.1.0 stored no label deviation, so its hotspots keep their allowances. As stored, its honest runs lost at most 0.2%,
+but an attacker on the hotspot cost up to 99%.
+
 ## Comparing a job file with its run
 
 `train` compared all resolved values, so every changed default refused every stored run, and two exceptions had already been

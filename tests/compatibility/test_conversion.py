@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import gradmesh
 from gradmesh.client.run_directory import RunDirectory
@@ -19,9 +20,12 @@ from gradmesh.migration.jobs import convert_manifest
 from gradmesh.migration.logs import is_gossip_log
 from gradmesh.protocol import create_state, import_model, select_typical_state
 from gradmesh.protocol.records import Committer
+from gradmesh.provisioning.kit import read_manifest
+from gradmesh.provisioning.profiles import add_partial_profiles
 from gradmesh.simulation.simulated_disk import SimulatedCrash, SimulatedDisk
 from gradmesh.storage.log import CommitLog
 from gradmesh.storage.segments import FILE_NAMES
+from gradmesh.worker.job_worker import create_checked_trainer
 from gradmesh.worker.observer import Observer
 from gradmesh.worker.persistence import persist_record
 from gradmesh.worker.recovery import decode_state, load_durable_state
@@ -48,6 +52,28 @@ def test_training_settings_are_converted(workspace, given, expected):
     training = convert_manifest(fields)["job"].training
 
     assert {key: getattr(training, key) for key in expected} == expected
+
+
+def test_an_allowance_remains_only_if_no_label_deviation_replaces_it(workspace):
+    extract_job("fraud_run")
+    fields = json.loads(Path("run/kits/manifest.json").read_text())["content"]
+    fields["members"][0] |= {"allowance": 8.0, "label_deviation": 0.2}
+    fields["members"][1] |= {"allowance": 8.0, "label_deviation": 0.0}
+
+    members = convert_manifest(fields)["members"]
+
+    assert [member["allowance"] for member in members] == [1, 8, 1]
+
+
+def test_a_worker_completes_the_profiles_for_the_clip(workspace):
+    extract_job("fraud_run")
+    manifest = replace(read_manifest(Path("run/kits")), row_counts=(10**9, 0, 10))
+    layout = create_checked_trainer(manifest).layout
+
+    manifest = add_partial_profiles(manifest, layout)
+
+    assert [member.gradient_scale > 1.01 for member in manifest.members] == [False, False, True]
+    assert [tensor.is_table for tensor in manifest.tensors] == [False, True, False]
 
 
 @pytest.mark.parametrize(

@@ -65,7 +65,9 @@ def convert_manifest(fields: Tables) -> Tables:
     training = {key: value for key, value in document["training"].items() if value is not None}
     document["training"] = training | _split_rounds(training["rounds"], _count_local_steps(fields))
     job = resolve_defaults(msgspec.convert(document, Job, str_keys=True), document)
-    return fields | {"format_version": 4, "job": job, "gossip_job": stored}
+    # The clip now reads the label deviation, so the allowance for it would count twice.
+    members = [m | {"allowance": 1.0} if m.get("label_deviation") else m for m in fields["members"]]
+    return fields | {"format_version": 4, "job": job, "members": members, "gossip_job": stored}
 
 
 def select_given_keys(stored: Tables) -> Tables:

@@ -1,5 +1,6 @@
 """A worker with the job's own model and shard, for `gradmesh worker` and the launcher."""
 
+import dataclasses
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
@@ -15,6 +16,7 @@ from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.errors import InputError
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
+from gradmesh.provisioning.profiles import add_partial_profiles
 from gradmesh.provisioning.shard_identity import check_own_shard, save_shard_record
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.learner import create_gradient_source, create_optimizer
@@ -57,6 +59,9 @@ def run_worker(
     """
     index, manifest = get_worker_index(kit), kit.manifest
     trainer = create_checked_trainer(manifest)
+    if manifest.gossip_job:
+        manifest = add_partial_profiles(manifest, trainer.layout)
+        kit = dataclasses.replace(kit, manifest=manifest)
     limit_threads(thread_count)
 
     @contextmanager
