@@ -101,7 +101,11 @@ def compute_clip_factors(
     # An honest shard's orthogonal part comes with a parallel one, which an attacker would omit.
     alignments = parallel * spreads * (deviations > 0)
     alignments /= orthogonal * np.maximum(deviations, spreads / scales) + _TINY
-    extra = _ORTHOGONAL_FACTOR * unit * spreads * alignments.clip(_MIN_ALIGNMENT, 1)
+    # A shard with the job's label rate can still have other frauds than the job.
+    floors = _MIN_ALIGNMENT * np.maximum(
+        spreads, settings.positive_rate * scales * np.sqrt(weights)
+    )
+    extra = _ORTHOGONAL_FACTOR * unit * np.maximum(spreads * np.minimum(alignments, 1), floors)
     scores = _add_squares(
         parallel / _add_squares(radii, explained), orthogonal / _add_squares(radii, extra)
     )
