@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.protocol import InfluenceConfig
-from gradmesh.protocol.defense.smoothing import GradientSmoother, SmoothingInverter
+from gradmesh.protocol.defense.smoothing import GradientSmoother, SmoothingInverter, split_state
 from gradmesh.training.config import TrainingConfig
 from tests.protocol.cluster import create_settings, create_simulator, list_cores, run_to_position
 
@@ -26,15 +26,27 @@ def test_the_inversion_restores_each_gradient_and_leaves_buffers_unchanged():
         np.testing.assert_allclose(inverter.invert_mean(total, horizon, EXACT_INDEXES), gradient)
 
 
+def test_a_malformed_state_is_ignored():
+    inverter = SmoothingInverter()
+    inverter.invert_mean(np.ones(3, np.float32), 1, EXACT_INDEXES)
+    mean, optimizer_state = split_state(state := inverter.join_state(b"moments"))
+    assert (mean.tolist(), optimizer_state) == ([1, 1, 1], b"moments")
+    for malformed in (state[:3], state[:20], b"\3" + state[1:], state[:8] + b"\xff" * 8):
+        assert split_state(malformed) == (None, None)
+
+
 def test_an_optimizer_with_momentum_takes_the_same_steps_with_the_defense():
     training = TrainingConfig(rounds=100, optimizer="momentum", learning_rate=0.1)
     models, horizons = [], []
     for enabled in (False, True):
-        settings = replace(create_settings(100, 64), influence=InfluenceConfig(enabled=enabled))
+        settings = replace(
+            create_settings(100, 64, reroute_rounds=4), influence=InfluenceConfig(enabled=enabled)
+        )
         simulator = create_simulator("six_sites", settings=settings, training=training)
         run_to_position(simulator, 15)
         core = max(list_cores(simulator), key=lambda core: core.relay.version.id)
         models.append(core.relay.version.state.model)
         horizons.append(round(core.committer.pending.totals[-1].total.horizon))
     assert horizons == [1, 10]
-    np.testing.assert_allclose(*models, rtol=1e-4)
+    # A handover rounds the momentum to 8 bits.
+    np.testing.assert_allclose(*models, rtol=5e-3)

@@ -4,18 +4,21 @@ The average has less noise, so the clip's radius is smaller. After the inversion
 the mean of the latest gradients, as it does without the defence.
 """
 
+import struct
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.buffers import allocate_like
 from gradmesh.kernels.matrices import blend_vectors
 from gradmesh.protocol.settings import ProtocolSettings
 
 # The average covers at most this fraction of the remaining rounds.
 _HORIZON_FRACTION = 0.25
+# The item size and the length of the mean in a root's state.
+_STATE_HEADER = struct.Struct("<QQ")
 
 
 def compute_horizon(settings: ProtocolSettings, position: int) -> float:
@@ -70,3 +73,22 @@ class SmoothingInverter:
         blend_vectors(gradient, previous, mean, horizon)
         gradient[exact_indexes] = mean[exact_indexes]
         return gradient
+
+    def join_state(self, optimizer_state: Buffer | None) -> Buffer | None:
+        """Return the state for the next term's roots, whose first round needs the mean too."""
+        if self.previous is None and optimizer_state is None:
+            return None
+        mean = np.zeros(0) if self.previous is None else self.previous
+        header = _STATE_HEADER.pack(mean.itemsize, len(mean))
+        return b"".join([header, mean.data, optimizer_state or b""])
+
+
+def split_state(state: Buffer | None) -> tuple[FloatVector | None, Buffer | None]:
+    """Return the mean and the optimizer's state. A malformed `state` has neither."""
+    view = memoryview(state or b"")
+    try:
+        item_bytes, size = _STATE_HEADER.unpack_from(view)
+        mean = np.frombuffer(view, f"<f{item_bytes}", size, _STATE_HEADER.size)
+    except (struct.error, TypeError, ValueError, OverflowError):
+        return None, None
+    return mean.copy() if size else None, view[_STATE_HEADER.size + mean.nbytes :] or None

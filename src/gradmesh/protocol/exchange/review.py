@@ -99,7 +99,7 @@ class Reviewer:
                 "workers is faulty, or the optimizer or the initial model is not deterministic"
             )
         if state_digest != own.header.state_digest and not (
-            state is not None and self._stepper.optimizer.matches_state(state)
+            state is not None and self._stepper.matches_state(state)
         ):
             raise ValueError("the optimizer state that it hands over differs from this worker's")
         return dataclasses.replace(version, header=sign_struct(self.signer, header))

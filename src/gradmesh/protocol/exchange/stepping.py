@@ -12,7 +12,7 @@ from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.errors import DivergenceError
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
 from gradmesh.protocol.defense.calibration import encode_calibration, is_calibration_due
-from gradmesh.protocol.defense.smoothing import SmoothingInverter, compute_horizon
+from gradmesh.protocol.defense.smoothing import SmoothingInverter, compute_horizon, split_state
 from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.blocks import (
     MIN_SUM_BITS,
@@ -68,9 +68,18 @@ class Stepper:
     signer: Signer
     inverter: SmoothingInverter = dataclasses.field(default_factory=SmoothingInverter)
 
-    def load_state(self, optimizer_state: Buffer | None) -> None:
-        self.inverter.previous = None
+    def load_state(self, state: Buffer | None) -> None:
+        self.inverter.previous, optimizer_state = split_state(state)
         self.optimizer.load_state(optimizer_state)
+
+    def matches_state(self, state: Buffer) -> bool:
+        """Return whether another root's state equals this one's, within rounding."""
+        _, optimizer_state = split_state(state)
+        return (
+            optimizer_state is not None
+            and self.inverter.join_state(optimizer_state) == bytes(state)
+            and self.optimizer.matches_state(optimizer_state)
+        )
 
     def compute_result(self, closed: ClosedRound, inherited_state: Buffer | None) -> RootResult:
         """A term's first round loads `inherited_state`, if the previous roots have signed it."""
@@ -79,7 +88,9 @@ class Stepper:
             is_signed = compute_state_digest(inherited_state) == header.state_digest
             self.load_state(inherited_state if is_signed else None)
         version, root_input = self.create_version(closed)
-        state = optimizer.export_state() if version.header.next_term else None
+        state = (
+            self.inverter.join_state(optimizer.export_state()) if version.header.next_term else None
+        )
         digests = {"digest": version.compute_digest(), "state_digest": compute_state_digest(state)}
         header = sign_struct(self.signer, replace(version.header, **digests))
         return RootResult(dataclasses.replace(version, header=header), root_input, state)
