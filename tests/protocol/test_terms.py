@@ -169,3 +169,9 @@ def test_a_certificate_whose_model_is_lost_is_forgotten():
     worker.dispatch(lambda core: core._handle_final(replace(final, header=header), 0))
     simulator.run_until_finished()
     assert_equal_weights(simulator)
+
+
+def test_a_quorum_that_computes_continues_while_most_workers_with_rows_hang():
+    fault = {"kind": "stall", "workers": [3, 4], "operation": "gradients", "start": 0.05}
+    simulator = create_simulator(create_topology([5]), 200, [fault], empty_workers=[0, 1])
+    run_to_position(simulator, 100)

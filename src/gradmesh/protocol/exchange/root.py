@@ -103,11 +103,16 @@ class Root:
             return []
         entries = {entry.index: entry for push in pushes for entry in push.entries}
         current = self._votes.list_votes(version, entries)
+        # Most workers with rows may hang, while others without rows complete the quorum.
+        max_seconds = (
+            version.header.compute_seconds + self._settings.network.liveness_timeout_seconds
+        )
+        is_overdue = now > self._inbox.started_at + max_seconds
         actions: list[Action] = []
         if not (
             self._has_newest_version(version, entries)
             and self._has_trusted_quorum(current, now, actions)
-            and has_fresh_totals(version, current, connected_mask)
+            and has_fresh_totals(version, current, 0 if is_overdue else connected_mask)
         ):
             return actions
         if self._timer is None or self._timer.version is not version:

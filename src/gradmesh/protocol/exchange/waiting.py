@@ -76,18 +76,12 @@ class RoundTimer:
         return RoundTimes(seconds, overtime_seconds, encode_mask(self.awaited_mask))
 
 
-def has_fresh_totals(version: Version, entries: list[Entry], connected_mask: int) -> bool:
-    """Half of the connected workers with rows need one, apart from those that had no total."""
-    header, tally = version.header, version.state.tally
-    totals = {entry.index: entry.total for entry in entries if entry.total}
-    fresh_count = sum(
-        t.weight > 0 and header.has_model_of(t.version_number) for t in totals.values()
-    )
-    idle_mask = create_mask(index for index in totals if not totals[index].weight)
-    idle_mask |= get_presence_mask(tally, Presence.CONNECTED)
-    return header.is_proposal or 2 * fresh_count >= max(
-        1, (connected_mask & ~idle_mask).bit_count()
-    )
+def has_fresh_totals(version: Version, entries: list[Entry], expected_mask: int) -> bool:
+    """Half of the expected workers that contributed to `version` need one, and at least one."""
+    header, totals = version.header, [entry.total for entry in entries if entry.total]
+    fresh_count = sum(t.weight > 0 and header.has_model_of(t.version_number) for t in totals)
+    expected_mask &= get_presence_mask(version.state.tally, Presence.CONTRIBUTING)
+    return header.is_proposal or 2 * fresh_count >= max(1, expected_mask.bit_count())
 
 
 def check_times(settings: ProtocolSettings, closed: ClosedRound) -> None:
