@@ -26,8 +26,8 @@ from tests.protocol.test_terms import create_roster
 TOPOLOGY = create_topology([8, 12, 6], {0: [0], 1: [0, 1], 2: [0, 2]})
 ROSTER = create_roster(TOPOLOGY)
 LEADER = ROSTER.get_leader(1)
-# An honest round takes 0.06 s, and a leader that stalls keeps its term for a little over 2 s.
-ROUND_SECONDS, TIMEOUT_SECONDS = 0.06, 3.0
+# An honest round takes 0.06 s, and a leader that stalls keeps its term for about 3 s.
+ROUND_SECONDS, TIMEOUT_SECONDS = 0.06, 3.5
 
 
 def find_site_head(is_pull):
@@ -125,10 +125,19 @@ def test_a_leader_that_stalls_with_an_excuse_costs_one_timeout(wait_reason):
 
 
 def test_a_slow_leader_costs_little_more_than_one_timeout():
-    fault = {"kind": "slow_role", "workers": [LEADER], "scale": 0.15}
-    simulator = create_job(faults=[fault])
-    run_to_position(simulator, 30)
-    assert simulator.queue.now < TIMEOUT_SECONDS + 30 * ROUND_SECONDS
+    fault = {"kind": "slow_role", "workers": [ROSTER.get_leader(2)], "scale": 0.4}
+    simulator = create_job(faults=[fault], network={"reroute_rounds": 20})
+    run_to_position(simulator, 40)
+    assert simulator.queue.now < TIMEOUT_SECONDS + 40 * ROUND_SECONDS
+
+
+def test_uniformly_slow_rounds_cause_no_election():
+    timing, network = Timing(remote_latency_seconds=0.1), {"reroute_rounds": 15}
+    simulator = create_simulator(TOPOLOGY, timing=timing, network=network)
+    run_to_position(simulator, 1)
+    election_count = count_elections(simulator)
+    run_to_position(simulator, 32)
+    assert count_elections(simulator) == election_count
 
 
 def test_long_gradients_are_not_charged_to_the_leader():
@@ -170,7 +179,10 @@ def test_a_false_mask_does_not_make_workers_exit_before_a_restarted_one_has_the_
     core_type = create_lying_core({"finished": encode_mask(ROSTER.mask)})
     network = {"liveness_timeout_seconds": 0.5}
     simulator = create_job(40, core_types={LEADER: core_type}, network=network)
-    run_until(simulator, lambda: any(c.control.completion.final for c in list_cores(simulator)))
+    run_to_position(simulator, 40)
+    while not simulator.workers[LEADER].core.control.completion.final:
+        simulator.queue.run_for(0.001)
+    assert not simulator.workers[8].has_final_model()
     simulator.schedule.is_held_down = (held_indexes := {8}).__contains__
     simulator.workers[8].kill(is_power_loss=False)
     simulator.queue.run_for(2)

@@ -26,7 +26,6 @@ from gradmesh.protocol.learning import GradientSource, RootOptimizer, get_exact_
 from gradmesh.protocol.membership.admission import Admission
 from gradmesh.protocol.membership.certificates import FinalCertificate, TermCertificate, Verifier
 from gradmesh.protocol.membership.control import ControlPlane
-from gradmesh.protocol.membership.leader_timer import INITIAL_ROUND_SECONDS
 from gradmesh.protocol.membership.links import Link
 from gradmesh.protocol.membership.members import Membership
 from gradmesh.protocol.membership.roster import Rosters, decode_mask, encode_mask, format_term
@@ -37,6 +36,7 @@ from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer
 
 _DURATION_SAMPLE_COUNT = 16
+_INITIAL_ROUND_SECONDS = 0.02
 _RETRY_ROUNDS, _URGENT_RETRY_ROUNDS = 2, 0.1
 _MIN_RETRY_SECONDS = 0.002
 
@@ -83,7 +83,7 @@ class TreeCore:
         self._report_key: tuple[int, VersionId, int] | None = None
         self._reported_total: EncodedTotal | None = None
         self._round_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
-        self._round_seconds = INITIAL_ROUND_SECONDS
+        self._round_seconds = _INITIAL_ROUND_SECONDS
         self._is_stopping = self._is_releasing_state = False
         self._start_roles(now)
         self.handle_amendments((), now)
@@ -225,7 +225,6 @@ class TreeCore:
         while self._follow_term(now):
             self.control.poll(self.root, now)
         self._inbox.keep_children(self.control.router.children)
-        self._inbox.pacer.depth = len(self.control.router.push.path or ())
         if self.root and not self.control.is_leading:
             self._end_root_role()
 

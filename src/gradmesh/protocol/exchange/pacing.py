@@ -16,8 +16,6 @@ from gradmesh.protocol.exchange.versions import Version, VersionId
 GRACE_FACTOR = 1.5
 # Slow attackers can add this fraction to each round, which makes it 1 / (1 - 0.3) times as long.
 _SLACK_ROUNDS = 0.3
-# Each level below the leader waits less, so that its sum arrives before its parent stops waiting.
-_SLACK_PER_LEVEL = 2 / 3
 # A term's first round has no earlier pushes that could replace late ones.
 _FIRST_SLACK_ROUNDS = 4.0
 _DELAY_SAMPLE_COUNT = 9
@@ -30,7 +28,6 @@ class Pacer:
     Attributes:
         started_at: When this worker got the current version.
         grace_seconds: How long after that a round waits for missing pushes, without the bound.
-        depth: The number of this worker's ancestors in the push tree.
     """
 
     def __init__(
@@ -38,7 +35,6 @@ class Pacer:
     ) -> None:
         self.started_at = now
         self.grace_seconds = GRACE_FACTOR * round_seconds
-        self.depth = 0
         self._version = version
         self._is_bounded = is_bounded
         self._slack_seconds = _FIRST_SLACK_ROUNDS * round_seconds
@@ -91,5 +87,4 @@ class Pacer:
         if not self._is_bounded:
             return math.inf
         computed_at = self.started_at + self._version.header.compute_seconds
-        slack_seconds = self._slack_seconds * _SLACK_PER_LEVEL**self.depth
-        return max(computed_at, self.find_median_arrival()) + slack_seconds
+        return max(computed_at, self.find_median_arrival()) + self._slack_seconds

@@ -72,8 +72,7 @@ class ControlPlane:
         self._reroute_rounds = settings.network.reroute_rounds
         self._inherited_id = relay.version.id
         self._tick_seconds = self._timeout_seconds / TICKS_PER_TIMEOUT
-        round_seconds = max(self._tick_seconds, self.leader_timer.reference_seconds)
-        self.deliveries = DeliveryMonitor(index, self.router, round_seconds)
+        self.deliveries = DeliveryMonitor(index, self.router, self.leader_timer.reference_seconds)
         # Workers that start together must not probe and dial together.
         self._tick_at = now + self._tick_seconds * index / verifier.rosters.membership.index_count
         self.version_at = self._quorum_at = self._batch_end = now

@@ -10,14 +10,13 @@ from gradmesh.protocol.exchange.versions import Header, Version
 from gradmesh.protocol.settings import NetworkConfig
 from gradmesh.protocol.status import WaitReason
 
-INITIAL_ROUND_SECONDS = 0.02
-# Until a round has been timed, a large model is assumed to add one transfer at this rate.
-_ASSUMED_BYTES_PER_SECOND = 2e7
+# The first reference round: a part of the liveness timeout, and one transfer of the model.
+_INITIAL_TIMEOUTS, _ASSUMED_BYTES_PER_SECOND = 1 / 12, 2e7
 # The limit on a term's delay is a number of liveness timeouts, and a number of reference rounds.
 _DEFENDED_TIMEOUTS, _TRUSTED_TIMEOUTS, _DELAY_ROUNDS = 1, 5, 5
 # Each late term raises the limit, so that a slow step ends in some term.
 _BACKOFF_FACTOR = math.sqrt(2)
-_ROUNDS_PER_VERSION = 2
+_ROUNDS_PER_VERSION = 3
 _MAX_REFERENCE_GROWTH = 4
 
 
@@ -25,16 +24,17 @@ class LeaderTimer:
     """Without attackers, each version clears the delay. With them, slow rounds add up.
 
     Attributes:
-        reference_seconds: What a round should take. Only a late term raises it, so a slow leader
-            cannot prepare a slower one without an election in between.
+        reference_seconds: The mean round of the latest term with a version, unless that was much
+            longer than the reference before it.
         start_wait_at: When a leader began to wait for members to start, since the latest version.
     """
 
     def __init__(self, network: NetworkConfig, version: Version, now: float) -> None:
         self._network = network
         mean_seconds = version.header.progress.regular_seconds / max(1, version.header.number)
-        transfer_seconds = version.state.model.nbytes / _ASSUMED_BYTES_PER_SECOND
-        self.reference_seconds = max(mean_seconds, INITIAL_ROUND_SECONDS + transfer_seconds)
+        seconds = _INITIAL_TIMEOUTS * network.liveness_timeout_seconds
+        seconds += version.state.model.nbytes / _ASSUMED_BYTES_PER_SECOND
+        self.reference_seconds = max(mean_seconds, seconds)
         self.start_wait_at = math.inf
         self._is_defended = self._is_computing = False
         self._delay_seconds = 0.0
@@ -53,10 +53,9 @@ class LeaderTimer:
     def start_term(self, now: float, *, is_defended: bool) -> None:
         """Other workers' complaints can end a late term just before this timer expires."""
         self._add_delay(now)
-        was_late = 2 * self._delay_seconds >= self._max_delay_seconds
-        self._late_term_count += was_late
+        self._late_term_count += 2 * self._delay_seconds >= self._max_delay_seconds
         if self._version_count:
-            max_seconds = self.reference_seconds * (_MAX_REFERENCE_GROWTH if was_late else 1)
+            max_seconds = self.reference_seconds * _MAX_REFERENCE_GROWTH
             mean_seconds = (now - self._term_started_at) / self._version_count
             self.reference_seconds = min(mean_seconds, max_seconds)
         self._is_defended, self._term_started_at = is_defended, now

@@ -213,8 +213,6 @@ class Router:
         return [*peers, leader] if self._index in cosigners else peers
 
     def _search_parents(self) -> None:
-        """The grandparents are asked too, because a parent may deny its path."""
-        grandparents = self.push.ancestors[1:2] + self.pull.ancestors[1:2]
-        self._searched_peers = [*grandparents, *islice(self._search_order, _SEARCH_WIDTH)]
+        self._searched_peers = list(islice(self._search_order, _SEARCH_WIDTH))
         for link in self.list_kept_links():
             self._links.request_probe(link)
