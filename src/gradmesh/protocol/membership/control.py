@@ -33,6 +33,7 @@ from gradmesh.protocol.status import WaitReason
 TICKS_PER_TIMEOUT = 8
 # A large job collects changes for a while, or every complaint would cost a message on every link.
 _MEMBERS_PER_BATCH_MILLISECOND = 50
+_MEMBERS_PER_PROBE_TICK = 50
 
 
 class ControlPlane:
@@ -75,7 +76,7 @@ class ControlPlane:
         self.deliveries = DeliveryMonitor(index, self.router, self.leader_timer.reference_seconds)
         # Workers that start together must not probe and dial together.
         self._tick_at = now + self._tick_seconds * index / verifier.rosters.membership.index_count
-        self.version_at = self._quorum_at = self._batch_end = now
+        self.version_at = self._probe_at = self._quorum_at = self._batch_end = now
         self._has_changed = True
 
     @property
@@ -166,10 +167,7 @@ class ControlPlane:
             self._tick_at = now + self._tick_seconds
             links.expire_links(now)
             self._update_presence()
-            completion = self.completion
-            reached_mask = completion.finished_mask if completion.final else self._present_mask
-            # The probes also carry complaints past a leader that does not forward them.
-            router.probe_peers(~0 if self.leader_timer.has_expired else ~reached_mask, now)
+            self._probe_peers(now)
         awaited_mask = root.awaited_mask if root else None
         is_check = self.deliveries.poll(self._relay.version, awaited_mask, now)
         router.update_routes(now, is_leading=self.is_leading)
@@ -224,6 +222,18 @@ class ControlPlane:
         tally = self._relay.version.state.tally
         self._stalled_mask = get_presence_mask(tally, Presence.CONNECTED)
         self._present_mask = get_listed_mask(tally)
+
+    def _probe_peers(self, now: float) -> None:
+        """A probe costs a handshake, so a large job sends fewer the longer it has no version."""
+        if now < self._probe_at:
+            return
+        tick_count = len(self.election.roster.members) // _MEMBERS_PER_PROBE_TICK
+        self._probe_at = now + min((now - self.version_at) / 4, tick_count * self._tick_seconds)
+        completion = self.completion
+        # Probes also carry complaints past leaders that do not forward them.
+        present_mask = 0 if self.leader_timer.has_expired else self._present_mask
+        reached_mask = completion.finished_mask if completion.final else present_mask
+        self.router.probe_peers(~reached_mask, now)
 
     def _update_leadership(self, root: Root | None, now: float) -> None:
         """Resign without a quorum, and if an earlier process has signed versions of this term."""
