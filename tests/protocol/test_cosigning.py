@@ -20,6 +20,7 @@ from tests.protocol.cluster import (
     create_settings,
     create_simulator,
     find_leader,
+    get_final_header,
     get_term,
     list_cores,
     list_events,
@@ -257,8 +258,8 @@ def test_a_large_model_is_sent_push_by_push_and_retained_for_two_rounds(monkeypa
     assert_equal_weights(simulator)
 
 
-def test_a_leader_that_omits_workers_cannot_end_the_job_before_the_others_complain(monkeypatch):
-    monkeypatch.setattr("gradmesh.protocol.membership.omissions._MAX_GROUP_OMISSIONS", 1000)
+@pytest.mark.parametrize("rounds", [57, 70])
+def test_a_leader_that_omits_workers_cannot_end_the_job(rounds):
     roster = create_roster(TWENTY)
     victims = sorted(set(range(20)) - {SECOND_LEADER, *roster.list_cosigners(2)})[:3]
 
@@ -276,10 +277,7 @@ def test_a_leader_that_omits_workers_cannot_end_the_job_before_the_others_compla
 
     network = {"reroute_rounds": 40, "start_timeout_seconds": 2.0}
     core_types = {SECOND_LEADER: OmittingLeader}
-    simulator = create_simulator(TWENTY, 70, network=network, core_types=core_types)
-    run_to_position(simulator, 45)
-    for index in victims:
-        simulator.workers[index].core.control.election.sign_complaint(roster.mask)
+    simulator = create_simulator(TWENTY, rounds, network=network, core_types=core_types)
     simulator.run_until_finished()
-    assert "ends the job" in list_events(simulator, "omitted_workers")[0]
+    assert get_final_header(simulator).term > 2
     assert_equal_weights(simulator)

@@ -193,8 +193,7 @@ class TreeCore:
             if self._is_exchanging:
                 self._poll_roles(now)
             if self.cosigner:
-                complaint_mask = self.control.election.complaint_mask
-                self._actions += self.cosigner.poll(self._outbox.push, complaint_mask, now)
+                self._actions += self.cosigner.poll(self._outbox.push, now)
             self._outbox.set_receipt(self.cosigner.receipt if self.cosigner else None)
             retry_seconds = self._compute_retry_seconds()
             self._actions += self._outbox.poll(self.control.create_state, retry_seconds, now)

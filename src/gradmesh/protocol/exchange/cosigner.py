@@ -11,7 +11,7 @@ from functools import partial
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol.actions import Action, Compute, Log
 from gradmesh.protocol.exchange.copies import Copies
-from gradmesh.protocol.exchange.review import OmissionError, Reviewer
+from gradmesh.protocol.exchange.review import Reviewer
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult, Receipt
 from gradmesh.protocol.exchange.versions import Version
@@ -74,15 +74,11 @@ class Cosigner:
         if self._is_active and (own.term, own.parent) == (self._term, self._reviewer.leader):
             self._copies.add_push(peer, push)
 
-    def poll(self, own_push: Push | None, complaint_mask: int, now: float) -> list[Action]:
+    def poll(self, own_push: Push | None, now: float) -> list[Action]:
         if own_push and own_push is not self._own_push:
             self._own_push = own_push
             self._receive_copy(own_push.entries[0].index, own_push)
-        return [
-            action
-            for action in (self._copies.poll(), self._start_review(complaint_mask, now))
-            if action
-        ]
+        return [action for action in (self._copies.poll(), self._start_review(now)) if action]
 
     def _receive_decision(self, decision: Decision) -> bool:
         """Return False unless it is the next one."""
@@ -102,7 +98,7 @@ class Cosigner:
         if is_latest and not self._is_computing and encode_content(own) != encode_content(other):
             self._leader_result = result
 
-    def _start_review(self, complaint_mask: int, now: float) -> Compute[Version | Log] | None:
+    def _start_review(self, now: float) -> Compute[Version | Log] | None:
         if self._is_computing or not self._is_active:
             return None
         if result := self._leader_result:
@@ -128,7 +124,7 @@ class Cosigner:
         pushes = [decision.own_push, *(copies[index] for index in decision.push_signatures)]
         self._parent = dataclasses.replace(self._version, header=decision.parent)
         return self._start_computation(
-            partial(self._reviewer.repeat_round, self._parent, pushes, decision, complaint_mask)
+            partial(self._reviewer.repeat_round, self._parent, pushes, decision)
         )
 
     def _start_computation(self, run: Callable[[], Version]) -> Compute[Version | Log]:
@@ -140,8 +136,7 @@ class Cosigner:
             return run()
         except (ValueError, ArithmeticError, GradmeshError) as error:
             message = f"not signing the version of leader {self._reviewer.leader}: {error}"
-            event = "omitted_workers" if isinstance(error, OmissionError) else "refused_version"
-            return Log(event, message, is_warning=True)
+            return Log("refused_version", message, is_warning=True)
 
     def _finish_computation(self, result: Version | Log, _: float) -> None:
         self._is_computing = False

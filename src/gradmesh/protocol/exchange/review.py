@@ -12,7 +12,7 @@ from gradmesh.protocol.exchange.acceptance import (
 from gradmesh.protocol.exchange.blocks import is_same_step
 from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
 from gradmesh.protocol.exchange.stepping import Stepper, compute_state_digest
-from gradmesh.protocol.exchange.tally import Presence, get_listed_mask, get_presence_mask
+from gradmesh.protocol.exchange.tally import get_listed_mask
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult
 from gradmesh.protocol.exchange.versions import Version, decode_version
@@ -25,10 +25,6 @@ from gradmesh.protocol.signatures import encode_content, sign_struct
 _TOLERANCE, _EXACT_TOLERANCE = 2.0**-6, 2.0**-14
 
 
-class OmissionError(ValueError):
-    """Another leader should try. This one may be honest, and only unreachable for some workers."""
-
-
 class Reviewer:
     """The computations of one co-signer in one term. They return versions with its signature."""
 
@@ -39,26 +35,20 @@ class Reviewer:
         self.signer = stepper.signer
         self._stepper = stepper
         self._votes = Votes(term, rosters, stepper.signer)
-        self._round_count = self._inherited_mask = 0
         self._sampler = create_sampler(stepper.signer, term)
         self._successor_terms = range(0)
 
-    def repeat_round(
-        self, parent: Version, pushes: list[Push], decision: Decision, complaint_mask: int
-    ) -> Version:
+    def repeat_round(self, parent: Version, pushes: list[Push], decision: Decision) -> Version:
         header = parent.header
         if header.term == self.term and (
-            header.is_proposal or header.next_term or not self._round_count
+            header.is_proposal or header.next_term or not self._successor_terms
         ):
             raise ValueError(f"this worker signs no successor of version {header.number}")
-        if not self._round_count and not header.is_proposal:
-            self._inherited_mask = get_presence_mask(parent.state.tally, Presence.CONTRIBUTING)
-        if not self._round_count:
+        if not self._successor_terms:
             listed_mask = get_listed_mask(parent.state.tally)
             self._successor_terms = self.roster.list_successor_terms(self.term, listed_mask)
         if decision.next_term is not None and decision.next_term not in self._successor_terms:
             raise ValueError("its handover skips too many candidates")
-        self._round_count += 1
         self._check_pushes(parent, pushes)
         entries = {entry.index: entry for push in pushes for entry in push.entries}
         voter_mask = create_mask(entry.index for entry in self._votes.list_votes(parent, entries))
@@ -77,9 +67,7 @@ class Reviewer:
             decision.optimizer_settings,
         )
         check_times(self._stepper.settings, closed)
-        version = self._stepper.compute_result(closed, decision.inherited_state).version
-        self._check_omissions(closed, complaint_mask, is_proposal=version.header.is_proposal)
-        return version
+        return self._stepper.compute_result(closed, decision.inherited_state).version
 
     def adopt_result(self, parent: Version, own: Version, result: LeaderResult) -> Version:
         """Accept the leader's rounding errors. A user's optimizer differs between processors."""
@@ -108,11 +96,3 @@ class Reviewer:
         """All but the first have their sender's signature."""
         verify_inputs(pushes, self.leader, self.term, self.roster, parent, self.signer)
         sample_entries(pushes, self.roster, self.signer, self._sampler)
-
-    def _check_omissions(
-        self, closed: ClosedRound, complaint_mask: int, *, is_proposal: bool
-    ) -> None:
-        """The job may not end without more than f complainers, which include an honest one."""
-        omitted_mask = complaint_mask & self._inherited_mask & ~create_mask(closed.entries)
-        if is_proposal and omitted_mask.bit_count() > self.roster.attacker_count:
-            raise OmissionError("it ends the job without workers that have complained")
