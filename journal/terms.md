@@ -45,14 +45,21 @@ An independent fuzzer found most of these. 27 of its first 300 seeds failed.
 | A broken link at a handover five rounds before the end left the model 7% off. A hung optimizer got the lead again after each repeat | A term could end in any round | No handover in the last 16 rounds, and a worker whose optimizer is still busy declines to lead |
 | Rounds grew to over 3 s, with a hung worker at the end of a chain | A term's first grace period came from the previous term's rounds, which include grace periods | It is bounded by the gradient's time and a link timeout |
 | The start of 304 simulated workers took 1,296 messages each, and that of 904 did not finish in eight minutes | Every complaint was forwarded at once | Changes are collected for 1 ms per 50 members, and failed links are probed only in ticks: 261, and 320 at 904 |
+| Three hung optimizers in a row stalled a job for over 180 s | The wait was ten liveness timeouts, and tripled with each term | Five, doubling with every second term. It can be shorter because a worker's own gradient no longer counts |
+| Each new leader waited the start timeout again | Only a worker's own terms continued it | It runs from the first "start" that the worker has heard |
+| Without a leader, 21 workers sent 100,000 messages a second, with paths of 16 hops | Path-vector routing tries outdated paths in every order | Two unplanned parents in a tick. A run of failing terms still reaches that rate, so this was not the only cause |
+| All disks were lost behind the final certificate, and everybody waited for its model | A certificate spread without its model, and stopped the training | Only holders of the model pass it on, and a worker without a source forgets it |
+| A removed worker that dials nobody trained on alone, after one lost message | Its neighbor closed the link with the amendment | A link stays until its peer has the amendments |
+| A quorum computed, but two hung workers had most of the rows | Half of the connected workers with rows had to be fresh | Half of the previous round's contributors, and one after a liveness timeout |
 
 With 904 simulated workers in six firewalled sites and 42 ms rounds, a killed leader stalls the others for 153 ms.
 
 ## Left open
 
-- The leader alone signs a version and a handover, so it can forge both. Co-signing roots must close that.
-- A removal needs no quorum. If the operator removes a majority that is only cut off, both sides finish.
+- A removal needs no quorum. If the operator removes a majority that is only cut off, both sides finish. No rule can
+  prevent that: the cut-off quorum sees the same messages as one whose peers are dead, and must finish, and the others see the same as after
+  the removal of a dead quorum, and must finish too. Only a removal that needs the old quorum would be safe, and it could not restore one.
 - A quorum that proceeds after the start timeout can lack the newest state, if disks were lost too.
 - Leadership needs up to one cycle of terms to reach the best candidate. A job of three terms ended without two workers
   that another leader would have included. They were named.
-- A hung disk at the leader costs ten liveness timeouts, not one.
+- A hung disk at the leader costs five liveness timeouts without the defense. [lying-routes.md](lying-routes.md) has the rules with it.
