@@ -31,8 +31,7 @@ from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.status import WaitReason
 
 TICKS_PER_TIMEOUT = 8
-# A large job collects changes for a while, or every complaint would cost a message on every link.
-_MEMBERS_PER_BATCH_MILLISECOND = 50
+_MEMBERS_PER_UNIT, _MIN_BATCH_SECONDS, _MAX_BATCH_SECONDS = 50, 0.001, 0.01
 
 
 class ControlPlane:
@@ -72,11 +71,10 @@ class ControlPlane:
         self._reroute_rounds = settings.network.reroute_rounds
         self._inherited_id = relay.version.id
         self._tick_seconds = self._timeout_seconds / TICKS_PER_TIMEOUT
-        round_seconds = max(self._tick_seconds, self.leader_timer.reference_seconds)
-        self.deliveries = DeliveryMonitor(index, self.router, round_seconds)
+        self.deliveries = DeliveryMonitor(index, self.router, self.leader_timer.reference_seconds)
         # Workers that start together must not probe and dial together.
         self._tick_at = now + self._tick_seconds * index / verifier.rosters.membership.index_count
-        self.version_at = self._quorum_at = self._batch_end = now
+        self.version_at = self._probe_at = self._quorum_at = self._batch_end = now
         self._has_changed = True
 
     @property
@@ -161,16 +159,20 @@ class ControlPlane:
     def poll(self, root: Root | None, now: float) -> None:
         """Call this at `deadline`. The term can change, through the worker's own complaint."""
         member_count = len(self.election.roster.members)
-        self._batch_end = now + member_count // _MEMBERS_PER_BATCH_MILLISECOND / 1000
+        # A probe costs a handshake, and a complaint a message on every link. So a large job
+        # collects changes, and does less of both the longer it has no version.
+        size, backoff_seconds = member_count // _MEMBERS_PER_UNIT, (now - self.version_at) / 4
+        self._batch_end = now + min(
+            max(backoff_seconds, size * _MIN_BATCH_SECONDS), size * _MAX_BATCH_SECONDS
+        )
         links, router, is_tick = self.links, self.router, now >= self._tick_at
         if is_tick:
             self._tick_at = now + self._tick_seconds
             links.expire_links(now)
             self._update_presence()
-            completion = self.completion
-            reached_mask = completion.finished_mask if completion.final else self._present_mask
-            # The probes also carry complaints past a leader that does not forward them.
-            router.probe_peers(~0 if self.leader_timer.has_expired else ~reached_mask, now)
+        if is_tick and now >= self._probe_at:
+            self._probe_at = now + min(backoff_seconds, size * self._tick_seconds)
+            self._probe_peers(now)
         awaited_mask = root.awaited_mask if root else None
         is_check = self.deliveries.poll(self._relay.version, awaited_mask, now)
         router.update_routes(now, is_leading=self.is_leading)
@@ -225,6 +227,13 @@ class ControlPlane:
         tally = self._relay.version.state.tally
         self._stalled_mask = get_presence_mask(tally, Presence.CONNECTED)
         self._present_mask = get_listed_mask(tally)
+
+    def _probe_peers(self, now: float) -> None:
+        completion = self.completion
+        # Probes also carry complaints past leaders that do not forward them.
+        present_mask = 0 if self.leader_timer.has_expired else self._present_mask
+        reached_mask = completion.finished_mask if completion.final else present_mask
+        self.router.probe_peers(~reached_mask, now)
 
     def _update_leadership(self, root: Root | None, now: float) -> None:
         """Resign without a quorum, and if an earlier process has signed versions of this term."""
