@@ -591,8 +591,8 @@ BIND(decode_floats, "Fbnniff") {
 /* Its count is 0 unless `values` has `count` matrices, whose rows fit the optional `basis`. */
 static MatrixStack create_stack(Vector basis, Vector values, ptrdiff_t count) {
     ptrdiff_t width = basis.data ? basis.size / (2 * BASIS_SIZE) : 1;
-    bool is_valid = count > 0 && width && values.item_bytes == 4 && values.size / count % width == 0;
-    if (!is_valid) return (MatrixStack){0};
+    bool is_valid = count > 0 && width && values.item_bytes == 4;
+    if (!is_valid || values.size / count % width) return (MatrixStack){0};
     return (MatrixStack){(void *)values.data, count, values.size / count, width};
 }
 
@@ -607,7 +607,8 @@ BIND(find_basis, "Ffn") {
 BIND(add_band_products, "ffF") {
     MatrixStack stack = create_stack(vectors[0], vectors[1], vectors[2].size / (2 * BAND_COUNT));
     REQUIRE(stack.count && vectors[2].item_bytes == 8);
-    RUN(vectors[1].size, add_band_products((void *)vectors[2].data, stack, (void *)vectors[0].data));
+    const UnalignedFloat *basis = (void *)vectors[0].data;
+    RUN(vectors[1].size, add_band_products((void *)vectors[2].data, stack, basis));
     Py_RETURN_NONE;
 }
 

@@ -49,23 +49,23 @@ class ClipInput(NamedTuple):
     loss: float = 0.0
 
 
-class _Expectation(NamedTuple):
-    """What the manifest says about the workers of one push.
+class _Expectations(NamedTuple):
+    """What the manifest says about the workers of each input.
 
     Attributes:
-        surplus: The sum of their positive label deviations. `deficit` has the negative ones.
-        spread: The length of the sum of their label deviations, if each has its own direction.
+        surpluses: The sum of their positive label deviations. `deficits` has the negative ones.
+        spreads: The length of the sum of their label deviations, if each has its own direction.
     """
 
-    weight: float
-    gradient_scale: float
-    allowance: float
-    surplus: float
-    deficit: float
-    spread: float
+    weights: Doubles
+    scales: Doubles
+    allowances: Doubles
+    surpluses: Doubles
+    deficits: Doubles
+    spreads: Doubles
 
 
-class _Measurement(NamedTuple):
+class _Measurements(NamedTuple):
     """Each input's signed length along the zero-label gradient, and its length across it.
 
     Attributes:
@@ -76,6 +76,7 @@ class _Measurement(NamedTuple):
     parallel: Doubles
     orthogonal: Doubles
     growths: Doubles
+    losses: list[float]
     unit: float
 
 
@@ -87,34 +88,53 @@ def compute_clip_factors(
         return [1.0] * len(inputs)
     job_allowances = tuple(settings.influence.allowances.items())
     groups = (tuple(item.weights.items()) for item in inputs)
-    expectations = [_compute_expectation(roster, group, job_allowances) for group in groups]
-    weights, scales, allowances, surpluses, deficits, spreads = np.array(expectations).T
+    rows = [_compute_expectation(roster, group, job_allowances) for group in groups]
+    expected = _Expectations(*np.array(rows).T)
     # No push has a majority, so none sets its own radius.
     votes = np.array([len(item.weights) for item in inputs], float)
     votes = np.minimum(votes, sorted(votes.tolist())[-2])
-    parallel, orthogonal, growths, unit = _measure_inputs(inputs, weights, votes, version, settings)
-    limits = settings.influence.limit * np.maximum(scales / statistics.median(scales.tolist()), 1)
-    deviations = (parallel < 0) * surpluses + (parallel > 0) * deficits
-    parallel, explained = np.abs(parallel), _PARALLEL_FACTOR * unit * deviations
+    measured = _measure_inputs(inputs, expected.weights, votes, version, settings)
+    relative_scales = expected.scales / statistics.median(expected.scales.tolist())
+    limits, rate = settings.influence.limit * np.maximum(relative_scales, 1), settings.positive_rate
+    scores = np.fmax(
+        _score_norms(measured, expected, votes, limits, rate),
+        _score_growths(measured, expected, votes, limits, rate),
+    )
+    return list((1 / np.maximum(scores / expected.allowances, 1)).tolist())
+
+
+def _score_norms(
+    measured: _Measurements, expected: _Expectations, votes: Doubles, limits: Doubles, rate: float
+) -> Doubles:
+    """Return each input's length as a multiple of the largest permitted one in its direction."""
+    weights, scales, _, surpluses, deficits, spreads = expected
+    parallel, orthogonal, unit = np.abs(measured.parallel), measured.orthogonal, measured.unit
+    deviations = (measured.parallel < 0) * surpluses + (measured.parallel > 0) * deficits
+    explained = _PARALLEL_FACTOR * unit * deviations
     unexplained = _add_squares(orthogonal, np.maximum(parallel - explained, 0))
     radii = limits * _predict_norms(unexplained, weights, votes) + _TINY
     # An honest shard's orthogonal part comes with a parallel one, which an attacker would omit.
     alignments = parallel * spreads * (deviations > 0)
     alignments /= orthogonal * np.maximum(deviations, spreads / scales) + _TINY
     # A shard with the job's label rate can still have other frauds than the job.
-    floors = _MIN_ALIGNMENT * np.maximum(
-        spreads, settings.positive_rate * scales * np.sqrt(weights)
-    )
+    floors = _MIN_ALIGNMENT * np.maximum(spreads, rate * scales * np.sqrt(weights))
     extra = _ORTHOGONAL_FACTOR * unit * np.maximum(spreads * np.minimum(alignments, 1), floors)
-    scores = _add_squares(
+    return _add_squares(
         parallel / _add_squares(radii, explained), orthogonal / _add_squares(radii, extra)
     )
-    losses = [item.loss if item.loss > 0 else math.inf for item in inputs]
-    growth, loss = compute_medians(np.array([np.abs(growths) / weights, losses]), votes)
-    loss_weights = np.maximum(weights, 1) * scales + spreads / (settings.positive_rate or 1.0)
-    max_growths = limits * growth * weights + _GROWTH_FACTOR * loss * loss_weights + _TINY
-    scores = np.fmax(scores, growths / max_growths)
-    return list((1 / np.maximum(scores / allowances, 1)).tolist())
+
+
+# A worker may claim any loss.
+@np.errstate(over="ignore")
+def _score_growths(
+    measured: _Measurements, expected: _Expectations, votes: Doubles, limits: Doubles, rate: float
+) -> Doubles:
+    """Return how much each input enlarges the model, as a multiple of what is permitted."""
+    growths, weights = measured.growths, expected.weights
+    growth, loss = compute_medians(np.array([np.abs(growths) / weights, measured.losses]), votes)
+    loss_weights = np.maximum(weights, 1) * expected.scales + expected.spreads / (rate or 1.0)
+    max_growths: Doubles = limits * growth * weights + _GROWTH_FACTOR * loss * loss_weights
+    return growths / (max_growths + _TINY)
 
 
 def _add_squares(first: Doubles, second: Doubles) -> Doubles:
@@ -128,7 +148,7 @@ def _measure_inputs(
     votes: Doubles,
     version: Version,
     settings: ProtocolSettings,
-) -> _Measurement:
+) -> _Measurements:
     reference, count = [version.calibration.share] if version.calibration else [], len(inputs)
     units, padding = np.array([1 << item.shift for item in inputs], float), [0.0] * len(reference)
     energies, products, model_products = compute_products(
@@ -144,7 +164,8 @@ def _measure_inputs(
     orthogonal = np.sqrt(np.maximum(energies[:count] * units * units - parallel * parallel, 0))
     growths = units * model_products[:count] / -(FIXED_POINT_SCALE * FIXED_POINT_SCALE)
     unit = norm / (settings.positive_rate or 1.0)
-    return _Measurement(parallel, orthogonal, growths, unit)
+    losses = [item.loss if item.loss > 0 else math.inf for item in inputs]
+    return _Measurements(parallel, orthogonal, growths, losses, unit)
 
 
 def _predict_norms(norms: Doubles, weights: Doubles, votes: Doubles) -> Doubles:
@@ -166,7 +187,8 @@ def _predict_norms(norms: Doubles, weights: Doubles, votes: Doubles) -> Doubles:
 @lru_cache(4096)
 def _compute_expectation(
     roster: Roster, group: _WorkerValues, job_allowances: _WorkerValues
-) -> _Expectation:
+) -> tuple[float, ...]:
+    """Return one input's value of each field of `_Expectations`."""
     indexes = [index for index, weight in group if weight]
     members = [roster.members[index] for index in indexes]
     weights = [weight for _, weight in group if weight] or [1.0]
@@ -176,7 +198,7 @@ def _compute_expectation(
     ranges = [(member.label_deviation, member.residual_deviation, 0.0) for member in members]
     lengths = [scale * max(map(abs, values)) for scale, values in zip(scales, ranges, strict=True)]
     sums = [abs(math.fsum(values)) for values in zip(*ranges, strict=True)]
-    return _Expectation(
+    return (
         math.fsum(weights),
         _compute_rms(scales, weights),
         _compute_rms(allowances, weights),
