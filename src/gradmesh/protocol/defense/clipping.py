@@ -94,8 +94,8 @@ def compute_clip_factors(
     votes = np.array([len(item.weights) for item in inputs], float)
     votes = np.minimum(votes, sorted(votes.tolist())[-2])
     measured = _measure_inputs(inputs, expected.weights, votes, version, settings)
-    relative_scales = expected.scales / statistics.median(expected.scales.tolist())
-    limits, rate = settings.influence.limit * np.maximum(relative_scales, 1), settings.positive_rate
+    relative_scales = expected.scales / expected.scales.min()
+    limits, rate = settings.influence.limit * relative_scales, settings.positive_rate
     scores = np.fmax(
         _score_norms(measured, expected, votes, limits, rate),
         _score_growths(measured, expected, votes, limits, rate),

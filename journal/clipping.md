@@ -1,0 +1,104 @@
+# The clip
+
+## Problem
+
+5% of the workers collude and know the rule. Every honest weight must stay within 2%, also for a
+fraud hotspot, whose honest gradient is 12 to 15 times the median. The first rule, 3 times the median
+Euclidean norm with a scalar allowance, let attackers add 171% to 24,000% to the loss.
+
+Unless stated, figures are from lockstep simulations with 20 workers, the real trainers and the real
+optimizer, on tuning seeds. Each is one run, of the worst attack tried, as the increase of the
+held-out loss. Attackers overshoot, so the clip puts them exactly at its limit. Differences under a
+quarter of a figure mean little. `python -m benchmarks.attacks` measures the real core.
+
+## What each part gains
+
+"Long" is the long task with the MLP. Each row changes one thing in the rule of its time, so rows do
+not chain.
+
+| Part | Task | Without | With |
+|---|---|---|---|
+| Table rows scaled by key frequency | long, logistic | 12,482% | 7.7% |
+| Each tensor against its own median | long | 664% | 31% |
+| 4 directions of each matrix against their medians | long | 55% | 19% |
+| The Euclidean half of the norm | long | 185% | 13% |
+| Smoothing of 0.9 (0.7 gives 44%) | long | 208% | 35% |
+| Smoothing over a quarter of the remaining rounds, not a twentieth | long | 33% | 15% |
+| Inverting the smoothing at the root | long, no attack | 1.7% | 0.1% |
+| Handing the smoothed mean over, terms of 2 rounds | long, no attack | 1.0 to 6.7% | -0.5 to 0.9% |
+| Label allowance along the zero-label gradient | hotspots, rate attacks | 75 to 232% | 11 to 15% |
+| Orthogonal allowance only with a parallel part | hotspots, logistic | 38% | 12% |
+| Bound on enlarging the model | hotspots, MLP | 56% | 6%; 24% if adapted |
+
+These keep honest weights. The cells are the lowest applied weight.
+
+| Part | Shard | Without | With |
+|---|---|---|---|
+| `gradient_scale` from key frequencies | 2 of 100 with only private keys | 0.63 | 0.99 |
+| The same from numeric means | one column shifted by 5 deviations | 0.67 | above 0.98 |
+| `residual_deviation` | an ordinary shard in a site of hotspots | 0.40 | 1.00 |
+| A floor in units of the zero-label gradient | private keys, ordinary rate | 0.91 | 1.00 |
+| A sum of most workers predicts little | the only worker of a site in a ring | 0.04 | unclipped in the unit test |
+
+`influence.limit` stays 3. With 2.5, attacks cost a tenth less, and honest weights fell to 0.976.
+
+## Why these
+
+**The norm is stateless.** Whitening by the root's Kronecker covariances gave 10%, and 17% with the
+Euclidean half that it needs, against 13% for 4 directions found in the round's own pushes. The latter
+sends nothing, survives failover, and serves any optimizer. Ranks 8 and 16 gained nothing; rank 1 gave 18%.
+
+**A hotspot needs a direction.** An honest hotspot balances all other workers. So a ball that admits
+it, sized by their median, lets it overpower them, and their resistance enlarges the ball. Their sum
+cannot supply the direction either, because it opposes an attacker just the same. Hence calibration
+rounds. The gradient with all labels 0 works for any trainer, leaves BatchNorm's batch unchanged, and
+has no label noise. Intervals of 16 and 32 rounds measured alike. Without rounds 4 and 12, a job of 40
+rounds had a weight of 0.90.
+
+**The allowance is a range, not a center.** Subtracting the expected deviation bounded attacks about
+as well, but a model that learns a shard's rate from its private keys makes that shard look wrong.
+
+**Every relative radius can run away.** Constant pushes inflate the weights of a ReLU network, that
+lengthens all gradients, and the radius follows: 141% at 20 workers and 607% at 100, on the real core.
+The product of a push and the model has the unit of a loss, so it has an absolute bound. Honest values
+were under 0.12, and these attacks had 0.5 to 8.
+
+## What failed
+
+- A metric from the root's second moments, for tables: attackers raise the moments that they use (481%).
+- Whitening without the Euclidean half: the attack displaces the model along the steepest direction,
+  and so widens the radius there.
+- The minimum of a factor for each tensor: worse for attacks (108%) and for honest weights (0.87).
+- Centering on the group's mean: no gain against attacks.
+- The difference between the zero-label and the true gradient as the unit: the hotspot's own is clipped
+  in calibration, and its weight fell to 0.72.
+- Bounding growth for each tensor: 24% became 13%, but an honest hotspot kept 0.87. At a safe factor, 23%.
+- Smoothing of 0.95: better for one attack (14% from 18%), and worse for another (37% from 16%).
+- Moving the root's momentum to the workers, without inversion: Adam's steps grow 2.4 times, and a
+  user's optimizer would have two momenta.
+
+## Not adopted
+
+A factor that falls again beyond twice the radius (commit 9cc2f5d) cuts the cost of a worker that
+multiplies its gradient by -10 from 7.3% to 2.8%, on shards with private features. It gains nothing
+against attackers at the limit, and the benchmark's attackers must then aim instead of overshooting.
+
+## Wrong guesses
+
+- That the optimizer's metric would have to travel in the versions.
+- That the norm mattered most. On hotspots, the two feedback loops did.
+- That a fixed ratio could describe a hotspot. It is 12 here, and would be about 50 with equal features.
+
+## Cost
+
+One parent with 20 pushes needs 0.47 ms at 10,000 parameters, 1.8 ms at 110,000, and at 40 million
+0.37 s for a table or 0.55 s for dense matrices, on one busy EPYC core. That is one pass, at 0.5 to
+0.7 ns a value. Builds with and without vector instructions returned the same bits for 600 factors.
+
+## Open
+
+- An attacker that cancels its growth through the biases still costs about 25% on the long task.
+- An attacker's own shard is nearly as good as the holdout, so attacks without the oracle exceed 5%.
+- An attack can move the model so that an unusual honest shard is clipped. That is reported.
+- The inversion multiplies the jump from a site's departure or return by 10, for one round.
+- Smoothed table gradients are dense in the rows that were used in the last few hundred rounds.
