@@ -51,17 +51,18 @@ def iterate_rows(arguments):
 
 
 def format_row(trials, results):
-    def list_ratios(name, is_defended=False):
-        pairs = ((results[t], results[t.create_baseline(is_defended)]) for t in trials)
+    def list_ratios(name, baseline_index=0):
+        pairs = ((results[t], results[t.list_baselines()[baseline_index]]) for t in trials)
         return [getattr(result, name) / getattr(baseline, name) for result, baseline in pairs]
 
     trial, runs = trials[0], [results[trial] for trial in trials]
     name = trial.attack or ("wrong labels" if trial.has_wrong_labels else "no attack")
+    time_ratio = f"{max(list_ratios('seconds', 1)):.2f}" if trial.role else ""
     return (
         f"{trial.worker_count:3} {trial.data:8} {trial.placement:8} {trial.model:8} "
         f"{max(list_ratios('loss')) - 1:+7.1%} "
         f"{max((ratio - 1 for ratio in list_ratios('predicted_rate')), key=abs):+6.1%} "
-        f"{max(list_ratios('seconds', trial.is_defended)):5.2f} "
+        f"{time_ratio:>5} "
         f"{min(run.min_weight for run in runs):6.3f} "
         f"{max(run.named_count for run in runs):5} "
         f"{name} {trial.role} {max(run.error for run in runs)}"

@@ -26,12 +26,24 @@ def sweep_directions(text, *directions):
 
 # The clip scales this vector exactly to its limit.
 OVERSHOOT = "gradient_bias scale=100"
+DISGUISED = f"{OVERSHOOT} shape=even cancels_growth=all"
 LOSS_DIRECTIONS = ("ascent", "adam_ascent", "newton")
 FORGED_SUM = "forged_share concealment=rounding"
-SUM_ATTACKS = ["swallowed_share concealment=rounding", f"{FORGED_SUM} scale=10 direction=newton"]
+SUM_ATTACKS = [
+    "swallowed_share concealment=rounding",
+    f"{FORGED_SUM} scale=10 direction=newton shape=even cancels_growth=all",
+]
 GROUPS = {
     "honest": [{}, {"has_wrong_labels": True, "is_defended": False}],
     "simple": list_cases(["gradient_scale scale=10", "stale_gradient"]),
+    # The worst attacks of workers that a search at 20 workers has found, for the larger jobs.
+    "worst": list_cases(
+        [
+            f"{OVERSHOOT} direction=model shape=even",
+            *sweep_key(DISGUISED, "direction", "used", "newton", "newton has_holdout=true"),
+            f"{DISGUISED} direction=adam_ascent has_holdout=true has_decoy=true",
+        ]
+    ),
     "workers": list_cases(
         [
             "gradient_scale scale=-10",

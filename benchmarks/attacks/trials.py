@@ -60,6 +60,10 @@ class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
         names = ("worker_count", "model", "data", "has_early_stopping", "has_curve", "seed")
         return Trial(is_defended=is_defended, **{name: getattr(self, name) for name in names})
 
+    def list_baselines(self):
+        """Return those of the loss and of the time. Only a trial with a role is timed."""
+        return [self.create_baseline(), self.create_baseline(self.is_defended and bool(self.role))]
+
 
 class Result(Struct, frozen=True, kw_only=True):
     """All figures are those of the honest workers. `seconds` is simulated time.
@@ -195,9 +199,7 @@ def run_trials(directory, trials, process_count):
     """Run the trials and their baselines, except those that have a result for this commit."""
     commit = read_commit()
     results = read_results(directory, commit)
-    ordered = dict.fromkeys(
-        t for trial in trials for t in (*map(trial.create_baseline, (False, True)), trial)
-    )
+    ordered = dict.fromkeys(t for trial in trials for t in (*trial.list_baselines(), trial))
     with ProcessPoolExecutor(process_count) as executor:
         pending = (trial for trial in ordered if trial not in results)
         for future in as_completed(
