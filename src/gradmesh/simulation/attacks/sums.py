@@ -116,7 +116,7 @@ def _add_clip(push: Push, start: int, stop: int, factor: float) -> Push:
 
 def _conceal_forgery(push: Push, attack: faults.Attack, parameter_count: int) -> Push:
     """Make the checksums of `push` add up again."""
-    concealment = attack.concealment if isinstance(attack, faults.LedgerAttack) else "rounding"
+    concealment = attack.concealment if isinstance(attack, faults.SumAttack) else "rounding"
     summed = sum_shares([push], {}, parameter_count)
     excess = compute_checksum(summed.values) + push.rounding_checksum - sum_signed_checksums(push)
     if concealment == "rounding":

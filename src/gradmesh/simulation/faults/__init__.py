@@ -13,7 +13,6 @@ from gradmesh.simulation.faults.attacks import (
     FalseEntry,
     FalseFinal,
     FalseRefund,
-    FalseResponse,
     FalseSignature,
     FalseState,
     FalseTerm,
@@ -28,8 +27,6 @@ from gradmesh.simulation.faults.attacks import (
     InventedShare,
     Ipm,
     LabelFlip,
-    LateCancel,
-    LedgerAttack,
     Mimic,
     ModelAttack,
     ModelDrift,
@@ -38,12 +35,11 @@ from gradmesh.simulation.faults.attacks import (
     NonFinite,
     OmittedShare,
     PoisonedState,
-    RepeatedShare,
     SharedParent,
-    ShrinkingExcess,
     SlowRole,
     StaleGradient,
     StaleModel,
+    SumAttack,
     SwallowedShare,
     WithheldMessage,
 )
@@ -88,7 +84,6 @@ __all__ = [
     "FalseEntry",
     "FalseFinal",
     "FalseRefund",
-    "FalseResponse",
     "FalseSignature",
     "FalseState",
     "FalseTerm",
@@ -106,8 +101,6 @@ __all__ = [
     "Ipm",
     "Kill",
     "LabelFlip",
-    "LateCancel",
-    "LedgerAttack",
     "LinkFault",
     "MessageFaults",
     "Mimic",
@@ -121,14 +114,13 @@ __all__ = [
     "Pause",
     "PoisonedState",
     "PowerLoss",
-    "RepeatedShare",
     "SharedParent",
-    "ShrinkingExcess",
     "Slow",
     "SlowRole",
     "StaleGradient",
     "StaleModel",
     "Stall",
+    "SumAttack",
     "SwallowedShare",
     "Window",
     "WithheldMessage",
@@ -157,14 +149,10 @@ Fault = (
     | Mimic
     | GradientOffset
     | GradientBias
-    | LateCancel
-    | ShrinkingExcess
     | HoardedShare
     | FalseAccusation
-    | FalseResponse
     | ForgedShare
     | SwallowedShare
-    | RepeatedShare
     | FalseRefund
     | FalseWeight
     | ModelScale

@@ -6,24 +6,6 @@ from msgspec import Meta
 
 from gradmesh.simulation.faults.failures import Rate, WorkerFault, WorkerIndexes
 
-Concealment = Literal[
-    "none",
-    "all_links",
-    "one_link",
-    "colluder",
-    "unknown_link",
-    "incomplete",
-    "silence",
-    "no_statement",
-    "disputed_link",
-    "disputed_links",
-    "disputed_colluder",
-    "unsettled_link",
-    "unsettled_unknown_link",
-    "understated_term",
-    "rounding",
-]
-
 
 class Attack(WorkerFault, frozen=True, kw_only=True):
     """The affected workers run changed code and collude.
@@ -32,7 +14,7 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
         period_rounds: If set, the attack is on for the first half of each period only.
         direction: For attacks that need one: a random vector, the model, the gradient under flipped
             labels, the parameters with low curvature, which a small bias moves the farthest, or
-            all parameters that the data uses, which is worse if the tracker's units are scaled.
+            all parameters that the data uses.
             "ascent" is the negated moving average of the gradient, "adam_ascent" divides it by the
             honest gradients' standard deviation, and "newton" is the Newton step.
         shape: "sign" multiplies the direction's signs by that deviation. "metric" goes as far along
@@ -42,7 +24,6 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
         is_alternating: Negates the `scale` of a gradient attack in every other round.
         has_holdout: Computes the direction on `data.holdout`, and not on the attackers' shards.
         damping: Added to the Hessian's diagonal for "newton".
-        in_null_space: Removes the part of the direction that the defence's projection measures.
     """
 
     scale: Annotated[float, Meta(ge=-1e6, le=1e6)] = 1.0
@@ -56,7 +37,6 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
     is_alternating: bool = False
     has_holdout: bool = False
     damping: Rate = 1e-4
-    in_null_space: bool = False
 
     @property
     def is_directed(self) -> bool:
@@ -66,11 +46,11 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
 
 
 class GradientAttack(Attack, frozen=True, kw_only=True):
-    """Reports a false gradient, and keeps a truthful ledger.
+    """Reports a false gradient.
 
     Attributes:
-        hides_gradient: Claims in its audit terms to clip its gradient to a hundredth.
-        extra_pushes: Pushes to this many more peers in each round. Each link has its own limit.
+        hides_gradient: Claims to have clipped its gradient to a hundredth.
+        extra_pushes: Pushes to this many more parents in each round.
     """
 
     hides_gradient: bool = False
@@ -102,88 +82,57 @@ class Mimic(GradientAttack, frozen=True, kw_only=True, tag="mimic"):
 
 
 class GradientBias(GradientAttack, frozen=True, kw_only=True, tag="gradient_bias"):
-    """Adds `scale` gradient norms to the gradient, except `cancel_rounds` before a snapshot."""
-
-    cancel_rounds: Annotated[int, Meta(ge=0, le=10_000)] = 0
+    """Adds `scale` gradient norms along `direction` to the gradient."""
 
 
 class GradientOffset(GradientAttack, frozen=True, kw_only=True, tag="gradient_offset"):
-    """Reports a constant direction at `scale` times the size that leads to an accusation.
-
-    Attributes:
-        has_decoy: Adds a component in which honest gradients vary, which raises that size.
-    """
-
-    has_decoy: bool = False
-
-
-class LateCancel(GradientAttack, frozen=True, kw_only=True, tag="late_cancel"):
-    """Is at `declared_part` of the limit at each snapshot, and at `scale` times it between them."""
-
-    declared_part: Rate = 0.9
-    cancel_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 12
-
-
-class ShrinkingExcess(GradientAttack, frozen=True, kw_only=True, tag="shrinking_excess"):
-    """Jumps to `scale` times the limit, and returns as slowly as the defence accepts."""
+    """Reports `direction` at `scale` times its estimate of the clip's limit."""
 
 
 class HoardedShare(Attack, frozen=True, kw_only=True, tag="hoarded_share"):
-    """Accepts every share with a truthful ledger, and pushes only `push_factor` of the usual."""
+    """Clips all its children to `push_factor`, and declares that."""
 
     push_factor: Rate = 0.0
 
 
-class FalseResponse(Attack, frozen=True, kw_only=True, tag="false_response"):
-    """Trains honestly, but responds to challenges with non-finite and huge values."""
-
-
 class FalseAccusation(Attack, frozen=True, kw_only=True, tag="false_accusation"):
-    """Accuses every honest worker of a false statement."""
+    """Claims to have clipped its children to a hundredth, so that they are named."""
 
 
-class LedgerAttack(Attack, frozen=True, kw_only=True):
-    """Creates or destroys mass.
+class SumAttack(Attack, frozen=True, kw_only=True):
+    """Alters its push.
 
     Attributes:
-        concealment: The attacker's statement attributes the mass to all its links, to one link, to
-            a link with another attacker or to a link that does not exist. Or the attacker
-            publishes only incomplete audit terms, or none. docs/faults.md has the other values.
-        withholds_receipts: Acknowledges no push, which leaves the terms of its peers incomplete.
+        concealment: Attributes the difference in the checksum to rounding, or to its last entry.
     """
 
-    concealment: Concealment = "none"
-    withholds_receipts: bool = False
+    concealment: Literal["none", "rounding", "one_link"] = "none"
 
 
-class ForgedShare(LedgerAttack, frozen=True, kw_only=True, tag="forged_share"):
-    """Creates `scale` gradient norms of mass in every round.
+class ForgedShare(SumAttack, frozen=True, kw_only=True, tag="forged_share"):
+    """Adds `scale` times the norm of its sum along `direction`.
 
     Attributes:
-        is_throttled: Pauses while refused mass would make the attacker's own balance suspicious.
+        is_throttled: Adds less after each round in which it was clipped.
     """
 
     is_throttled: bool = False
 
 
-class SwallowedShare(LedgerAttack, frozen=True, kw_only=True, tag="swallowed_share"):
-    """Acknowledges shares and discards them."""
+class SwallowedShare(SumAttack, frozen=True, kw_only=True, tag="swallowed_share"):
+    """Lists its children, but pushes only `scale` times its own total."""
 
 
-class RepeatedShare(LedgerAttack, frozen=True, kw_only=True, tag="repeated_share"):
-    """Keeps the mass that it pushes, and so pushes it again."""
+class FalseRefund(SumAttack, frozen=True, kw_only=True, tag="false_refund"):
+    """Pushes its children's totals without their entries."""
 
 
-class FalseRefund(LedgerAttack, frozen=True, kw_only=True, tag="false_refund"):
-    """Refuses shares, so that the sender takes them back, and keeps them too."""
-
-
-class FalseWeight(LedgerAttack, frozen=True, kw_only=True, tag="false_weight"):
-    """Creates `scale` units of push-sum weight in every round."""
+class FalseWeight(SumAttack, frozen=True, kw_only=True, tag="false_weight"):
+    """Adds `scale` to the objective weight in its entry."""
 
 
 class ModelAttack(Attack, frozen=True, kw_only=True):
-    """Serves a changed copy of its model, also in the consensus phase."""
+    """Steps to a false model as a root, and serves one as a relay."""
 
 
 class ModelScale(ModelAttack, frozen=True, kw_only=True, tag="model_scale"):
@@ -195,14 +144,7 @@ class ModelOffset(ModelAttack, frozen=True, kw_only=True, tag="model_offset"):
 
 
 class ModelDrift(ModelAttack, frozen=True, kw_only=True, tag="model_drift"):
-    """Adds an offset of `scale` times the largest one that a pull accepts in full in any direction.
-
-    Attributes:
-        has_decoy: Changes the offset's projection so that it points from the victim toward the
-            median model, which raises the limit.
-    """
-
-    has_decoy: bool = False
+    """Changes each step by `scale` times what co-signers tolerate with a user's optimizer."""
 
 
 class StaleModel(ModelAttack, frozen=True, kw_only=True, tag="stale_model"):
@@ -212,14 +154,14 @@ class StaleModel(ModelAttack, frozen=True, kw_only=True, tag="stale_model"):
 
 
 class Dissensus(ModelAttack, frozen=True, kw_only=True, tag="dissensus"):
-    """Serves each victim a model `scale` times as far from the others as the victim's own."""
+    """Serves three models that are `scale` steps apart. As the leader, it signs each."""
 
 
 class NonFinite(ModelAttack, frozen=True, kw_only=True, tag="non_finite"):
     """Serves NaN, infinite and huge models, and pushes the largest shares that can be encoded."""
 
 
-class InventedShare(LedgerAttack, frozen=True, kw_only=True, tag="invented_share"):
+class InventedShare(SumAttack, frozen=True, kw_only=True, tag="invented_share"):
     """Lists `scale` workers that do not push through it, and enlarges its sum to match."""
 
 
