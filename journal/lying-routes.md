@@ -50,13 +50,15 @@ Removed, because they gained nothing: probing the grandparent when a parent deni
 levels (4.86 s, 4.77 s), longer batches of complaints while terms fail (766,000 events, 731,000), and co-signers' own rules against
 leaders that omit or stay, which the complaints always preceded.
 
-A leader that stalls, runs slowly, omits a quarter of the workers or withholds the optimizer's state cost 2.0 to 2.5 s of a 15 s job. Up to
-round 220, no attack cost more than 1.5 times the honest time.
+In a job of 16.7 s, a leader that stalls with an excuse costs 3.1 s, and one that omits a quarter of the workers 2.5 s. One that adds 0.2 s to each
+round stays just under the limit, and costs 10.9 s. Two silent site heads make the first 220 rounds 1.3 times as long.
 
 ## Wrong guesses
 
 - The reference round began at 20 ms, and only an election could raise it. That bounded a slow first leader, but gave every job with rounds
   above 80 ms a false election. The first leader may now take a quarter of a liveness timeout a round, and three transfers of the model.
+- Longer batches of complaints, while a large job has no version, tripled the messages of a staggered start of 260 workers (1,504 to 4,825 each). The likely
+  cause is that a peer repeats every complaint that the outdated mask lacks. Backing off only the probes cut each worker's dials from 71 to 60, and its sockets from 45 to 29.
 - "Leave the parent" after a fixed count sends a whole site to the leader at once. The count now grows with the planned depth, so ancestors move first.
 - A fixed limit on skipped terms fails when a site is down, because long runs of terms then lack co-signers. The limit counts the terms that could sign in the
   previous leader's last version. The current leader could omit the candidates that it wants to skip.

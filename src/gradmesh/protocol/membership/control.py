@@ -31,7 +31,9 @@ from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.status import WaitReason
 
 TICKS_PER_TIMEOUT = 8
-_MEMBERS_PER_UNIT, _MIN_BATCH_SECONDS, _MAX_BATCH_SECONDS = 50, 0.001, 0.01
+# A large job collects changes for a while, or every complaint would cost a message on every link.
+_MEMBERS_PER_BATCH_MILLISECOND = 50
+_MEMBERS_PER_PROBE_TICK = 50
 
 
 class ControlPlane:
@@ -159,19 +161,12 @@ class ControlPlane:
     def poll(self, root: Root | None, now: float) -> None:
         """Call this at `deadline`. The term can change, through the worker's own complaint."""
         member_count = len(self.election.roster.members)
-        # A probe costs a handshake, and a complaint a message on every link. So a large job
-        # collects changes, and does less of both the longer it has no version.
-        size, backoff_seconds = member_count // _MEMBERS_PER_UNIT, (now - self.version_at) / 4
-        self._batch_end = now + min(
-            max(backoff_seconds, size * _MIN_BATCH_SECONDS), size * _MAX_BATCH_SECONDS
-        )
+        self._batch_end = now + member_count // _MEMBERS_PER_BATCH_MILLISECOND / 1000
         links, router, is_tick = self.links, self.router, now >= self._tick_at
         if is_tick:
             self._tick_at = now + self._tick_seconds
             links.expire_links(now)
             self._update_presence()
-        if is_tick and now >= self._probe_at:
-            self._probe_at = now + min(backoff_seconds, size * self._tick_seconds)
             self._probe_peers(now)
         awaited_mask = root.awaited_mask if root else None
         is_check = self.deliveries.poll(self._relay.version, awaited_mask, now)
@@ -229,6 +224,11 @@ class ControlPlane:
         self._present_mask = get_listed_mask(tally)
 
     def _probe_peers(self, now: float) -> None:
+        """A probe costs a handshake, so a large job sends fewer the longer it has no version."""
+        if now < self._probe_at:
+            return
+        tick_count = len(self.election.roster.members) // _MEMBERS_PER_PROBE_TICK
+        self._probe_at = now + min((now - self.version_at) / 4, tick_count * self._tick_seconds)
         completion = self.completion
         # Probes also carry complaints past leaders that do not forward them.
         present_mask = 0 if self.leader_timer.has_expired else self._present_mask
