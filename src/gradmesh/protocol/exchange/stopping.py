@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from gradmesh.protocol.exchange.budget import Budget
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.schedule import RECOVERY_ROUNDS
-from gradmesh.protocol.exchange.tally import Tally, restore_tally
+from gradmesh.protocol.exchange.tally import restore_tally
 from gradmesh.protocol.exchange.versions import Delta, Progress
 from gradmesh.protocol.settings import ProtocolSettings
 
@@ -106,20 +106,17 @@ def _compare_losses(
     best, tally, roster = closed.parent.best, budget.tally.copy(), closed.roster
     if best is None or not closed.parent.header.progress.best_position:
         return 0.0, 0.0
-
-    def compute_penalty(tally: Tally) -> float:
-        ratios = closed.compute_error_ratios(tally, is_final=is_final)
-        return (
-            _WEIGHT_ERROR_PENALTY
-            if ((ratios > 1) * budget.count_affordable_rounds()).any()
-            else 0.0
-        )
-
-    tally["validation_loss"] = losses
-    penalty = compute_penalty(tally) - compute_penalty(restore_tally(tally, best.tally))
+    tally["validation_loss"], attacker_count = losses, roster.attacker_count * roster.is_defended
+    is_off, is_best_off = (
+        closed.compute_error_ratios(rows, is_final=is_final) > 1
+        for rows in (tally, restore_tally(tally, best.tally))
+    )
     best_losses = np.full(len(tally), np.nan)
     best_losses[: len(best.tally)] = best.tally["validation_loss"]
+    is_neglected = is_best_off[0] & np.isnan(best_losses) & (budget.count_affordable_rounds() == 0)
+    if is_neglected.sum() > attacker_count and not is_off[0].any():
+        # The best version lacks an honest worker for good, and was judged by the others alone.
+        return 0.0, 0.0
+    penalty = _WEIGHT_ERROR_PENALTY * (int(is_off.any()) - int(is_best_off.any()))
     best_losses *= weights * (1 - penalty * np.sign(best_losses))
-    return sum_loss_changes(
-        weights * losses, best_losses, roster.attacker_count * roster.is_defended
-    )
+    return sum_loss_changes(weights * losses, best_losses, attacker_count)
