@@ -1,12 +1,16 @@
 """Workers average their gradients, and no optimizer notices."""
 
+import dataclasses
+
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import InfluenceConfig
 from gradmesh.protocol.defense.smoothing import GradientSmoother, SmoothingInverter, split_state
 from gradmesh.training.config import TrainingConfig
 from tests.protocol.cluster import create_settings, create_simulator, list_cores, run_to_position
+from tests.protocol.parents import LIAR, PARENT, VERSION, Parent, create_push
 
 EXACT_INDEXES = np.array([1])
 
@@ -24,6 +28,18 @@ def test_the_inversion_restores_each_gradient_and_leaves_buffers_unchanged():
         horizon = smoother.smooth_gradient(total := gradient.copy(), range(index, index + 1), 5)
         assert total[1] == gradient[1]
         np.testing.assert_allclose(inverter.invert_mean(total, horizon, EXACT_INDEXES), gradient)
+
+
+@pytest.mark.parametrize("is_calibration", [False, True])
+def test_only_a_gradient_stays_in_the_sum_after_its_round(is_calibration):
+    inbox, push = Parent(PARENT).inbox, create_push(LIAR, PARENT)
+    (entry,) = push.entries
+    entry = replace(entry, total=replace(entry.total, is_calibration=is_calibration))
+    inbox.add_push(replace(push, entries=(entry,)), 0)
+    assert len(inbox.select_pushes()[0]) == 2
+    version = dataclasses.replace(VERSION, header=replace(VERSION.header, term=1, number=1))
+    inbox.start_round(version)
+    assert len(inbox.select_pushes()[0]) == 2 - is_calibration
 
 
 def test_a_malformed_state_is_ignored():

@@ -143,10 +143,13 @@ class Inbox:
         return version_id.number >= self.version.header.model_number - _HOLD_ROUNDS
 
     def _hold_push(self, sender: int, held: _HeldPush) -> None:
-        """Drop a push that is too old, or has a total that a later one has superseded."""
+        """Drop a push that is too old, or has a superseded total, or an earlier calibration."""
         version, entries = self.version, held.push.entries
         if self._is_recent(held.newest_id) and all(
             entry.total.is_adjacent_to(version.get_step_index(entry.index))
+            and (
+                version.header.has_model_of(entry.version.number) or not entry.total.is_calibration
+            )
             for entry in entries
             if entry.total and entry.version < version.id
         ):

@@ -140,7 +140,8 @@ class Contributor:
         # A worker that is too slow for a calibration round repeats its previous vector for it.
         calibration, self._calibration = result.calibration or self._calibration, None
         if calibration and calibration.total.weight == total.weight:
-            total = msgspec.structs.replace(total, checksum=calibration.total.checksum)
+            checksum = calibration.total.checksum
+            total = msgspec.structs.replace(total, checksum=checksum, is_calibration=True)
             self._calibration = EncodedTotal(total, calibration.share)
 
     def _is_calibrating(self, version: Version) -> bool:

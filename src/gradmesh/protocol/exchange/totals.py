@@ -34,6 +34,7 @@ class Total(Struct, frozen=True, array_like=True):
         seconds: The time that the worker needs for all of a round's minibatches.
         validation_loss: That of the version that it was computed at, if a validation was due.
         horizon: The number of rounds that the gradient is a moving average of.
+        is_calibration: Whether the vector is the zero-label gradient, which no step may use.
     """
 
     version_number: Count
@@ -45,6 +46,7 @@ class Total(Struct, frozen=True, array_like=True):
     seconds: Quantity = 0.0
     validation_loss: float | None = None
     horizon: Quantity = 1.0
+    is_calibration: bool = False
 
     def is_adjacent_to(self, step_index: int) -> bool:
         """Return whether it is the next total at that data position, or the last applied one."""
