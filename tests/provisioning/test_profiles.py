@@ -8,6 +8,7 @@ import pytest
 import gradmesh
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.provisioning.profiles import describe_added_member
+from gradmesh.training.logistic import LogisticTrainer
 
 HOTSPOT, TINY, PRIVATE, SHIFTED, SHIFTED_HOTSPOT = range(5)
 
@@ -42,6 +43,18 @@ def test_the_manifest_describes_each_unusual_shard(job_path):
 
 def test_no_honest_shard_is_clipped(job_path):
     assert min(gradmesh.simulate_job(job_path).audit.applied_weights.values()) > 0.98
+
+
+def test_a_trainer_that_needs_positive_rows_still_trains(job_path, monkeypatch):
+    compute_gradient = LogisticTrainer.compute_gradient
+
+    def compute_ranking_gradient(trainer, parameters, batch):
+        loss, gradient = compute_gradient(trainer, parameters, batch)
+        is_valid = batch.labels.any() or len(batch.labels) < 100
+        return loss, gradient if is_valid else gradient * np.nan
+
+    monkeypatch.setattr(LogisticTrainer, "compute_gradient", compute_ranking_gradient)
+    assert gradmesh.simulate_job(job_path).audit.violations == ()
 
 
 def test_a_hotspot_that_negates_its_gradient_is_clipped(job_path):

@@ -6,6 +6,7 @@ read again, and no restart or failover skips rows or applies them as new twice.
 
 import statistics
 from collections import deque
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -154,7 +155,10 @@ class Contributor:
         calibration, horizon = None, 1.0
         if is_calibrating:
             zeroed = replace(first_task, step_count=1, needs_validation=False, has_zero_labels=True)
-            calibration = self._encode_total(self._compute_gradient(zeroed), task, number, horizon)
+            # A ranking loss needs both labels. Any other error recurs with the true labels.
+            with suppress(Exception):
+                gradient = self._compute_gradient(zeroed, attempt_count=1)
+                calibration = self._encode_total(gradient, task, number, horizon)
         gradient, local_steps = self._compute_gradient(first_task), self._settings.local_steps
         if self.is_defended and gradient.values is not None:
             steps = range(task.step_index, task.step_index + task.step_count)
@@ -162,9 +166,9 @@ class Contributor:
             horizon = self._smoother.smooth_gradient(gradient.values, steps, limit) / local_steps
         return ComputedTotals(self._encode_total(gradient, task, number, horizon), calibration)
 
-    def _compute_gradient(self, task: GradientTask) -> Gradient:
+    def _compute_gradient(self, task: GradientTask, attempt_count: int = _MAX_ATTEMPTS) -> Gradient:
         """Skip the minibatches whose gradient cannot be encoded."""
-        for _ in range(_MAX_ATTEMPTS):
+        for _ in range(attempt_count):
             gradient = self._source.compute_gradient(task)
             if gradient.values is None or gradient.weight == 0:
                 return replace(gradient, values=None)
@@ -173,7 +177,7 @@ class Contributor:
                 return replace(gradient, values=values)
             task = replace(task, step_index=gradient.next_step_index)
         raise DivergenceError(
-            f"{_MAX_ATTEMPTS} gradients in a row are non-finite or above {MAX_GRADIENT_VALUE:g} in "
+            f"{attempt_count} gradients in a row are non-finite or above {MAX_GRADIENT_VALUE:g} in "
             f"round {task.position}; lower training.learning_rate or standardize the features, "
             "and start a new job"
         )
