@@ -106,3 +106,13 @@ def test_false_times_are_not_signed(times, reason):
     progress, refusals = get_progress(simulator), list_events(simulator, "refused_version")
     assert progress.regular_seconds < 1 and progress.overtime_seconds == 0
     assert bool(refusals) == bool(reason) and all(reason in text for text in refusals)
+
+
+def test_steady_faults_share_their_repeats():
+    faults = [
+        {"kind": "kill", "workers": [step % 6], "start": step / 50, "end": step / 50 + 0.01}
+        for step in range(30, 46)
+    ]
+    simulator = run_simulator("flat", 600, faults)
+    assert get_final_header(simulator).progress.repeated_rounds < 240
+    assert_equal_weights(simulator)

@@ -1,8 +1,8 @@
 """The time that late workers may cost, in waits and in repeated rounds.
 
 They share one budget, and each has a reserve that no other can spend. All tolerated attackers
-together can use less than 1.5 times the shared budget, which is the job's regular time.
-journal/applied-weights.md compares the alternatives.
+together can use less than 1.5 times the shared budget, which is the job's regular time, and all
+workers twice the shared budget. journal/applied-weights.md compares the alternatives.
 """
 
 import numpy as np
@@ -52,6 +52,7 @@ class Budget:
             shared_limit = reserve_seconds = max_silent_seconds = 2 * shared_limit
         self.shared_seconds = shared_limit - progress.overtime_seconds
         seconds = np.maximum(self.shared_seconds, reserve_seconds - tally["overtime_seconds"])
+        seconds = seconds.clip(max=self.shared_seconds + shared_limit)
         is_silent = tally["presence"] == Presence.CONNECTED.value
         is_hanging = is_silent & (tally["silent_seconds"] > max_silent_seconds)
         self.seconds: NDArray[np.float64] = np.where(is_hanging, 0, seconds.clip(0))

@@ -22,6 +22,10 @@ from gradmesh.protocol.learning import RestartableOptimizer, RootOptimizer
 from gradmesh.protocol.membership.roster import create_mask, encode_mask
 from gradmesh.protocol.settings import ProtocolSettings
 
+# An early repeat is shorter, but the next fault spoils it. After this part of the job has been
+# repeated, all further faults share one repeat from the last part.
+_EARLY_REPEAT_FRACTION = 0.05
+
 
 class Step(NamedTuple):
     """With `target`, it leads to that model, and all earlier contributions lose their weight."""
@@ -155,6 +159,7 @@ class _Planner(NamedTuple):
         if not schedule.is_last_part(settings, progress.position):
             # A repeat waits for a stalled worker, which can still recover while the others train.
             counts *= budget.tally["presence"] != Presence.CONNECTED.value
+            counts *= progress.repeated_rounds < _EARLY_REPEAT_FRACTION * settings.rounds
         if not remaining_rounds:
             # A long job's last rates are too small to reach the optimum without a departed worker.
             length = schedule.count_last_part_rounds(settings)
