@@ -10,8 +10,7 @@ from collections.abc import Iterable
 from functools import partial
 
 from gradmesh.protocol.actions import Action, Compute, Log
-from gradmesh.protocol.exchange.acceptor import Acceptor
-from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
+from gradmesh.protocol.exchange.aggregator import Inbox
 from gradmesh.protocol.exchange.contributor import Contributor
 from gradmesh.protocol.exchange.cosigner import Cosigner
 from gradmesh.protocol.exchange.pacing import Pacer
@@ -20,7 +19,6 @@ from gradmesh.protocol.exchange.review import Reviewer
 from gradmesh.protocol.exchange.root import Root
 from gradmesh.protocol.exchange.stepping import RootResult, Stepper
 from gradmesh.protocol.exchange.totals import EncodedTotal, Entry, Push
-from gradmesh.protocol.exchange.transcripts import sign_push
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, EncodedVersion, Header, VersionId
 from gradmesh.protocol.learning import GradientSource, RootOptimizer, get_exact_indexes
 from gradmesh.protocol.membership.admission import Admission
@@ -28,9 +26,10 @@ from gradmesh.protocol.membership.certificates import FinalCertificate, TermCert
 from gradmesh.protocol.membership.control import ControlPlane
 from gradmesh.protocol.membership.links import Link
 from gradmesh.protocol.membership.members import Membership
-from gradmesh.protocol.membership.roster import Rosters, decode_mask, encode_mask, format_term
+from gradmesh.protocol.membership.roster import Rosters, encode_mask, format_term
 from gradmesh.protocol.messages import Message
 from gradmesh.protocol.outbox import Outbox
+from gradmesh.protocol.push_node import PushNode
 from gradmesh.protocol.records import Committer, DurableState
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer
@@ -98,7 +97,7 @@ class TreeCore:
         """The time at which the driver must call `poll`, unless another event comes first."""
         if self._is_stopping:
             return math.inf
-        role = self.root or self._aggregator
+        role = self.root or self._node.aggregator
         role_deadline = role.deadline if self._is_exchanging else math.inf
         return min(self.control.deadline, self._outbox.deadline, role_deadline)
 
@@ -162,10 +161,7 @@ class TreeCore:
         control.completion.receive_notices(message.notices)
         if message.version:
             self._receive_version(link, message.version)
-        if message.inputs:
-            self._acceptor.receive_inputs(message.inputs, peer)
-        if message.push:
-            self._receive_push(link, message.push, now)
+        self._node.receive_message(link, message, now)
         if self.cosigner:
             self.cosigner.receive_message(link, message)
         state = message.optimizer_state
@@ -181,9 +177,7 @@ class TreeCore:
 
     def poll(self, now: float) -> list[Action]:
         if not self._is_stopping:
-            if self.control.election.roster.is_defended:
-                self._add_action(self._acceptor.poll())
-                self._update_exclusions()
+            self._node.check_pushes()
             if now >= self.control.deadline:
                 self._poll_control(now)
             self._add_action(self.relay.poll())
@@ -220,13 +214,13 @@ class TreeCore:
         self.control.poll(self.root, now)
         while self._follow_term(now):
             self.control.poll(self.root, now)
-        self._inbox.keep_children(self.control.router.children)
+        self._node.inbox.keep_children(self.control.router.children)
         if self.root and not self.control.is_leading:
             self._end_root_role()
 
     def _poll_roles(self, now: float) -> None:
         version, contributor, control = self.relay.version, self.contributor, self.control
-        round_start = self._inbox.started_at
+        round_start = self._node.inbox.started_at
         self._add_action(contributor.start_gradient(version, self._round_seconds, round_start, now))
         control.leader_timer.set_computing(contributor.is_computing, now)
         key, total = (self._term, version.id, self.admission.nonce), contributor.get_total(version)
@@ -242,7 +236,7 @@ class TreeCore:
         subtree_mask, parent = control.router.subtree_mask, control.router.push.parent
         if self.root is None:
             peer = parent.peer if parent else None
-            self._add_action(self._aggregator.poll(peer, subtree_mask, now))
+            self._add_action(self._node.aggregator.poll(peer, subtree_mask, now))
         elif not control.handover.predecessor:
             self._actions += self.root.poll(version, subtree_mask, control.handover.next_term, now)
             if self.root.collector.has_failed:
@@ -258,7 +252,7 @@ class TreeCore:
             self.control.deliveries.pushed_id = version_id
             committer.write_total(encoded, self.relay.version.get_step_index(self.index))
         committer.write(
-            partial(self._inbox.add_push, Push((entry,), share)),
+            partial(self._node.inbox.add_push, Push((entry,), share)),
             term=term,
             certificate=self.control.election.certificate,
             round=round_number,
@@ -274,13 +268,13 @@ class TreeCore:
         self._end_root_role()
         self._start_roles(now)
         if election.certificate.handover:
-            self._inbox.expect_all_workers()
+            self._node.inbox.expect_all_workers()
         self.control.start_term(now, may_lead=may_lead)
         if self.control.is_leading:
             self.root = Root(
                 self._term,
                 self._verifier.rosters,
-                self._inbox,
+                self._node.inbox,
                 self._stepper,
                 self.control.links,
                 partial(self._handle_root_result, self._term),
@@ -305,18 +299,10 @@ class TreeCore:
         max_seconds = version.header.compute_seconds + self.settings.network.link_timeout_seconds
         is_bounded = self.contributor.is_defended = self.control.election.roster.is_defended
         pacer = Pacer(version, min(self._round_seconds, max_seconds), now, is_bounded=is_bounded)
-        self._inbox = Inbox(self.index, version, pacer)
-        roster, signer = self.control.election.roster, self._stepper.signer
-        self._acceptor = Acceptor(
-            self._term,
-            self._inbox,
-            roster,
-            self.settings,
-            signer,
-            self._outbox.set_input_request,
-            self._add_action,
+        inbox, signer = Inbox(self.index, version, pacer), self._stepper.signer
+        self._node = PushNode(
+            self.settings, inbox, self.control, self._outbox, signer, self._add_action
         )
-        self._aggregator = Aggregator(self._inbox, signer, roster, self.settings, self._send_push)
 
     def _end_root_role(self) -> None:
         if self.root or self.cosigner:
@@ -327,28 +313,6 @@ class TreeCore:
 
     def _finish_release(self, *_: object) -> None:
         self._is_releasing_state = False
-
-    def _send_push(self, push: Push, inputs: tuple[Push, ...]) -> None:
-        set_push = partial(self._outbox.set_push, inputs=inputs)
-        if self.control.election.roster.is_defended:
-            sign = partial(sign_push, self._stepper.signer, push)
-            self._add_action(Compute("vectors", sign, lambda signed, _: set_push(signed)))
-        else:
-            set_push(push)
-
-    def _receive_push(self, link: Link, push: Push, now: float) -> None:
-        own = push.entries[0]
-        is_child = link.state.subtree and link.state.term == own.term == self._term
-        if link.is_dialed or not is_child or push.sequence <= link.held_push_sequence:
-            return
-        self._acceptor.receive_push(push, link.peer, now)
-        link.held_push_sequence = push.sequence
-
-    def _update_exclusions(self) -> None:
-        parent = self.control.router.push.parent
-        mask = parent.state.excluded if parent and parent.state.term == self._term else b""
-        self._inbox.exclude_workers(decode_mask(mask))
-        self.control.announce_exclusions(self._inbox.exclusions)
 
     def _receive_version(self, link: Link, encoded: EncodedVersion) -> None:
         is_root = self.root and self.root.has_stepped and not self.control.completion.final
@@ -379,14 +343,11 @@ class TreeCore:
 
     def _handle_version(self, now: float) -> None:
         version, election = self.relay.version, self.control.election
-        if self._inbox.version.id == version.header.parent:
+        if self._node.inbox.version.id == version.header.parent:
             durations = self._round_durations
-            durations.append(now - self._inbox.started_at)
+            durations.append(now - self._node.inbox.started_at)
             self._round_seconds = sorted(durations)[len(durations) // 4]
-        is_inherited = version.id.term < self._term
-        self._inbox.pacer.start_round(version, self._round_seconds, now, is_inherited=is_inherited)
-        self._inbox.start_round(version)
-        self._acceptor.add_version(version)
+        self._node.start_round(version, self._round_seconds, now)
         self._add_action(self.admission.handle_version(version))
         self.control.handle_version(self._round_seconds, now)
         self._outbox.note_version()

@@ -102,7 +102,7 @@ class AttackerCore(TreeCore):
         if not (push and is_checked and push.entries[0].term == self._term):
             return message
         link.held_push_sequence = push.sequence
-        self._inbox.add_push(push, now)
+        self._node.inbox.add_push(push, now)
         return replace(message, push=None)
 
     def _select_parent(self, rank: int) -> None:
