@@ -10,19 +10,19 @@ independent SOAP replicas diverged under one attacker.
 
 ## The rule
 
-A term has `3k + 1` roots, where `k = min(f, 2)`, and a version needs `2k + 1` signatures. The leader forwards the signed
-pushes of each round, and its few free decisions: who is connected, how long the round took, and its successor. Each
-co-signer runs the same function on them, and returns a signature. It is a replicated state machine whose log is the
-leader's input.
+A term has `3k + 1` roots, where `k = min(f, 2)`, and a version needs `2k + 1` signatures. The leader's children send a
+signed copy of each push to the co-signers. The leader sends its few free decisions (which pushes count, who is connected,
+how long the round took, its successor), and any push that a co-signer lacks. Each co-signer runs the same function on
+them, and returns a signature. It is a replicated state machine whose log is the leader's input.
 
 ## Options
 
-None of these alternatives was built. The figures beside them are arithmetic.
+Only the second alternative was built. The other figures are arithmetic.
 
 | Question | Chosen | Instead of | Why |
 |---|---|---|---|
 | When | Before anybody uses the version | Use at once, certify later, roll back on refusal | That hides a round trip. But "the newest version wins" would become "the newest certified one", every worker would hold two or three models, and the fuzzed election rule would change. Overlapping the rounds hides the same latency |
-| Who sends the input | The leader | Each child, to every root | All roots need exactly the leader's set of pushes, so forwarding is needed as the fallback anyway. It is the main cost of the rule for large models |
+| Who sends the input | Each child, to every root that it can dial | Only the leader (f4697f4) | See "Cost". Forwarding remains for lost copies, and for co-signers behind a firewall |
 | Who co-signs | Any worker that can dial the leader | Only candidates | A co-signer accepts no connection. The users' layout has a few candidates in a neutral zone, and attackers may hold all of them |
 | How many | 3 of 4, or 5 of 7 | `f + 1` of `f + 3` | With 2 of 4, a leader signs two chains with one honest co-signer each, and can get two final models. With `2k + 1` of `3k + 1`, any two sets share `k` co-signers |
 | Which sets | Fixed slices of one seeded order | A fresh sample for each term | Attackers hold 5 of a random 7 in six terms of a million, which is 6% over 10,000 terms. With 129 slices it is 0.06%, for ever |
@@ -32,9 +32,11 @@ None of these alternatives was built. The figures beside them are arithmetic.
 **Equality.** SOAP's eigenvectors are ill-conditioned, and Adam gives the directions that are only rounding noise a full
 step, so no useful tolerance covers two BLAS builds. The built-in optimizers are therefore bitwise reproducible
 ([root-optimizer.md](root-optimizer.md)), and a co-signer signs its own result without seeing the leader's. A user's PyTorch
-optimizer cannot be. If the digests differ, the leader sends its version, and the co-signer adopts it if every value is
-within 1/32 of the largest step in its block of 64. A tolerance on the norm would be wrong: at 40M parameters, 1% of a
-step's norm is 60 steps on one parameter.
+optimizer cannot be. If the digests differ, the leader sends its version, and the co-signer adopts it if the difference
+is within 1/64 of the step's norm, and every value within 1/4 of the largest step in its block of 64. The norm alone would
+not do: at 40M parameters, 1% of it is 60 steps on one parameter. The first rule, 1/32 for each block, was both too strict
+(Muon passed 24 of 60 steps between two instruction sets) and too lax (it let a leader drift a built-in optimizer's model).
+Built-in optimizers now get 2^-14, for initial models that differ in their last bits.
 
 **The optimizer's state** is the other way to ruin a model: hand the next leader a huge momentum. Its digest is in the
 term's last header. A state without that digest is ignored.
@@ -42,10 +44,8 @@ term's last header. A state without that digest is ignored.
 **Votes.** Co-signers verify every entry of a term's first round, unless the term directly follows a handover. Forged
 votes there could hide a final version. Later rounds only sample.
 
-**Omissions.** A leader may skip successors that it cannot dial, or keep its term, and co-signers cannot tell that from a
-lie. They refuse only while more than `f` omitted workers complain, so that an honest one is among them. They also
-refuse such a leader's final proposal, but only if those workers were present when the term began. Without that
-condition, workers that can be probed but cannot dial would stop every leader from ending the job.
+**Omissions.** Co-signers first also refused a leader that stayed, skipped or finished while more than `f` omitted workers
+complained (9732d8c). The workers' own complaints ([lying-routes.md](lying-routes.md)) always came first, so that was deleted.
 
 ## The chance that attackers hold a term
 
@@ -63,6 +63,26 @@ Five roots can sign any model. A leader with two co-signers can sign two chains,
 signed pushes, and so split the final model. The last column assumes that attackers do not choose the last term; each
 term that they can skip is another draw. Closing this gap needs a lock at the workers and evidence for unlocking, as in
 PBFT's view change. A lock alone turns the split into a deadlock between two halves.
+
+## Cost
+
+`python -m benchmarks.faults.round_times`, 24 processes on 32 idle cores, 110,000 parameters, three alternating runs. The
+clip was still a NumPy placeholder of 11 ms.
+
+| | An ordinary round | 192 rounds without faults |
+|---|---|---|
+| No defence | 29 to 34 ms | 7.4 to 8.2 s |
+| The leader forwards 23 pushes to 3 co-signers | 78 to 85 ms | 16.0 to 17.6 s |
+| Children send copies; libsodium; a relay in each site | 58 to 62 ms | 12.4 to 13.0 s |
+
+The three changes of the last row were not timed separately. libsodium verifies in 74 us, and OpenSSL in 131 us. The
+relays' own comparison ran on a busy host, and showed nothing.
+
+What remains is serial work at each root for each child (decrypt, hash, verify, checksum, norm), and one more round trip. A round
+of 15 ms cannot absorb that within 15%: the 23 signatures alone take 1.7 ms. Two changes could, and neither is built.
+Overlapping the rounds hides the latency. For large models, the leader could send only its sum, whose digest seeds a random
+sketch that each child then signs; co-signers would check the sum against those sketches, and need one vector instead of all.
+Behind firewalls that matters most, because there the leader still forwards every site's sum to six co-signers.
 
 ## What went wrong
 
