@@ -125,7 +125,7 @@ again (0.00%). So one rule decides, but it has three inputs, and the code has gr
 
 The memory is now at most a tenth of the job. With 10 rounds, a job of 45 was repeated four times for one added member, and ran out of budget.
 
-We had rejected repeating as soon as the remaining rounds do not suffice. That was wrong: the same repair is due later anyway, and is dearer there.
+We had rejected repeating as soon as the remaining rounds do not suffice. For one fault that was wrong: the same repair is due later, and is dearer there.
 
 | Repeated rounds, for a job of | 192 | 256 | 600 | 2,000 |
 |---|---|---|---|---|
@@ -133,6 +133,10 @@ We had rejected repeating as soon as the remaining rounds do not suffice. That w
 | **The same, at once** | 68 | 65 | 19 | 0 |
 | Absent from 70% to 80%, repeat from the last part | 99 | 121 | 192 | 432 |
 | **The same, at once** | 98 | 110 | 132 | 249 |
+
+For steady faults it was right. Every return in the last third started a repeat, which the next fault spoiled, and a real job of 12,000 rounds had
+not ended after 700 s. Early repeats now stop once 5% of the job has been repeated. With 16 kills in a job of 600 rounds, no limit repeats 1,623
+rounds, that limit 218, and no early repeat at all 146. All budgets together are also limited, to twice the shared one.
 
 The ban on late handovers stays, because the roots cannot tell a lost state from an optimizer that has none.
 

@@ -121,6 +121,7 @@ repaired before it is compared, and a restored best version stays as the fallbac
 fallback: on one new seed it lost to the best version by noise again and again, until three honest workers had no budget and were named.
 
 The restart moved from the end of the schedule to the plateau. With a flapping worker, the job took 3.3 times its regular time before, and 1.5 after.
+It spends that worker's reserve, so one more disturbance names it (seed 330288). Without that charge, the flapping worker costs 2.04 times.
 
 The 1% does not suffice against a version that a whole site neither trained nor validated: the others prefer it by more. Once more than `f`
 such workers cannot pay for its repair, the first version with equal weights replaces it (seed 420062).
