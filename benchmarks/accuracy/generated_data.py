@@ -28,8 +28,8 @@ from gradmesh.data.reader import read_all
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.preflight import JobPlan, check_job
-from gradmesh.simulation.scenario import TreeScenario
-from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.scenario import Scenario
+from gradmesh.simulation.simulator import Simulator
 from gradmesh.training.central import train_centrally
 from gradmesh.training.scoring import evaluate_parameters
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
@@ -83,8 +83,8 @@ def train_simulated(plan: JobPlan) -> list[FloatVector]:
     ]
     settings = manifest.create_protocol_settings()
     model = trainer.create_parameters(settings.seed)
-    simulator = TreeSimulator(
-        TreeScenario(settings, manifest.sites, manifest.members, model, learners.__getitem__)
+    simulator = Simulator(
+        Scenario(settings, manifest.sites, manifest.members, model, learners.__getitem__)
     )
     simulator.run_until_finished()
     models = simulator.get_final_models()

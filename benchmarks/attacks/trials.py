@@ -23,9 +23,9 @@ from gradmesh.data.batch import Batch
 from gradmesh.protocol import InfluenceConfig, NetworkConfig, ProtocolSettings
 from gradmesh.simulation.attacks import FlippedLabels
 from gradmesh.simulation.faults import FaultPlan
-from gradmesh.simulation.scenario import TreeScenario
-from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
+from gradmesh.simulation.scenario import Scenario
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner, limit_threads
 
 WEIGHT_TEST = "weights"
@@ -85,7 +85,7 @@ class Result(Struct, frozen=True, kw_only=True):
     cpu_seconds: float
 
 
-def create_weight_test(trial):
+def create_weight_scenario(trial):
     """Return the scenario, the attackers, and a function for a model's loss and predicted rate.
 
     Those are 1 plus the largest error of an honest worker's weight, and the sum of these weights.
@@ -98,7 +98,7 @@ def create_weight_test(trial):
         weights = np.delete(np.nan_to_num(model), attackers).astype(float) + 1e-12
         return 1 + float(np.abs(weights / weights.mean() - 1).max()), float(weights.sum())
 
-    return create_tree_weight_test(settings, (sites, members)), attackers, evaluate_model
+    return create_weight_test(settings, (sites, members)), attackers, evaluate_model
 
 
 def create_fraud_job(trial, task):
@@ -122,7 +122,7 @@ def create_fraud_job(trial, task):
         losses = task.targets * np.log(scores) + (1 - task.targets) * np.log1p(-scores)
         return -float(losses.mean()), float(scores.mean())
 
-    scenario = TreeScenario(
+    scenario = Scenario(
         manifest.create_protocol_settings(),
         manifest.sites,
         members,
@@ -138,7 +138,7 @@ def create_fraud_job(trial, task):
 def run_trial(directory, commit, trial):
     limit_threads(1)
     if trial.data == WEIGHT_TEST:
-        scenario, attackers, evaluate_model = create_weight_test(trial)
+        scenario, attackers, evaluate_model = create_weight_scenario(trial)
     else:
         key = trial.data, trial.worker_count, trial.model, trial.seed, trial.has_early_stopping
         task = load_task(directory / "data", commit, *key)
@@ -151,7 +151,7 @@ def run_trial(directory, commit, trial):
     )
     plan, started_at = FaultPlan(faults=parse_faults(trial.attack, attackers)), time.process_time()
     scenario = dataclasses.replace(scenario, settings=settings, faults=plan, seed=trial.seed)
-    simulator = TreeSimulator(scenario)
+    simulator = Simulator(scenario)
     honest, curve, error = simulator.schedule.honest_indexes, [], ""
 
     def observe_step():

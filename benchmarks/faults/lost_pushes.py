@@ -22,11 +22,11 @@ from gradmesh.protocol import (
     NetworkConfig,
     ProtocolSettings,
     Send,
-    TreeCore,
+    WorkerCore,
 )
 from gradmesh.simulation.faults import FaultPlan, MessageFaults
-from gradmesh.simulation.scenario import Timing, TreeScenario
-from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.scenario import Scenario, Timing
+from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import QuadraticSource, create_topology
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
@@ -40,7 +40,7 @@ TIMING = Timing(round_seconds=0.25, sync_seconds=0.02, restart_seconds=1.0)
 NETWORK = NetworkConfig(liveness_timeout_seconds=20, start_timeout_seconds=200)
 
 
-class CountingCore(TreeCore):
+class CountingCore(WorkerCore):
     """Counts the messages that carry a push."""
 
     push_counts = Counter()  # noqa: RUF012
@@ -108,8 +108,8 @@ def run_variant(worker_count, round_count, name):
     # The job is longer than the measurement, which therefore excludes the synchronous last part.
     # The defense would refuse every plain push, whose checksum is not that of its entries.
     influence = InfluenceConfig(enabled=core_type is not PlainCore)
-    simulator = TreeSimulator(
-        TreeScenario(
+    simulator = Simulator(
+        Scenario(
             ProtocolSettings(rounds=2 * round_count, network=NETWORK, influence=influence),
             *create_topology([len(site) for site in np.array_split(centers, SITE_COUNT)]),
             np.zeros_like(optimum),

@@ -22,8 +22,8 @@ from gradmesh.data.synthetic import generate_dataset
 from gradmesh.protocol import ProtocolSettings
 from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE
 from gradmesh.simulation.faults import FaultPlan
-from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from gradmesh.storage.segments import FILE_NAMES
 
 SAMPLE_COUNT = 30
@@ -51,8 +51,8 @@ def soak_simulator(rounds, samples):
     """Return whether the audit was exact at every sample."""
     faults = msgspec.toml.decode(format_faults(rounds), type=FaultPlan)
     topology = create_topology([SIMULATED_WORKER_COUNT], outbound_only=[3])
-    simulator = TreeSimulator(
-        create_tree_weight_test(ProtocolSettings(rounds=rounds), topology, faults=faults)
+    simulator = Simulator(
+        create_weight_test(ProtocolSettings(rounds=rounds), topology, faults=faults)
     )
     workers, is_exact = simulator.workers.values(), True
     for index in range(1, SAMPLE_COUNT + 1):

@@ -8,8 +8,8 @@ from threadpoolctl import threadpool_limits
 
 from gradmesh.protocol import ProtocolSettings
 from gradmesh.simulation.faults import FaultPlan, Slow
-from gradmesh.simulation.scenario import TreeScenario
-from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.scenario import Scenario
+from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 
 SITE_COUNT = 6
@@ -29,14 +29,14 @@ def train_model(topology, worker_count, rounds, dimension, create_learner):
     sizes = [len(part) for part in np.array_split(range(worker_count), SITE_COUNT)]
     outbound_only = range(1, worker_count, 2) if has_outbound_only else ()
     slow = np.random.default_rng(0).choice(worker_count, worker_count // 10, replace=False)
-    scenario = TreeScenario(
+    scenario = Scenario(
         ProtocolSettings(rounds=rounds, local_steps=LOCAL_STEPS),
         *create_topology(sizes, dials, outbound_only),
         np.zeros(dimension, np.float32),
         create_learner,
         faults=FaultPlan(faults=(Slow(workers=tuple(slow.tolist())),)),
     )
-    simulator = TreeSimulator(scenario)
+    simulator = Simulator(scenario)
     simulator.run_until_finished()
     return simulator.read_states()[0].version
 

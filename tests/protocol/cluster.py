@@ -5,8 +5,8 @@ import numpy as np
 
 from gradmesh.protocol import NetworkConfig, ProtocolSettings, TrackingConfig
 from gradmesh.simulation.faults import FaultPlan
-from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology, create_weight_test
 
 TOPOLOGIES = {
     "single": create_topology([1]),
@@ -35,7 +35,7 @@ def create_simulator(topology, rounds=300, faults=(), messages=None, network=Non
     plan = msgspec.convert({"faults": list(faults), "messages": messages or {}}, FaultPlan)
     settings = options.pop("settings", None) or create_settings(rounds, **(network or {}))
     topology = TOPOLOGIES[topology] if isinstance(topology, str) else topology
-    return TreeSimulator(create_tree_weight_test(settings, topology, faults=plan, **options))
+    return Simulator(create_weight_test(settings, topology, faults=plan, **options))
 
 
 def run_simulator(*arguments, **options):
@@ -94,7 +94,7 @@ def block_messages(simulator, is_blocked):
 
     def transmit(sender, receiver, is_request, payload):
         if not is_blocked(*((sender, receiver) if is_request else (receiver, sender))):
-            TreeSimulator.transmit(simulator, sender, receiver, is_request, payload)
+            Simulator.transmit(simulator, sender, receiver, is_request, payload)
 
     simulator.transmit = transmit
 

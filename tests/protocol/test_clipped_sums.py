@@ -11,7 +11,7 @@ from gradmesh.protocol import create_status
 from gradmesh.protocol.exchange import stepping, summing
 from gradmesh.protocol.exchange.blocks import encode_vector
 from gradmesh.protocol.exchange.totals import CLIP_DENOMINATOR
-from gradmesh.simulation.weight_test import create_tree_weight_test
+from gradmesh.simulation.weight_test import create_weight_test
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.trial import Trial
 from gradmesh.verification.history import check_history
@@ -32,7 +32,7 @@ def use_fixed_factors(monkeypatch):
 
 
 def run_trial(rounds=40):
-    trial = Trial(FuzzCase(create_tree_weight_test(create_settings(rounds), CHAIN), ()))
+    trial = Trial(FuzzCase(create_weight_test(create_settings(rounds), CHAIN), ()))
     trial.run_until_finished()
     return trial.simulator, {rule for rule, _ in check_history(trial.history).violations}
 

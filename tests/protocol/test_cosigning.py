@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import InfluenceConfig, Membership, Send, TreeCore, outbox
+from gradmesh.protocol import InfluenceConfig, Membership, Send, WorkerCore, outbox
 from gradmesh.protocol.exchange import collector, copies
 from gradmesh.protocol.exchange.blocks import encode_vector, is_same_step
 from gradmesh.protocol.membership.certificates import Verifier
@@ -55,7 +55,7 @@ def create_core_type(change_step=None, change_state=None, is_reproducible=True):
             optimizer.compute_step = lambda *a: change_step(compute_step(*a), state.owner.index)
         if change_state:
             optimizer.export_state = lambda: change_state(export_state())
-        return TreeCore(settings, membership, state, source, optimizer, *arguments)
+        return WorkerCore(settings, membership, state, source, optimizer, *arguments)
 
     return create_core
 
@@ -63,7 +63,7 @@ def create_core_type(change_step=None, change_state=None, is_reproducible=True):
 def create_input_forger(change_pushes):
     """The leader computes honestly, and shows its co-signers the input that it has changed."""
 
-    class InputForger(TreeCore):
+    class InputForger(WorkerCore):
         def poll(self, now):
             if self.root and "add_round" not in vars(self.root.collector):
                 add_round = self.root.collector.add_round
@@ -148,7 +148,7 @@ def test_a_forwarded_push_counts_only_if_it_is_unchanged(is_changed):
 
 
 def test_a_false_copy_does_not_turn_the_cosigners_against_the_leader():
-    class FalseCopier(TreeCore):
+    class FalseCopier(WorkerCore):
         def poll(self, now):
             for action in (actions := super().poll(now)):
                 if isinstance(action, Send) and action.message.copies:
@@ -185,7 +185,7 @@ def test_initial_models_may_differ_in_their_last_bits():
         model = np.full(20, 0.05 + state.owner.index * 1e-9, np.float32)
         initial = dataclasses.replace(state.version.state, model=model)
         version = dataclasses.replace(state.version, state=initial)
-        return TreeCore(
+        return WorkerCore(
             settings, membership, dataclasses.replace(state, version=version), *arguments
         )
 
@@ -234,7 +234,7 @@ def test_killed_cosigners_cost_no_timeout(victim_count):
 
 
 def test_a_false_signature_is_replaced_by_the_spare_cosigner():
-    class FalseSigner(TreeCore):
+    class FalseSigner(WorkerCore):
         def poll(self, now):
             for action in (actions := super().poll(now)):
                 if isinstance(action, Send) and (receipt := action.message.receipt):
@@ -263,7 +263,7 @@ def test_a_leader_that_omits_workers_cannot_end_the_job(rounds):
     roster = create_roster(TWENTY)
     victims = sorted(set(range(20)) - {SECOND_LEADER, *roster.list_cosigners(2)})[:3]
 
-    class OmittingLeader(TreeCore):
+    class OmittingLeader(WorkerCore):
         def handle_message(self, peer, is_dialed, message, now):
             if self.root and message.push and any(e.index in victims for e in message.push.entries):
                 message.push = None

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gradmesh.protocol import TreeCore
+from gradmesh.protocol import WorkerCore
 from tests.protocol.cluster import (
     create_simulator,
     find_leader,
@@ -16,7 +16,7 @@ from tests.protocol.cluster import (
 TIMEOUT_SECONDS = 2.0
 
 
-class TimedCore(TreeCore):
+class TimedCore(WorkerCore):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.version_times = []

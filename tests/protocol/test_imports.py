@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from gradmesh.protocol import TreeCore, create_state, import_model
+from gradmesh.protocol import WorkerCore, create_state, import_model
 from tests.protocol.cluster import (
     TOPOLOGIES,
     assert_equal_weights,
@@ -39,7 +39,7 @@ def create_imported_simulator(topology, numbers, accepts_imports=True):
                 position=position,
                 is_final=number == FINISHED,
             )
-        return TreeCore(settings, membership, state, *arguments)
+        return WorkerCore(settings, membership, state, *arguments)
 
     settings = msgspec.structs.replace(create_settings(ROUNDS), accepts_imports=accepts_imports)
     return create_simulator(topology, settings=settings, core_type=create_core)

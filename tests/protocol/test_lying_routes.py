@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import Send, TreeCore, TreePlan
+from gradmesh.protocol import Send, TreePlan, WorkerCore
 from gradmesh.protocol.exchange.tally import get_listed_mask
 from gradmesh.protocol.exchange.versions import VersionId
 from gradmesh.protocol.membership.roster import encode_mask, list_indexes
@@ -46,7 +46,7 @@ def create_job(*arguments, **options):
 def create_lying_core(state=None, **fields):
     """Return a core that sends `fields` and the link `state` from its fifth version on."""
 
-    class LyingCore(TreeCore):
+    class LyingCore(WorkerCore):
         def poll(self, now):
             for action in (actions := super().poll(now)):
                 if isinstance(action, Send) and self.relay.version.id.number >= 5:
@@ -58,7 +58,7 @@ def create_lying_core(state=None, **fields):
     return LyingCore
 
 
-class OmittingCore(TreeCore):
+class OmittingCore(WorkerCore):
     """From the fifth version, it drops the pushes that have a worker of the last site."""
 
     def handle_message(self, peer, is_dialed, message, now):
@@ -156,7 +156,7 @@ def test_the_others_complain_for_a_group_that_the_leader_omits():
 
 @pytest.mark.parametrize("next_term", [None, 9])
 def test_a_leader_can_neither_stay_nor_choose_its_successor(next_term):
-    class UsurpingCore(TreeCore):
+    class UsurpingCore(WorkerCore):
         def _poll_roles(self, now):
             self.control.handover.next_term = next_term
             super()._poll_roles(now)

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol.exchange.stopping import sum_loss_changes
-from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     assert_equal_weights,
@@ -38,7 +38,7 @@ def run_job(compute_loss, faults=(), topology="flat"):
 
         return SimpleNamespace(compute_gradient=compute_gradient), optimizer
 
-    simulator = TreeSimulator(dataclasses.replace(scenario, create_learner=create_learner))
+    simulator = Simulator(dataclasses.replace(scenario, create_learner=create_learner))
     simulator.run_until_finished()
     return simulator, models
 

@@ -9,8 +9,8 @@ from benchmarks.attacks.placement import find_role_seed, parse_faults
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol import InfluenceConfig, NetworkConfig, ProtocolSettings
 from gradmesh.simulation.faults import FaultPlan
-from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.simulation.weight_test import QuadraticSource, create_tree_weight_test
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import QuadraticSource, create_weight_test
 
 ROUND_COUNT = 64
 NETWORK = NetworkConfig(reroute_rounds=20, liveness_timeout_seconds=0.5, start_timeout_seconds=0.2)
@@ -20,7 +20,7 @@ def run_attack(
     topology, attack="", role="", attackers=(0,), timeout_seconds=30, is_defended=False, **options
 ):
     """Return the simulator when the job has finished, failed or timed out."""
-    plain = create_tree_weight_test(ProtocolSettings(rounds=1), topology)
+    plain = create_weight_test(ProtocolSettings(rounds=1), topology)
     settings = ProtocolSettings(
         rounds=ROUND_COUNT,
         seed=find_role_seed(plain.create_membership(), attackers[:1], role, 1),
@@ -30,11 +30,11 @@ def run_attack(
     )
     centers = np.eye(len(plain.members), dtype=np.float32)
     scenario = dataclasses.replace(
-        create_tree_weight_test(settings, topology, best_position=ROUND_COUNT),
+        create_weight_test(settings, topology, best_position=ROUND_COUNT),
         faults=FaultPlan(faults=parse_faults(attack, attackers)),
         create_attack_source=lambda i, is_flipped: QuadraticSource(centers[i] * (-1) ** is_flipped),
     )
-    simulator = TreeSimulator(scenario)
+    simulator = Simulator(scenario)
     with suppress(GradmeshError), np.errstate(all="ignore"):
         while not simulator.is_finished and simulator.queue.now < timeout_seconds:
             simulator.step()

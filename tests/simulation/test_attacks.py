@@ -8,8 +8,8 @@ from benchmarks.attacks.placement import parse_faults
 from gradmesh.protocol import ProtocolSettings
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.signer import KeyedHashSigner
-from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from tests.simulation.attacked_jobs import ROUND_COUNT, list_harms, run_attack
 
 # Worker 0 attacks. In all but the last, the dial rules give it the role in every term.
@@ -114,8 +114,6 @@ def test_blind_signatures_let_too_many_attackers_take_a_false_step():
         *parse_faults("blind_signature start=0", [*range(1, 19)]),
     ]
     settings, topology = ProtocolSettings(rounds=10), create_topology([20], None, range(1, 20))
-    simulator = TreeSimulator(
-        create_tree_weight_test(settings, topology, faults=FaultPlan(faults=plan))
-    )
+    simulator = Simulator(create_weight_test(settings, topology, faults=FaultPlan(faults=plan)))
     simulator.run_until_finished()
     assert abs(simulator.get_final_models()[19].sum()) > 3

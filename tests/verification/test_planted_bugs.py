@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import TreeCore
+from gradmesh.protocol import WorkerCore
 from gradmesh.protocol.exchange import aggregator, rounds, summing
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership import roster
@@ -12,7 +12,7 @@ from gradmesh.protocol.membership.terms import Election
 from gradmesh.protocol.records import Committer
 from gradmesh.simulation.faults import DiskLoss, Kill, Partition, PowerLoss
 from gradmesh.simulation.simulated_disk import SimulatedDisk
-from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
+from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.checks import check_trial
 from gradmesh.verification.fuzz.injection import TriggeredFault
@@ -30,7 +30,7 @@ def run_trial(*faults, topology=CHAIN):
     settings = create_settings(
         40, reroute_rounds=15, liveness_timeout_seconds=0.3, start_timeout_seconds=0.5
     )
-    trial = Trial(FuzzCase(create_tree_weight_test(settings, topology), faults))
+    trial = Trial(FuzzCase(create_weight_test(settings, topology), faults))
     return {rule for rule, _ in check_trial(trial).violations}, trial.simulator.audit()
 
 
@@ -125,7 +125,7 @@ def test_send_before_sync(monkeypatch, field, rule):
         return actions + original(core, now)
 
     wrap_function(monkeypatch, Committer, "write", write_without_waiting)
-    wrap_function(monkeypatch, TreeCore, "poll", poll_after_callbacks)
+    wrap_function(monkeypatch, WorkerCore, "poll", poll_after_callbacks)
     assert rule in run_trial()[0]
 
 
@@ -141,13 +141,13 @@ def test_sync_that_does_nothing(monkeypatch):
 
 def test_round_that_is_published_before_its_sync(monkeypatch):
     newest_round = property(lambda core: core.relay.version.header.progress.round)
-    monkeypatch.setattr(TreeCore, "reported_round", newest_round)
+    monkeypatch.setattr(WorkerCore, "reported_round", newest_round)
     assert "round_durability" in run_trial()[0]
 
 
 def test_round_that_is_published_before_catching_up(monkeypatch):
     durable_round = property(lambda core: core.committer.durable.round)
-    monkeypatch.setattr(TreeCore, "reported_round", durable_round)
+    monkeypatch.setattr(WorkerCore, "reported_round", durable_round)
     disk_loss = TriggeredFault(DiskLoss(workers=(4,)), "round", progress=0.5, seconds=0)
     assert "round_monotonicity" in run_trial(disk_loss)[0]
 

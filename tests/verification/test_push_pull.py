@@ -12,11 +12,11 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from gradmesh.protocol import TreeCore
+from gradmesh.protocol import WorkerCore
 from gradmesh.protocol.exchange import summing
 from gradmesh.simulation.faults import FaultPlan, Kill, MessageFaults, Slow
-from gradmesh.simulation.tree_cluster import TreeSimulator
-from gradmesh.simulation.weight_test import create_topology, create_tree_weight_test
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from gradmesh.training.config import TrainingConfig
 from gradmesh.verification.history.conservation import split_entries
 from gradmesh.verification.history.fingerprints import split_share
@@ -45,7 +45,7 @@ class Recording:
         self.pull_parents, self.models = defaultdict(dict), defaultdict(dict)
 
     def create_core(self, *arguments):
-        core = TreeCore(*arguments)
+        core = WorkerCore(*arguments)
         install_version = core.relay.install_version
 
         def record_version(version, now):
@@ -109,7 +109,7 @@ class RecordingObserver(Observer):
 def record_run():
     """Three sites in a chain of one-way links, with message faults, a straggler and a kill."""
     recording = Recording()
-    scenario = create_tree_weight_test(
+    scenario = create_weight_test(
         create_settings(ROUNDS, share_bits=64, reroute_rounds=7),
         create_topology([5, 5, 5], {0: [0], 1: [0, 1], 2: [1, 2]}),
         TrainingConfig(optimizer="sgd", learning_rate=LEARNING_RATE, schedule="constant"),
@@ -120,7 +120,7 @@ def record_run():
         create_observer=lambda index: RecordingObserver(recording, index),
         core_type=recording.create_core,
     )
-    simulator = TreeSimulator(dataclasses.replace(scenario, initial_model=np.zeros(WORKER_COUNT)))
+    simulator = Simulator(dataclasses.replace(scenario, initial_model=np.zeros(WORKER_COUNT)))
     while simulator.progress < 0.15:
         simulator.step()
     kill = Kill(workers=(simulator.workers[0].get_status().term.leader,))

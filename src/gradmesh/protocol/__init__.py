@@ -1,7 +1,7 @@
 """The worker state machine. It imports no socket, file, clock or global random source."""
 
 from gradmesh.protocol.actions import Compute, Log, Persist, QueueName, Send
-from gradmesh.protocol.core import TreeCore
+from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, check_share, compute_dither
 from gradmesh.protocol.exchange.contributor import ComputedTotals
 from gradmesh.protocol.exchange.summing import is_conserved, merge_pushes, sum_shares
@@ -112,12 +112,12 @@ __all__ = [
     "TensorProfile",
     "TermStatus",
     "TrackingConfig",
-    "TreeCore",
     "TreePlan",
     "Verdict",
     "Version",
     "WaitReason",
     "WeightSummary",
+    "WorkerCore",
     "WorkerStateName",
     "WorkerStatus",
     "check_share",

@@ -22,7 +22,7 @@ class Send:
 
 @dataclass(frozen=True, slots=True)
 class Persist:
-    """Make `record` durable, then call `TreeCore.handle_commit`. At most one is outstanding.
+    """Make `record` durable, then call `WorkerCore.handle_commit`. At most one is outstanding.
 
     A checkpoint replaces all earlier records. If the write or the sync fails, the driver must
     discard the core and recover a new one from the disk.

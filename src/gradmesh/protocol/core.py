@@ -40,7 +40,7 @@ _RETRY_ROUNDS, _URGENT_RETRY_ROUNDS = 2, 0.1
 _MIN_RETRY_SECONDS = 0.002
 
 
-class TreeCore:
+class WorkerCore:
     """One start of one worker.
 
     Args:

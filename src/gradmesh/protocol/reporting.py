@@ -2,7 +2,7 @@
 
 import math
 
-from gradmesh.protocol.core import TreeCore
+from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.exchange.tally import (
     find_missing_workers,
     resize_tally,
@@ -19,7 +19,7 @@ from gradmesh.protocol.status import (
 )
 
 
-def create_status(core: TreeCore) -> WorkerStatus:
+def create_status(core: WorkerCore) -> WorkerStatus:
     version, control, election = core.relay.version, core.control, core.control.election
     members, final = _list_members(core), control.completion.final
     header = final.header if final and core.is_finished else version.header
@@ -54,7 +54,7 @@ def create_verdict(header: Header, missing_workers: tuple[int, ...]) -> AuditVer
     )
 
 
-def _get_own_state(core: TreeCore) -> WorkerStateName:
+def _get_own_state(core: WorkerCore) -> WorkerStateName:
     if core.is_finished:
         return "finished"
     return "recovering" if core.reported_round is None else "training"
@@ -64,7 +64,7 @@ def _get_finite_loss(loss: float) -> float:
     return loss if math.isfinite(loss) else 0.0
 
 
-def _list_members(core: TreeCore) -> tuple[MemberStatus, ...]:
+def _list_members(core: WorkerCore) -> tuple[MemberStatus, ...]:
     members, control = core.membership.members, core.control
     tally = resize_tally(core.relay.version.state.tally, core.membership.index_count)
     weights, _, clipped = summarize_weights(tally, members)

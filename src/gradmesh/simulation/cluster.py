@@ -16,9 +16,9 @@ from gradmesh.simulation.faults import (
     PowerLoss,
     WorkerFault,
 )
-from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.simulated_disk import SimulatedDisk
-from gradmesh.simulation.tree_worker import SimulatedTreeWorker
+from gradmesh.simulation.worker import SimulatedWorker
 
 # If faults hold the clock still for this many liveness timeouts, the next fault boundary is due.
 _STALL_TIMEOUTS = 4
@@ -37,12 +37,12 @@ class SimulatedCluster(ABC):
         sent_bytes: The size of all messages, as sent.
     """
 
-    def __init__(self, scenario: TreeScenario) -> None:
+    def __init__(self, scenario: Scenario) -> None:
         self.scenario = scenario
         self.queue = EventQueue()
         self.schedule = FaultSchedule(scenario.faults, scenario.members)
         self.membership = scenario.create_membership()
-        self.workers: dict[int, SimulatedTreeWorker] = {}
+        self.workers: dict[int, SimulatedWorker] = {}
         self.progress = -1.0
         self.sent_bytes = 0
         self._rng = random.Random(scenario.seed)
@@ -116,9 +116,7 @@ class SimulatedCluster(ABC):
         timing, is_local = self.scenario.timing, self._sites[sender] == self._sites[receiver]
         return timing.local_latency_seconds if is_local else timing.remote_latency_seconds
 
-    def _can_reach_result(
-        self, worker: SimulatedTreeWorker, finished: list[SimulatedTreeWorker]
-    ) -> bool:
+    def _can_reach_result(self, worker: SimulatedWorker, finished: list[SimulatedWorker]) -> bool:
         index, is_blocked = worker.index, self.schedule.is_blocked
         if worker.is_paused or worker.disk.is_full or self.schedule.is_held_down(index):
             return False
@@ -127,7 +125,7 @@ class SimulatedCluster(ABC):
         )
 
     def _add_worker(self, index: int) -> None:
-        self.workers[index] = SimulatedTreeWorker(
+        self.workers[index] = SimulatedWorker(
             index, self.scenario, self.membership.version, self.queue, self.schedule, self
         )
         self.workers[index].schedule_start()
@@ -161,7 +159,7 @@ class SimulatedCluster(ABC):
         for worker in self.workers.values():
             worker.update_faults()
 
-    def _start_fault(self, fault: WorkerFault, worker: SimulatedTreeWorker) -> None:
+    def _start_fault(self, fault: WorkerFault, worker: SimulatedWorker) -> None:
         if isinstance(fault, Kill | DiskFault):
             worker.kill(is_power_loss=isinstance(fault, PowerLoss | DiskFault))
         if isinstance(fault, DiskRollback) and (fault.backup, worker.index) in self._backups:

@@ -11,8 +11,8 @@ from gradmesh.provisioning.preflight import check_job
 from gradmesh.simulation.attacks.job_sources import create_job_source
 from gradmesh.simulation.fault_file import load_fault_plan
 from gradmesh.simulation.faults import FaultPlan
-from gradmesh.simulation.scenario import TreeScenario
-from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.scenario import Scenario
+from gradmesh.simulation.simulator import Simulator
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
 from gradmesh.worker.process import Learner
 
@@ -38,8 +38,8 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
     create_source = partial(
         create_job_source, manifest, job_path.parent, lambda i: Path(plan.shards[i].path)
     )
-    cluster = TreeSimulator(
-        TreeScenario(
+    cluster = Simulator(
+        Scenario(
             *inputs,
             create_learner,
             create_attack_source=create_source,

@@ -8,11 +8,11 @@ from functools import partial
 from typing import Protocol
 
 from gradmesh.arrays import Buffer
-from gradmesh.protocol import Log, TreeCore, WorkerStatus
+from gradmesh.protocol import Log, WorkerCore, WorkerStatus
 from gradmesh.simulation.event_queue import EventQueue
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.faults import ClockSkew, CrashPoints, DiskFull, Pause
-from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.simulated_disk import SimulatedCrash, SimulatedDisk
 from gradmesh.storage.log import CommitLog
@@ -39,7 +39,7 @@ class SimulatedMachine(ABC):
     def __init__(
         self,
         index: int,
-        scenario: TreeScenario,
+        scenario: Scenario,
         amendment_count: int,
         queue: EventQueue,
         schedule: FaultSchedule,
@@ -53,12 +53,12 @@ class SimulatedMachine(ABC):
         self._network = network
         self._signer = KeyedHashSigner(index)
         self._rng = random.Random(f"{scenario.seed}/{index}")
-        self._deferred_events: list[Callable[[TreeCore], None]] = []
+        self._deferred_events: list[Callable[[WorkerCore], None]] = []
         self._timer_deadline = math.inf
         self._clock_rate, self._clock_offset = 1.0, self._rng.uniform(0, 1e5)
         self._is_start_scheduled = False
         self.disk = SimulatedDisk(self._rng)
-        self.core: TreeCore | None = None
+        self.core: WorkerCore | None = None
         self.last_status: WorkerStatus | None = None
         self.events: list[tuple[float, Log]] = []
         self.round_count = 0
@@ -102,7 +102,7 @@ class SimulatedMachine(ABC):
         for event in events:
             self.dispatch(event)
 
-    def dispatch(self, event: Callable[[TreeCore], None]) -> None:
+    def dispatch(self, event: Callable[[WorkerCore], None]) -> None:
         """Run `event` in the current process, and perform what the core then asks for."""
         core = self.core
         if core is None:
@@ -138,11 +138,11 @@ class SimulatedMachine(ABC):
         self.dispatch(lambda _: None)
 
     @abstractmethod
-    def _create_core(self) -> TreeCore:
+    def _create_core(self) -> WorkerCore:
         """Recover it from `_log`."""
 
     @abstractmethod
-    def _perform_actions(self, core: TreeCore) -> None: ...
+    def _perform_actions(self, core: WorkerCore) -> None: ...
 
     def _exit_process(self, status: WorkerStatus) -> None:
         self.last_status, self.core = status, None
@@ -157,7 +157,7 @@ class SimulatedMachine(ABC):
     def _sample_half_sync(self) -> float:
         return self._sample_duration(self._scenario.timing.sync_seconds / 2)
 
-    def _expire_timer(self, deadline: float, _: TreeCore) -> None:
+    def _expire_timer(self, deadline: float, _: WorkerCore) -> None:
         if deadline == self._timer_deadline:
             self._timer_deadline = math.inf
 
@@ -166,7 +166,7 @@ class SimulatedMachine(ABC):
         if fault and self._rng.random() < fault.rate * operation_count:
             self.disk.crash_after(self._rng.randrange(operation_count))
 
-    def _call_later(self, delay: float, event: Callable[[TreeCore], None]) -> None:
+    def _call_later(self, delay: float, event: Callable[[WorkerCore], None]) -> None:
         core = self.core
         self._queue.schedule(delay, lambda: self.dispatch(event) if self.core is core else None)
 

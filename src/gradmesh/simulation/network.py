@@ -9,7 +9,7 @@ from functools import partial
 
 from gradmesh.simulation.cluster import SimulatedCluster
 from gradmesh.simulation.faults import BlockedDial, PowerLoss
-from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.simulation.scenario import Scenario
 
 
 @dataclass(slots=True, eq=False)
@@ -38,7 +38,7 @@ class _Socket:
 class ConnectedCluster(SimulatedCluster):
     """A payload of None is a reset, which closes the end that receives it."""
 
-    def __init__(self, scenario: TreeScenario) -> None:
+    def __init__(self, scenario: Scenario) -> None:
         super().__init__(scenario)
         self._sockets: dict[tuple[int, int, bool], _Socket] = {}
         self._redial_times: dict[tuple[int, int, bool], float] = {}

@@ -14,7 +14,7 @@ from gradmesh.protocol import (
     ProtocolSettings,
     RootOptimizer,
     Site,
-    TreeCore,
+    WorkerCore,
 )
 from gradmesh.simulation.attacks import SourceFactory
 from gradmesh.simulation.faults import FaultPlan
@@ -57,7 +57,7 @@ class ConnectionModel:
 
 
 @dataclass(frozen=True, slots=True)
-class TreeScenario:
+class Scenario:
     """A job, its faults and its environment. `seed` determines every random choice.
 
     Attributes:
@@ -77,8 +77,8 @@ class TreeScenario:
     _: KW_ONLY
     connections: ConnectionModel = field(default_factory=ConnectionModel)
     create_attack_source: SourceFactory | None = field(default=None)
-    core_type: Callable[..., TreeCore] = TreeCore
-    core_types: Mapping[int, Callable[..., TreeCore]] = field(default_factory=dict)
+    core_type: Callable[..., WorkerCore] = WorkerCore
+    core_types: Mapping[int, Callable[..., WorkerCore]] = field(default_factory=dict)
     faults: FaultPlan = field(default_factory=FaultPlan)
     seed: int = 0
     timing: Timing = field(default_factory=Timing)

@@ -17,7 +17,7 @@ from gradmesh.protocol import (
     RootOptimizer,
     Site,
 )
-from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.simulation.scenario import Scenario
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.defaults import resolve_training_defaults
 from gradmesh.training.layout import ParameterLayout, TensorSpec
@@ -56,7 +56,7 @@ def create_topology(
     return sites, [Member(i, name, i not in outbound_only) for i, name in enumerate(names)]
 
 
-def create_tree_weight_test(
+def create_weight_test(
     settings: ProtocolSettings,
     topology: tuple[list[Site], list[Member]],
     training: TrainingConfig | None = None,
@@ -64,7 +64,7 @@ def create_tree_weight_test(
     added_worker_count: int = 0,
     best_position: int = 0,
     **options: Any,
-) -> TreeScenario:
+) -> Scenario:
     """Without `training`, the job has the default optimizer and schedule."""
     sites, members = topology
     centers = np.eye(len(members) + added_worker_count, dtype=np.float32)
@@ -81,4 +81,4 @@ def create_tree_weight_test(
         return source, optimizer
 
     model = np.zeros(len(centers), np.float32)
-    return TreeScenario(settings, sites, members, model, create_learner, **options)
+    return Scenario(settings, sites, members, model, create_learner, **options)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from gradmesh.monitoring.recorder import HistoryRecorder
-from gradmesh.protocol import DurableState, Membership, TreeCore
+from gradmesh.protocol import DurableState, Membership, WorkerCore
 from gradmesh.provisioning.kit import Kit
 from gradmesh.storage.log import CommitLog
 from gradmesh.worker.event_log import EventLog
@@ -28,6 +28,6 @@ class WorkerComponents:
     clock: Clock
     max_message_bytes: int
     history_recorder: HistoryRecorder
-    core: TreeCore
-    create_core: Callable[[Callable[..., TreeCore], DurableState], TreeCore]
+    core: WorkerCore
+    create_core: Callable[[Callable[..., WorkerCore], DurableState], WorkerCore]
     save_result: Callable[[TrainedModel], None]

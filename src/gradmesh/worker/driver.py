@@ -1,4 +1,4 @@
-"""Drives a `TreeCore` with real sockets, files and time."""
+"""Drives a `WorkerCore` with real sockets, files and time."""
 
 import time
 from collections import deque

@@ -2,7 +2,7 @@
 
 import logging
 
-from gradmesh.protocol import Log, TreeCore, WaitReason
+from gradmesh.protocol import Log, WaitReason, WorkerCore
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.publication import TrainedModel
 
@@ -15,7 +15,7 @@ _WAIT_MESSAGES: dict[WaitReason | None, str] = {
 
 
 class ChangeDetector:
-    def __init__(self, core: TreeCore) -> None:
+    def __init__(self, core: WorkerCore) -> None:
         self._core = core
         self._membership_version = core.membership.version
         self._failed_number = 0

@@ -14,7 +14,7 @@ from gradmesh.protocol import (
     DurableState,
     GradientSource,
     RootOptimizer,
-    TreeCore,
+    WorkerCore,
     compute_max_message_bytes,
     create_status,
 )
@@ -82,11 +82,13 @@ def run_learner(
             signer = CertificateSigner(job_id, kit.credentials, membership)
             nonce = 1 + secrets.randbits(63)
 
-            def create_core(core_type: Callable[..., TreeCore], state: DurableState) -> TreeCore:
+            def create_core(
+                core_type: Callable[..., WorkerCore], state: DurableState
+            ) -> WorkerCore:
                 now = clock.read_time()
                 return core_type(settings, membership, state, *learner, signer, nonce, now)
 
-            core = create_core(TreeCore, state)
+            core = create_core(WorkerCore, state)
             components = WorkerComponents(
                 index=index,
                 kit=kit,

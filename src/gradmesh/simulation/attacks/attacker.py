@@ -7,7 +7,7 @@ from typing import TypeVar
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol import Signer, TreeCore
+from gradmesh.protocol import Signer, WorkerCore
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.coalition import Coalition
 
@@ -25,7 +25,7 @@ class Attacker:
         throttle: Falls after each version that clips the attacker, and else rises toward 1.
     """
 
-    core: TreeCore
+    core: WorkerCore
     signer: Signer
     coalition: Coalition
     attacks: tuple[faults.Attack, ...] = ()

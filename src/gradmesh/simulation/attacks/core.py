@@ -17,8 +17,8 @@ from gradmesh.protocol import (
     Roster,
     Send,
     Signer,
-    TreeCore,
     TreePlan,
+    WorkerCore,
 )
 from gradmesh.protocol.actions import Action
 from gradmesh.protocol.defense.smoothing import GradientSmoother
@@ -33,8 +33,8 @@ from gradmesh.simulation.attacks.sums import forge_push
 from gradmesh.simulation.attacks.versions import ForgingOptimizer, VersionForger
 
 
-class AttackerCore(TreeCore):
-    """It behaves as a `TreeCore` while none of its attacks is in force."""
+class AttackerCore(WorkerCore):
+    """It behaves as a `WorkerCore` while none of its attacks is in force."""
 
     def __init__(
         self,

@@ -15,8 +15,8 @@ from gradmesh.protocol import (
     TrackingConfig,
 )
 from gradmesh.simulation import faults
-from gradmesh.simulation.scenario import ConnectionModel, Timing, TreeScenario
-from gradmesh.simulation.weight_test import create_tree_weight_test
+from gradmesh.simulation.scenario import ConnectionModel, Scenario, Timing
+from gradmesh.simulation.weight_test import create_weight_test
 from gradmesh.verification.fuzz.injection import Role, Trigger, TriggeredFault
 from gradmesh.verification.fuzz.topologies import is_connected, sample_topology
 
@@ -41,7 +41,7 @@ _FAULT_WEIGHTS: dict[type[faults.Fault], int] = {
 class FuzzCase:
     """A weight test. Every fault of `scenario` that can stop a worker or a link has an end."""
 
-    scenario: TreeScenario
+    scenario: Scenario
     triggered_faults: tuple[TriggeredFault, ...] = ()
     empty_workers: frozenset[int] = frozenset()
 
@@ -52,7 +52,7 @@ def create_case(seed: int) -> FuzzCase:
     settings = _sample_settings(rng, seed)
     amendments = _sample_amendments(rng, sites, members, empty_workers)
     planned = [_sample_planned_fault(rng, members) for _ in range(rng.choice((0, 0, 1, 2, 5)))]
-    scenario = create_tree_weight_test(
+    scenario = create_weight_test(
         settings,
         (sites, members),
         empty_workers=empty_workers,

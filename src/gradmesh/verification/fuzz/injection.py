@@ -9,7 +9,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from gradmesh.simulation.faults import DiskRollback, WorkerFault
-from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.simulator import Simulator
 from gradmesh.verification.history.events import Write
 
 Trigger = Literal["start", "round", "handover", "new_term", "last_round", "proposal", "final"]
@@ -53,7 +53,7 @@ class FaultInjector:
         transient_count: The triggered faults with a duration that have not ended.
     """
 
-    def __init__(self, simulator: TreeSimulator, faults: Iterable[TriggeredFault]) -> None:
+    def __init__(self, simulator: Simulator, faults: Iterable[TriggeredFault]) -> None:
         self._simulator = simulator
         self._waiting = list(faults)
         self._has_rollback = any(isinstance(f.fault, DiskRollback) for f in self._waiting)

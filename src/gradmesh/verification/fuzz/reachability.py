@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from gradmesh.protocol import Roster, list_term_members
 from gradmesh.simulation.faults import BlockedDial, CrashPoints
-from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.simulator import Simulator
 
 _MEMBERS_PER_ATTACKER = 20
 
@@ -17,7 +17,7 @@ def is_quorum(indexes: Collection[int], members: Collection[int]) -> bool:
     return 2 * count > len(members) + attacker_count
 
 
-def find_connected_workers(simulator: TreeSimulator, leader: int) -> set[int]:
+def find_connected_workers(simulator: Simulator, leader: int) -> set[int]:
     """Return the running members that have a path of working dials to `leader`."""
     remaining = {index for index in simulator.membership.members if _is_running(simulator, index)}
     connected = [leader] if leader in remaining else []
@@ -27,7 +27,7 @@ def find_connected_workers(simulator: TreeSimulator, leader: int) -> set[int]:
     return set(connected)
 
 
-def has_connected_quorum(simulator: TreeSimulator, empty_workers: frozenset[int]) -> bool:
+def has_connected_quorum(simulator: Simulator, empty_workers: frozenset[int]) -> bool:
     """Return whether a quorum that computes, and has rows, can reach a candidate that can step."""
     members, is_stalled = simulator.membership.members, simulator.schedule.is_stalled
     settings = simulator.scenario.settings
@@ -46,7 +46,7 @@ def has_connected_quorum(simulator: TreeSimulator, empty_workers: frozenset[int]
     return False
 
 
-def _has_cosigners(simulator: TreeSimulator, roster: Roster, leader: int) -> bool:
+def _has_cosigners(simulator: Simulator, roster: Roster, leader: int) -> bool:
     """Return whether enough co-signers of one of its terms can step, and can dial `leader`."""
     available = {
         index
@@ -61,7 +61,7 @@ def _has_cosigners(simulator: TreeSimulator, roster: Roster, leader: int) -> boo
     )
 
 
-def _find_remaining_members(simulator: TreeSimulator, group: set[int]) -> set[int]:
+def _find_remaining_members(simulator: Simulator, group: set[int]) -> set[int]:
     """Return the members that were also members in the term of the newest version in `group`."""
     cores = filter(None, (simulator.workers[index].core for index in group))
     term, membership = max(core.relay.version.id.term for core in cores), simulator.membership
@@ -69,7 +69,7 @@ def _find_remaining_members(simulator: TreeSimulator, group: set[int]) -> set[in
     return membership.members.keys() & earlier
 
 
-def _is_running(simulator: TreeSimulator, index: int) -> bool:
+def _is_running(simulator: Simulator, index: int) -> bool:
     worker, schedule = simulator.workers[index], simulator.schedule
     return bool(worker.core) and not (
         worker.is_paused
@@ -79,7 +79,7 @@ def _is_running(simulator: TreeSimulator, index: int) -> bool:
     )
 
 
-def _can_connect(simulator: TreeSimulator, dialer: int, target: int) -> bool:
+def _can_connect(simulator: Simulator, dialer: int, target: int) -> bool:
     schedule, core = simulator.schedule, simulator.workers[dialer].core
     assert core is not None
     # A worker that is cut off from the old members cannot learn of an added one.

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from gradmesh.simulation.cluster import SimulationError
 from gradmesh.simulation.faults import ClockSkew, DiskFault, Slow, Stall, WorkerFault
-from gradmesh.simulation.tree_cluster import TreeSimulator
+from gradmesh.simulation.simulator import Simulator
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.injection import FaultInjector
 from gradmesh.verification.fuzz.reachability import find_connected_workers, has_connected_quorum
@@ -48,7 +48,7 @@ class Trial:
         self.case = case
         self.history = History()
         scenario = dataclasses.replace(case.scenario, create_observer=self._create_observer)
-        self.simulator = TreeSimulator(scenario)
+        self.simulator = Simulator(scenario)
         self.simulator.queue.max_event_count = _MAX_EVENT_COUNT
         self.injector = FaultInjector(self.simulator, case.triggered_faults)
         self.delayed_seconds = 0.0

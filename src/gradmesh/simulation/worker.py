@@ -1,4 +1,4 @@
-"""Drives the real `TreeCore` and the real commit log on simulated time and a simulated disk."""
+"""Drives the real `WorkerCore` and the real commit log on simulated time and a simulated disk."""
 
 from collections.abc import Callable
 from functools import partial
@@ -11,7 +11,7 @@ from gradmesh.protocol import (
     Persist,
     QueueName,
     Send,
-    TreeCore,
+    WorkerCore,
     WorkerStatus,
     create_status,
     decode_message,
@@ -22,7 +22,7 @@ from gradmesh.worker.persistence import persist_record
 from gradmesh.worker.recovery import load_durable_state
 
 
-class SimulatedTreeWorker(SimulatedMachine):
+class SimulatedWorker(SimulatedMachine):
     def get_status(self) -> WorkerStatus | None:
         """Query the running process, as a client would."""
         if self.core is None or self.is_paused:
@@ -40,7 +40,7 @@ class SimulatedTreeWorker(SimulatedMachine):
         return bool(self.last_status or (self.core and self.core.is_finished))
 
     def receive(self, peer: int, is_request: bool, payload: bytes) -> None:
-        def handle_payload(core: TreeCore) -> None:
+        def handle_payload(core: WorkerCore) -> None:
             self._observer.observe_receive(peer, payload)
             try:
                 core.handle_message(peer, not is_request, decode_message(payload), self._now)
@@ -56,7 +56,7 @@ class SimulatedTreeWorker(SimulatedMachine):
     def apply_amendments(self, signed_amendments: list[bytes]) -> None:
         self.dispatch(lambda core: core.handle_amendments(signed_amendments, self._now))
 
-    def _create_core(self) -> TreeCore:
+    def _create_core(self) -> WorkerCore:
         scenario = self._scenario
         state = load_durable_state(
             self._log,
@@ -77,7 +77,7 @@ class SimulatedTreeWorker(SimulatedMachine):
             self._now,
         )
 
-    def _perform_actions(self, core: TreeCore) -> None:
+    def _perform_actions(self, core: WorkerCore) -> None:
         for action in core.poll(self._now):
             if isinstance(action, Send):
                 payload = bytes(encode_message(action.message))
@@ -109,9 +109,9 @@ class SimulatedTreeWorker(SimulatedMachine):
         self._finish_later(end - now, action.queue, lambda _: action.finish(result, self._now))
 
     def _finish_later(
-        self, delay: float, operation: str, finish: Callable[[TreeCore], None]
+        self, delay: float, operation: str, finish: Callable[[WorkerCore], None]
     ) -> None:
-        def finish_unless_stalled(core: TreeCore) -> None:
+        def finish_unless_stalled(core: WorkerCore) -> None:
             if self._schedule.is_stalled(self.index, operation):
                 self._deferred_events.append(finish_unless_stalled)
             else:
@@ -119,11 +119,11 @@ class SimulatedTreeWorker(SimulatedMachine):
 
         self._call_later(delay, finish_unless_stalled)
 
-    def _write_record(self, action: Persist, _: TreeCore) -> None:
+    def _write_record(self, action: Persist, _: WorkerCore) -> None:
         self._arm_crash_point(operation_count=3)
         persist_record(self._log, action, self._observer)
         self._finish_later(self._sample_half_sync(), "sync", self._finish_commit)
 
-    def _finish_commit(self, core: TreeCore) -> None:
+    def _finish_commit(self, core: WorkerCore) -> None:
         core.handle_commit(self._now)
         self._observer.observe_status(core.reported_round)

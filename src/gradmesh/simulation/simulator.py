@@ -9,11 +9,11 @@ from gradmesh.protocol import DurableState, recover_state
 from gradmesh.simulation.attacks import AttackerCore, Coalition
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.network import ConnectedCluster
-from gradmesh.simulation.scenario import TreeScenario
+from gradmesh.simulation.scenario import Scenario
 
 
-class TreeSimulator(ConnectedCluster):
-    def __init__(self, scenario: TreeScenario) -> None:
+class Simulator(ConnectedCluster):
+    def __init__(self, scenario: Scenario) -> None:
         attackers = FaultSchedule(scenario.faults, scenario.members).attacker_indexes
         core_types = dict.fromkeys(
             attackers, lambda *inputs: AttackerCore(self._coalition, *inputs)
