@@ -63,8 +63,8 @@ def test_failure_counts_if_no_other_worker_can_be_asked(monkeypatch, statuses):
     assert audit_statuses(monkeypatch, claims).verdict == "failed"
 
 
-@pytest.mark.parametrize(("worker", "expected"), [(0, "failed"), (1, "passed")])
-def test_finding_counts_only_against_its_author(monkeypatch, statuses, worker, expected):
-    finding = Finding(worker, "early_push", "it sent a push")
+@pytest.mark.parametrize("worker", [0, 1])
+def test_finding_counts_only_against_its_author(monkeypatch, statuses, worker):
+    finding = Finding(worker, "lost_commits", "its log ended in round 0")
     report = audit_statuses(monkeypatch, set_verdict(statuses.healthy, [0], "failed", (finding,)))
-    assert (report.verdict, finding in report.findings) == (expected, worker == 0)
+    assert (report.verdict, finding in report.findings) == ("passed", worker == 0)

@@ -61,7 +61,7 @@ def assert_equal_weights(simulator, missing=(), excluded=()):
     np.testing.assert_allclose(weights / weights.mean(), 1, atol=0.02)
     assert abs(models[0].sum() - 1) < 0.02
     audit = simulator.audit()
-    assert (audit.violations, audit.missing_workers) == ((), tuple(missing))
+    assert (audit.violations, audit.altered_sums, audit.missing_workers) == ((), (), tuple(missing))
     assert not list_events(simulator, "invalid_message") + list_events(simulator, "invalid_version")
 
 

@@ -16,7 +16,7 @@ from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.trial import Trial
 from gradmesh.verification.history import check_history
 from tests.protocol.cluster import create_settings, get_final_header, list_cores
-from tests.verification.test_planted_bugs import CHAIN, wrap_function
+from tests.verification.test_planted_bugs import CHAIN, declare_vector_as_rounding, wrap_function
 
 # Worker 2 aggregates workers 3 and 4, so it scales its own total, and the root scales its sum.
 FACTORS = {2: 0.8, 4: 0.5}
@@ -101,3 +101,14 @@ def test_a_clip_that_is_declared_as_rounding(monkeypatch):
 def test_a_factor_that_the_tally_omits(monkeypatch):
     monkeypatch.setattr(stepping, "encode_clip_factors", lambda *_: b"")
     assert run_trial()[1] == {"clip_factors"}
+
+
+def test_a_root_that_clips_cannot_declare_a_worker_as_rounding(monkeypatch):
+    def hide_own_vector(original, pushes, *arguments):
+        own = declare_vector_as_rounding(pushes[0]) if pushes[0].entries[0].index < 2 else pushes
+        return original([own[0], *pushes[1:]], *arguments)
+
+    with monkeypatch.context() as patch:
+        wrap_function(patch, summing, "sum_shares", hide_own_vector)
+        simulator, rules = run_trial()
+    assert "conservation" in rules and simulator.audit().verdict == "failed"

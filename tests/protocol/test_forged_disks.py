@@ -64,7 +64,8 @@ def test_false_logs_are_named_and_fail_the_audit_only_above_the_tolerance(simula
         states[index] = forge_totals(states[index], states[9].totals[-1].share)
     audit = audit_durable_states(states, range(20))
     assert sorted(audit.altered_sums) == list(range(liar_count))
-    assert bool(audit.violations) == (liar_count > 1)
+    assert audit.verdict == ("failed" if liar_count > 1 else "incomplete")
+    assert audit.relative_error > 0
 
 
 def test_a_malformed_logged_share_only_prevents_the_replay(simulator):

@@ -14,7 +14,7 @@ from gradmesh.protocol import messages, records
 from gradmesh.protocol.exchange import totals, versions
 from gradmesh.verification.history import FileRecorder, History, check_history, formats
 from gradmesh.verification.history.events import PushSent, Sync, VersionSent, Write
-from gradmesh.verification.history.fingerprints import fingerprint_share
+from gradmesh.verification.history.fingerprints import fingerprint_share, fingerprint_sketch
 from tests.protocol.cluster import run_simulator
 
 DISK_LOSS = {"kind": "disk_loss", "workers": [1], "start": 0.5}
@@ -59,7 +59,8 @@ def test_fingerprint_agrees_with_the_kernels(bits):
     share = encode_share(np.random.default_rng(bits).normal(size=320) * np.arange(320), bits)
     values, fingerprint = decode_share(share, 320) << 2, fingerprint_share(share, shift=2)
     assert fingerprint.checksum == sketches.compute_checksum(values)
-    assert np.array_equal(np.frombuffer(fingerprint.block_sum), values.reshape(-1, 64).sum(axis=0))
+    expected = fingerprint_sketch(sketches.compute_sketch(values)).block_sum
+    assert np.array_equal(np.frombuffer(fingerprint.block_sum), np.frombuffer(expected))
 
 
 def test_files_give_the_same_report_as_memory(tmp_path):

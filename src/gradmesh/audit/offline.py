@@ -1,7 +1,5 @@
 """The outcome of an audit."""
 
-from collections.abc import Collection
-
 from msgspec import Struct
 
 from gradmesh.protocol import Finding, Verdict
@@ -19,7 +17,8 @@ class AuditReport(Struct, frozen=True):
             final model, where it can no longer recover, do absent ones count as missing too.
         clipped_workers: Those that clipping has underweighted. They do not affect the verdict.
         altered_sums: The workers whose latest sum to the leader differs from the logs of the
-            workers in it, of which one has lied. More than the tolerated attackers fail the audit.
+            workers in it. They make the audit incomplete, and more than the tolerated attackers
+            fail it.
     """
 
     passed: bool
@@ -32,7 +31,3 @@ class AuditReport(Struct, frozen=True):
     underweighted_workers: tuple[int, ...] = ()
     clipped_workers: tuple[int, ...] = ()
     altered_sums: tuple[int, ...] = ()
-
-
-def describe_violations(findings: Collection[Finding]) -> list[str]:
-    return [f"worker {f.worker}: {f.message}" for f in findings if f.is_violation]

@@ -60,7 +60,7 @@ def audit_durable_states(
     member_indexes: Collection[int],
     findings: tuple[Finding, ...] = (),
 ) -> AuditReport:
-    """A member without a state, or underweighted in the final model, makes it incomplete."""
+    """A missing state, a wrong final weight or a tolerated altered sum makes it incomplete."""
     missing, summary = set(member_indexes).difference(states), WeightSummary({})
     violations, relative_error = _describe_version_faults(states), None
     altered_sums: tuple[int, ...] = ()
@@ -73,11 +73,13 @@ def audit_durable_states(
     if inputs := [root_input for root_input in logged if root_input.compute_digest() in digests]:
         root_input = max(inputs, key=lambda root_input: root_input.parent)
         relative_error, altered_sums = _replay_input(root_input, states)
-        is_altered = relative_error or len(altered_sums) > count_attackers(len(member_indexes))
-        if is_altered or not is_conserved(root_input, root_input.sketch.checksum):
+        may_be_attack = 0 < len(altered_sums) <= count_attackers(len(member_indexes))
+        is_wrong = (relative_error or altered_sums) and not may_be_attack
+        if is_wrong or not is_conserved(root_input, root_input.sketch.checksum):
             number = root_input.parent.number + 1
             violations.append(f"the input of version {number} is not the sum of the logged pushes")
-    verdict: Verdict = "failed" if violations else "incomplete" if missing else "passed"
+    is_incomplete = missing or altered_sums
+    verdict: Verdict = "failed" if violations else "incomplete" if is_incomplete else "passed"
     return AuditReport(
         passed=verdict == "passed",
         verdict=verdict,
@@ -105,7 +107,7 @@ def _replay_input(
 ) -> tuple[float | None, tuple[int, ...]]:
     """Return the relative error, and the senders whose pushes differ from their subtrees' logs.
 
-    The error leaves those out. It is None if a log no longer has a total that the step used.
+    The error is None if a log no longer has a total that the step used.
     """
     parameter_count = statistics.mode(state.owner.parameter_count for state in states.values())
     own_pushes = {
@@ -136,15 +138,14 @@ def _replay_input(
 
     inputs, numerators = collect_pushes(entries[0])
     pairs = zip(inputs, root_input.push_checksums, strict=False)
-    if altered := tuple(push.entries[0].index for push, c in pairs if not is_unaltered(push, c)):
-        return 0.0, altered
+    altered = tuple(push.entries[0].index for push, c in pairs if not is_unaltered(push, c))
     replayed = compute_sketch(sum_shares(inputs, numerators, parameter_count).values)
     if replayed == root_input.sketch:
-        return 0.0, ()
+        return 0.0, altered
     difference = (replayed + -root_input.sketch).convert_values()
     norms = [float(np.linalg.norm(values)) for values in (difference, replayed.convert_values())]
     # The projections only estimate the norms, and can miss a difference that the checksum shows.
-    return norms[0] / norms[1] if all(norms) else 1.0, ()
+    return norms[0] / norms[1] if all(norms) else 1.0, altered
 
 
 def _find_push(

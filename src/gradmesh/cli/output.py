@@ -132,15 +132,14 @@ def print_audit(report: "AuditReport") -> None:
         print(f"  applied weights: {min(weights):.3f} to {max(weights):.3f} of the objective's")
     print_underweighted(report.applied_weights, indent="  ")
     for index in report.altered_sums:
-        print(f"  altered: one of the workers in the sum of worker {index} has lied")
+        print(f"  altered: the sum of worker {index} differs from the logs of the workers in it")
     if report.clipped_workers:
         print(f"  clipped: workers {list(report.clipped_workers)}")
     if report.missing_workers:
         print(f"  absent or with a wrong weight: workers {list(report.missing_workers)}")
-    losses = [finding for finding in report.findings if not finding.is_violation]
-    for finding in losses:
+    for finding in report.findings:
         print(f"  worker {finding.worker} lost synced commits: {finding.message}")
-    if losses:
+    if report.findings:
         print("  unless such a disk was replaced, restored or corrupt, it does not honor fsync")
     for violation in report.violations:
         print(f"  violation: {violation}")

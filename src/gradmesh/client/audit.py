@@ -7,7 +7,7 @@ from typing import Literal
 
 from msgspec.structs import asdict, replace
 
-from gradmesh.audit.offline import AuditReport, describe_violations
+from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.replay import audit_durable_states
 from gradmesh.audit.weights import get_weight_summary, list_underweighted_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
@@ -88,12 +88,8 @@ def _collect_answers(cluster: Cluster) -> list[Answer]:
 def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerStatus | None:
     """Return the status with the highest-ranking verdict that liars alone cannot have set.
 
-    Every honest worker checks the same terms, so many report a true alarm. One finding
-    suffices, because a worker reports it about itself: even a false one is a protocol violation.
+    Every honest worker checks the same terms, so many report a true alarm.
     """
-    for answer in answers:
-        if any(finding.is_violation for finding in _list_own_findings(answer)):
-            return replace(answer.status, audit=replace(answer.status.audit, verdict="failed"))
     if not answers:
         return None
     statuses = [answer.status for answer in answers]
@@ -144,7 +140,7 @@ def convert_verdict(
         verdict=name,
         relative_error=verdict.relative_error,
         missing_workers=tuple(sorted(missing)),
-        violations=tuple(describe_violations(findings) or [_ALARM]) if name == "failed" else (),
+        violations=(_ALARM,) if name == "failed" else (),
         findings=findings,
         mode="online",
         snapshot_index=verdict.snapshot_index,

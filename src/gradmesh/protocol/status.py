@@ -10,7 +10,7 @@ WorkerStateName = Literal["recovering", "training", "unreachable", "stopped", "f
 WaitReason = Literal["quorum", "start", "gradients", "stragglers", "restart"]
 # From the least to the most severe.
 Verdict = Literal["passed", "incomplete", "failed"]
-FindingKind = Literal["early_push", "early_receipt", "early_round", "lost_commits"]
+FindingKind = Literal["lost_commits"]
 # A worker is reported as limited if its effective weight is below this. A hotspot with a weight of
 # 0.9 has lowered the predicted fraud rate by 7%.
 LIMITED_WEIGHT = 0.98
@@ -57,16 +57,11 @@ class AuditVerdict(Struct, frozen=True):
 
 
 class Finding(Struct, frozen=True):
-    """Evidence that `worker` published something that its disk did not hold."""
+    """Evidence that the disk of `worker` has lost synced commits, which is a tolerated fault."""
 
     worker: int
     kind: FindingKind
     message: str
-
-    @property
-    def is_violation(self) -> bool:
-        """Lost commits are none: a replaced disk or a restored backup is a tolerated fault."""
-        return self.kind != "lost_commits"
 
 
 class TermStatus(Struct, frozen=True):

@@ -13,7 +13,7 @@ import numpy as np
 
 from gradmesh.verification.history.events import PushSent
 from gradmesh.verification.history.evidence import Evidence
-from gradmesh.verification.history.fingerprints import MODULUS, Fingerprint
+from gradmesh.verification.history.fingerprints import MODULUS, Fingerprint, fingerprint_sketch
 from gradmesh.verification.history.formats import CLIP_DENOMINATOR, Clip, Entry, RootInput
 from gradmesh.verification.history.report import HistoryReport
 
@@ -28,7 +28,7 @@ class _Summand(NamedTuple):
 def check_conservation(evidence: Evidence, report: HistoryReport) -> None:
     for push in evidence.pushes.values():
         if summands := _check_sum(push, push.vector.checksum, evidence, report):
-            _check_values(push, summands, report)
+            _check_values(push.vector, push.entries, summands, report)
     for version_id, root_input in evidence.root_inputs.items():
         report.counts["root inputs"] += 1
         report.counts["clips"] += len(root_input.clips)
@@ -37,6 +37,10 @@ def check_conservation(evidence: Evidence, report: HistoryReport) -> None:
         is_exact = summands and all(numerator == CLIP_DENOMINATOR for _, numerator in summands)
         if is_exact and (sum(push.vector.checksum for push, _ in summands) - checksum) % MODULUS:
             report.add_finding("conservation", f"{name} is not exact at the root")
+        elif summands:
+            _check_values(
+                fingerprint_sketch(root_input.sketch), root_input.entries, summands, report
+            )
         published = {
             form.clip_factors for form in evidence.versions[version_id] if form.step_digest
         }
@@ -93,18 +97,20 @@ def _match_clips(pushes: list[PushSent], clips: tuple[Clip, ...]) -> list[_Summa
     return [] if remaining else summands
 
 
-def _check_values(push: PushSent, summands: list[_Summand], report: HistoryReport) -> None:
-    if [(summand.vector, n) for summand, n in summands] == [(push.vector, CLIP_DENOMINATOR)]:
+def _check_values(
+    vector: Fingerprint, entries: tuple[Entry, ...], summands: list[_Summand], report: HistoryReport
+) -> None:
+    if [(summand.vector, n) for summand, n in summands] == [(vector, CLIP_DENOMINATOR)]:
         return
     scaled = [n * np.frombuffer(summand.vector.block_sum) for summand, n in summands]
     expected = np.sum(scaled, axis=0) / CLIP_DENOMINATOR
-    error = np.abs(np.frombuffer(push.vector.block_sum) - expected).max()
-    # Clipping rounds each value of a summand by less than 1, and a block's unit is at least 1.
-    rounding_count = 1 + sum(numerator < CLIP_DENOMINATOR for _, numerator in summands)
-    resolution = push.vector.resolution * rounding_count
+    error = np.abs(np.frombuffer(vector.block_sum) - expected).max()
+    # Clipping rounds each value of a summand by less than 1.
+    clip_errors = (summand.vector.block_count for summand, n in summands if n < CLIP_DENOMINATOR)
+    resolution = vector.resolution + sum(clip_errors)
     if error > resolution + _RELATIVE_TOLERANCE * np.abs(expected).max():
         message = f"is off by {error:g} at a resolution of {resolution:g}"
-        report.add_finding("conservation", f"{_describe_sum(push.entries)} {message}")
+        report.add_finding("conservation", f"{_describe_sum(entries)} {message}")
 
 
 def _has_factors(root_input: RootInput, encoded_factors: bytes) -> bool:

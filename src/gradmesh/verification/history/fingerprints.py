@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.arrays import Buffer
-from gradmesh.verification.history.formats import Fields
+from gradmesh.verification.history.formats import Fields, Sketch
 
 MODULUS = 2**64
 _BLOCK_SIZE = 64
@@ -18,13 +18,14 @@ class Fingerprint(Fields, frozen=True):
     Attributes:
         checksum: A second implementation of the checksum in a leader's log. It is linear modulo
             `MODULUS`.
-        block_sum: The sum of the vector's blocks, as float64.
+        block_sum: The sum of the vector's blocks, with the signs of a leader's sketch, as float64.
         resolution: The sum of the blocks' units, which bounds the rounding error of `block_sum`.
     """
 
     checksum: int = 0
     block_sum: bytes = bytes(8 * _BLOCK_SIZE)
     resolution: float = 0.0
+    block_count: int = 0
 
 
 def split_share(share: Buffer) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
@@ -47,7 +48,18 @@ def fingerprint_share(share: Buffer | None, shift: int = 0) -> Fingerprint:
     block_checksums = mantissas.dot(generate_odd_numbers(2, _BLOCK_SIZE)) * units
     checksum = int(block_checksums.dot(generate_odd_numbers(1, len(units)))) % MODULUS
     scales = units.astype(np.float64)
-    return Fingerprint(checksum, scales.dot(mantissas).tobytes(), float(scales.sum()))
+    block_sum = (scales * _generate_signs(3, len(units))).dot(mantissas)
+    return Fingerprint(checksum, block_sum.tobytes(), float(scales.sum()), len(units))
+
+
+def fingerprint_sketch(sketch: Sketch) -> Fingerprint:
+    """Summarize a root's sum, which is not encoded and so has no `resolution`."""
+    block_sum = np.frombuffer(sketch.data, "<i8", _BLOCK_SIZE) * _generate_signs(4, _BLOCK_SIZE)
+    return Fingerprint(sketch.checksum, block_sum.tobytes())
+
+
+def _generate_signs(state: int, count: int) -> NDArray[np.float64]:
+    return np.where(generate_odd_numbers(state, count) < 0, 1.0, -1.0)
 
 
 @lru_cache(maxsize=8)

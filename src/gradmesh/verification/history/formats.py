@@ -54,6 +54,7 @@ class Push(Fields, frozen=True):
 
 class Sketch(Fields, frozen=True):
     checksum: int
+    data: bytes
 
 
 class RootInput(Fields, frozen=True):
