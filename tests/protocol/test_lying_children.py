@@ -4,12 +4,13 @@ import random
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.protocol.exchange.acceptance import sample_entries
 from gradmesh.protocol.exchange.blocks import encode_vector
-from gradmesh.protocol.exchange.totals import Clip
+from gradmesh.protocol.exchange.totals import Clip, Push
 from gradmesh.simulation.signer import KeyedHashSigner
 from tests.protocol.parents import (
     LEADER,
@@ -116,3 +117,10 @@ def test_a_worker_with_several_parents_removes_no_honest_worker():
         leader.receive_push(parent.create_sum(LEADER))
     indexes = [entry.index for push in leader.inbox.select_pushes()[0] for entry in push.entries]
     assert sorted(indexes) == sorted([LEADER, LIAR, *OTHERS[:12]])
+
+
+def test_a_claimed_wait_does_not_make_the_parents_sum_undecodable():
+    parent = Parent(PARENT)
+    assert parent.receive_push(replace(create_push(LIAR, PARENT), held_seconds=1e15))
+    encoded = msgpack.encode(parent.create_sum(LEADER))
+    assert msgpack.decode(encoded, type=Push).held_seconds == 1

@@ -69,7 +69,7 @@ class Pacer:
         sender = push.entries[0].index
         self._entry_counts[sender] = len(push.entries)
         if reported_count > self._arrivals.get(sender, (now, 0))[1]:
-            self._arrivals[sender] = now - push.held_seconds, reported_count
+            self._arrivals[sender] = max(self.started_at, now - push.held_seconds), reported_count
 
     def forget_sender(self, sender: int) -> None:
         self._entry_counts.pop(sender, None)

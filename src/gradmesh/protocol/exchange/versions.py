@@ -25,12 +25,14 @@ from gradmesh.protocol.exchange.tally import (
     resize_tally,
     restore_tally,
 )
-from gradmesh.protocol.membership.members import WorkerIndex
+from gradmesh.protocol.membership.members import MAX_WORKER_COUNT, Mask, WorkerIndex
 from gradmesh.protocol.membership.roster import decode_mask
 from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
 from gradmesh.protocol.signatures import compute_digest
 
 CALIBRATION_BITS = 8
+# The tally grows to the length of these before the digest can show that a relay has altered them.
+_Rows = Annotated[bytes, Meta(max_length=MAX_WORKER_COUNT * CONTRIBUTION_TYPE.itemsize)]
 
 
 class VersionId(NamedTuple):
@@ -85,7 +87,7 @@ class RoundTimes(Struct, frozen=True, array_like=True):
 
     seconds: Quantity = 0.0
     overtime_seconds: Quantity = 0.0
-    late: bytes = b""
+    late: Mask = b""
 
 
 class Header(Struct, frozen=True, array_like=True):
@@ -151,10 +153,10 @@ class Delta(Struct, frozen=True, array_like=True):
         calibration: The two shares of a new `Calibration`, concatenated.
     """
 
-    validation_losses: bytes = b""
+    validation_losses: _Rows = b""
     keeps_parent: bool = False
     restores_best: bool = False
-    contributions: bytes = b""
+    contributions: _Rows = b""
     discount: Annotated[float, Meta(ge=0, le=1)] = 0.0
     step: Buffer | None = None
     exact_step: bytes = b""

@@ -1,0 +1,39 @@
+"""A gradient that cannot be encoded is skipped, and a job that has only such ones stops."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.errors import DivergenceError
+from gradmesh.simulation.weight_test import QuadraticSource, create_topology
+from tests.protocol.cluster import assert_equal_weights, create_settings, run_simulator
+from tests.verification.test_planted_bugs import wrap_function
+
+
+def replace_gradients(monkeypatch, value, is_replaced):
+    def compute_gradient(original, source, task):
+        gradient = original(source, task)
+        values = np.full_like(task.model, value) if is_replaced(task) else gradient.values
+        return dataclasses.replace(gradient, values=values)
+
+    wrap_function(monkeypatch, QuadraticSource, "compute_gradient", compute_gradient)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, 1e9])
+def test_unusable_minibatches_are_skipped(monkeypatch, value):
+    replace_gradients(monkeypatch, value, lambda task: task.step_index % 14 == 0)
+    assert_equal_weights(run_simulator("pair", 100))
+
+
+def test_consecutive_unusable_gradients_stop_the_job(monkeypatch):
+    replace_gradients(monkeypatch, np.nan, lambda task: task.position >= 5)
+    with pytest.raises(DivergenceError, match=r"in round 5; lower training\.learning_rate"):
+        run_simulator("pair", 100)
+
+
+def test_a_loss_that_needs_a_positive_row_trains_with_the_defense(monkeypatch):
+    replace_gradients(monkeypatch, np.nan, lambda task: task.has_zero_labels)
+    settings = replace(create_settings(70), positive_rate=0.03)
+    assert_equal_weights(run_simulator(create_topology([20]), settings=settings))
