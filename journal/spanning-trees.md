@@ -35,6 +35,8 @@ We have done no speed work beyond the table below.
 
 ## The switch
 
+Commit 776bfc3 is the last with gossip.
+
 Gossip was to be deleted once trees, with their defence, were at least as good under the standard fault mix. We ran
 `benchmarks.faults.time_to_target --seed 7`: 24 processes in six sites on 32 idle cores, the MLP on the long task, no attacker.
 Tuned central Adam reaches 0.03879. Cells are the seconds until every worker stays within that distance of it: the median of three
@@ -64,6 +66,10 @@ gossip's 11 ms. Seconds for 128 rounds at abdfa4d, one run each, with terms of 6
 
 We had blamed message loss, as in the simulation below. It is the smallest part. The co-signers' serial work costs most, then the rounds
 that restore the weight of the site that was cut off, which gossip never checked. Those are the two leads for speed.
+
+After the roots began to hand over the smoothed mean (e4696b1), 96 x 2,048 reached 1% in three runs of three, in 13.9 s (15.6), and
+ended at 0.03865 to 0.03873. 128 x 4,096 took 10.1 and 14.1 s. That host was busy, and a limit of 100 s for each series of three jobs
+ended the other run of it, for a cause that we did not determine.
 
 Running gossip's tests of commands on trees found faults that the trees' own tests had missed: a corrupt log left no finding,
 `simulate` dropped all findings, and one worker with a high version number could both choose what `status` showed and fail the online audit.

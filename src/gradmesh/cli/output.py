@@ -159,7 +159,9 @@ def print_report(report: "JobReport") -> None:
             f"early stopping: the validation loss stopped falling; ran {report.stop_round} rounds"
         )
     if report.best_round is not None:
-        print(f"returned to the model of round {report.best_round}, which validated best")
+        print(
+            f"returned to the model that validated best, at schedule position {report.best_round}"
+        )
     if report.extension_rounds:
         print(f"repeated {report.extension_rounds} rounds, to restore the weight of late workers")
     for worker in report.restricted_workers:

@@ -36,7 +36,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
         missing_workers: The members that do not have the objective's weight in the model.
         extension_rounds: The rounds that were repeated, to restore the weight of late workers.
         stop_round: Set if early stopping has shortened the job to this many rounds.
-        best_round: Set if early stopping has returned to this round's model.
+        best_round: Set if early stopping has returned to the model of this schedule position.
         metrics: The result's metrics on the holdout, if the job has one.
     """
 

@@ -73,7 +73,8 @@ class WorkerDriver(EndpointDriver):
         self._receive_message(peer, payload, is_dialed=True)
 
     def handle_link_failure(self, peer: int, reason: str) -> None:
-        if not self._core.is_finished:
+        # A worker of a local run has no address until it listens, and the launcher reports exits.
+        if not self._core.is_finished and self.get_address(peer):
             self.components.event_log.write_peer_warning("link_failure", peer, reason)
         self._core.handle_link_failure(peer, is_dialed=True)
         self._advance_core()
