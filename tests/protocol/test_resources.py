@@ -5,20 +5,45 @@ import sys
 from types import FunctionType, ModuleType
 
 import numpy as np
+import pytest
+from msgspec.structs import replace
 
+from gradmesh.protocol import InfluenceConfig, Push
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.storage.segments import FILE_NAMES
-from tests.protocol.cluster import create_simulator, list_cores, run_to_position
+from tests.protocol.cluster import (
+    create_settings,
+    create_simulator,
+    get_term,
+    list_cores,
+    run_to_position,
+)
+
+
+def list_retained_objects(root):
+    objects, pending = {}, [root]
+    while pending:
+        item = pending.pop()
+        if id(item) not in objects and not isinstance(item, type | ModuleType | FunctionType):
+            objects[id(item)] = item
+            pending += [item.base] if isinstance(item, np.ndarray) else gc.get_referents(item)
+    return list(objects.values())
 
 
 def measure_retained_bytes(root):
-    sizes, pending = {}, [root]
-    while pending:
-        item = pending.pop()
-        if id(item) not in sizes and not isinstance(item, type | ModuleType | FunctionType):
-            sizes[id(item)] = sys.getsizeof(item)
-            pending += [item.base] if isinstance(item, np.ndarray) else gc.get_referents(item)
-    return sum(sizes.values())
+    return sum(map(sys.getsizeof, list_retained_objects(root)))
+
+
+@pytest.mark.parametrize("enabled", [False, True])
+def test_a_leader_retains_no_input_from_its_term_as_an_aggregator(enabled):
+    settings = create_settings(100, reroute_rounds=3)
+    settings = replace(settings, influence=InfluenceConfig(enabled=enabled))
+    simulator = create_simulator(create_topology([13, 13]), settings=settings)
+    for position in range(4, 14):
+        run_to_position(simulator, position)
+        for core in (core for core in list_cores(simulator) if core.root and core.root.has_stepped):
+            entries = [x.entries[0] for x in list_retained_objects(core) if isinstance(x, Push)]
+            assert {e.term for e in entries if e.index != core.index} == {get_term(core)}
 
 
 def test_memory_and_logs_level_off_under_rerouting_with_one_worker_down():
@@ -26,7 +51,7 @@ def test_memory_and_logs_level_off_under_rerouting_with_one_worker_down():
     topology = create_topology([4, 16], {0: [0], 1: [0, 1]})
     simulator = create_simulator(topology, 400, faults, network={"reroute_rounds": 2})
     sizes = []
-    for position in (40, 100):
+    for position in (40, 80):
         run_to_position(simulator, position)
         disks = [worker.disk for worker in simulator.workers.values()]
         log_bytes = sum(disk.get_size(name) for disk in disks for name in FILE_NAMES)

@@ -64,7 +64,7 @@ class Outbox:
         if push.entries[0].term != self._election.term:
             return
         self.push = replace(push, sequence=self.push.sequence + 1 if self.push else 1)
-        self._inputs = inputs
+        self._inputs = inputs if self._election.roster.is_defended else ()
         self._links.due_links[self._links.get_link(push.entries[0].parent)] = None
         election, self._copy_links = self._election, set()
         if push.entries[0].parent == election.leader:
@@ -92,6 +92,9 @@ class Outbox:
         self, create_state: Callable[[Link], LinkState], retry_seconds: float, now: float
     ) -> Iterator[Send]:
         links = self._links
+        if self.push and self.push.entries[0].term != self._election.term:
+            # A new leader sends no push that would release the inputs of its last sum.
+            self._inputs, self._archive = (), InputArchive()
         if now >= self.deadline:
             self._probe_unacknowledged_links(now)
         due_links, links.due_links = links.due_links, {}
