@@ -42,6 +42,24 @@ These keep honest weights. The cells are the lowest applied weight.
 
 `influence.limit` stays 3. With 2.5, attacks cost a tenth less, and honest weights fell to 0.976.
 
+## Results
+
+Worst of seeds 21 to 23. The parallel factor then fell from 1.5 to 1.25 because of seed 23, and only
+the hotspots' "times 10" was repeated: it had been 3.3%.
+
+| 20 workers, logistic / MLP | Long | On the hotspots |
+|---|---|---|
+| No attack | 0.01 / 0.55% | 0.00 / 0.12% |
+| Gradient times 10 | 0.1 / 0.4% | 0.3 / 1.2% |
+| Worst attack without the oracle | 2.8 / 8.1% | 6.6 / 22% |
+| Worst attack with the oracle | 4.1 / 16% (27% on a tuning seed) | 13 / 24% |
+| The same shards label every row 0 | | 6.6 / 8.0% |
+
+Every honest weight was 1.000 in 30 jobs with 20 workers and 8 with 100, also with tiny shards and
+private keys. With 900 workers, five of six jobs had at least 0.994. In the sixth, logistic regression
+with shards of 10 to 100 rows, the lowest was 0.74, and 0.93 in a shorter job once `gradient_scale`
+was related to the group's smallest instead of its median.
+
 ## Why these
 
 **The norm is stateless.** Whitening by the root's Kronecker covariances gave 10%, and 17% with the
@@ -85,6 +103,8 @@ against attackers at the limit, and the benchmark's attackers must then aim inst
 
 ## Wrong guesses
 
+- That a late calibration total would be harmless in the next round. The inversion multiplied it by
+  10, Adam's second moments froze those parameters, and three workers ended 3% overweight, unnamed.
 - That the optimizer's metric would have to travel in the versions.
 - That the norm mattered most. On hotspots, the two feedback loops did.
 - That a fixed ratio could describe a hotspot. It is 12 here, and would be about 50 with equal features.
@@ -97,7 +117,10 @@ One parent with 20 pushes needs 0.47 ms at 10,000 parameters, 1.8 ms at 110,000,
 
 ## Open
 
-- An attacker that cancels its growth through the biases still costs about 25% on the long task.
+- The 4 directions may no longer pay. With the growth bound, the worst of six attacks on two seeds
+  cost 27% and 16% with them, and 9% and 15% without: they make the steepest direction cheaper for an
+  attacker that cancels its growth through the biases. They stay because jobs without statistics have
+  no growth bound. A larger Euclidean share is the next thing to try.
 - An attacker's own shard is nearly as good as the holdout, so attacks without the oracle exceed 5%.
 - An attack can move the model so that an unusual honest shard is clipped. That is reported.
 - The inversion multiplies the jump from a site's departure or return by 10, for one round.
