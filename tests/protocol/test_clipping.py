@@ -17,7 +17,12 @@ from gradmesh.protocol import (
 from gradmesh.protocol.defense.calibration import encode_calibration
 from gradmesh.protocol.defense.clipping import ClipInput, compute_clip_factors
 from gradmesh.protocol.exchange.blocks import encode_vector
-from gradmesh.protocol.exchange.versions import Calibration, create_initial_version
+from gradmesh.protocol.exchange.versions import (
+    Calibration,
+    Header,
+    Progress,
+    create_initial_version,
+)
 from gradmesh.protocol.membership.roster import Roster
 
 SIZE = 1024
@@ -39,7 +44,8 @@ def compute_factors(vectors, counts=(), zero_label=None, member=(), amendments=(
     version = create_initial_version(np.zeros(SIZE))
     if zero_label is not None:
         calibration = Calibration(encode_calibration(zero_label, np.ones(SIZE), []), b"")
-        version = dataclasses.replace(version, calibration=calibration)
+        header = Header(progress=Progress(position=1))
+        version = dataclasses.replace(version, header=header, calibration=calibration)
     inputs = [
         ClipInput(encode_vector(vector, 16, 0), 0, dict.fromkeys(range(start, stop), 1.0), LOSS)
         for vector, start, stop in zip(vectors, [0, *stops], stops, strict=False)
@@ -98,7 +104,7 @@ def test_a_hotspot_gets_its_radius_only_in_the_direction_of_its_labels(multiple,
 @pytest.mark.parametrize(("multiple", "is_clipped"), [(-10, False), (0, True)])
 def test_a_hotspot_must_push_its_frauds_to_get_its_orthogonal_radius(multiple, is_clipped):
     zero_label, *vectors = draw_vectors(13)
-    vectors[0] = 6.5 * vectors[0] + multiple * zero_label
+    vectors[0] = 6.5 * vectors[0] + 0.8 * multiple * zero_label
     options = {"member": {"label_deviation": 0.1}, "positive_rate": 0.01}
     assert (compute_factors(vectors, zero_label=zero_label, **options)[0] < 1) == is_clipped
 
