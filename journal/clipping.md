@@ -105,6 +105,8 @@ against attackers at the limit, and the benchmark's attackers must then aim inst
 
 - That a late calibration total would be harmless in the next round. The inversion multiplied it by
   10, Adam's second moments froze those parameters, and three workers ended 3% overweight, unnamed.
+- That a late ordinary total would be harmless in a calibration round. A slow hotspot's shortened the
+  zero-label gradient by a quarter, and its weight fell to 0.84. Such totals now get the factor 0.
 - That the optimizer's metric would have to travel in the versions.
 - That the norm mattered most. On hotspots, the two feedback loops did.
 - That a fixed ratio could describe a hotspot. It is 12 here, and would be about 50 with equal features.

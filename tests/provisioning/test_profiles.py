@@ -45,6 +45,12 @@ def test_no_honest_shard_is_clipped(job_path):
     assert min(gradmesh.simulate_job(job_path).audit.applied_weights.values()) > 0.98
 
 
+def test_a_slow_hotspot_is_not_clipped(job_path):
+    faults_path = job_path.with_name("faults.toml")
+    faults_path.write_text(f'faults = [{{ workers = [{HOTSPOT}], kind = "slow" }}]')
+    assert gradmesh.simulate_job(job_path, faults_path).audit.applied_weights[HOTSPOT] > 0.98
+
+
 def test_a_trainer_that_needs_positive_rows_still_trains(job_path, monkeypatch):
     compute_gradient = LogisticTrainer.compute_gradient
 

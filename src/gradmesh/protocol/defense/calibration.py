@@ -4,11 +4,15 @@ Their mean is the zero-label gradient. It tells the clip which direction and len
 rate explains. Gradients alone cannot: the others' sum opposes a hotspot and an attacker alike.
 """
 
+import math
+from collections.abc import Collection
+
 import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol.exchange.blocks import encode_vector
+from gradmesh.protocol.exchange.totals import Total
 from gradmesh.protocol.exchange.versions import CALIBRATION_BITS, Version
 from gradmesh.protocol.settings import ProtocolSettings
 
@@ -25,9 +29,18 @@ def is_calibration_due(settings: ProtocolSettings, version: Version) -> bool:
 
 
 def encode_calibration(
-    mean: FloatVector, model: FloatVector, exact_indexes: NDArray[np.intp]
-) -> bytes:
-    """Return the value of `Delta.calibration`. Buffers are no weights, and may be infinite."""
-    weights = model.copy()
-    weights[exact_indexes] = 0
-    return b"".join(encode_vector(values, CALIBRATION_BITS, 0.0) for values in (mean, weights))
+    mean: FloatVector,
+    totals: Collection[Total],
+    model: FloatVector,
+    exact_indexes: NDArray[np.intp],
+) -> bytes | None:
+    """Return the value of `Delta.calibration`, which needs half of the weight of `totals`."""
+    weight = math.fsum(total.weight for total in totals)
+    calibrating_weight = math.fsum(total.weight for total in totals if total.is_calibration)
+    if 2 * calibrating_weight < weight:
+        return None
+    # Buffers do not count as growth, and may be infinite.
+    parameters = model.copy()
+    parameters[exact_indexes] = 0
+    share = encode_vector(mean, CALIBRATION_BITS, 0.0, weight / calibrating_weight)
+    return b"".join([share, encode_vector(parameters, CALIBRATION_BITS, 0.0)])

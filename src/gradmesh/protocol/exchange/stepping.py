@@ -124,12 +124,15 @@ class Stepper:
             self.settings, self.optimizer.get_rate_factor(position)
         )
         step, exact_step, calibration = None, b"", None
-        if closed.roster.is_defended and is_calibration_due(self.settings, parent):
+        is_calibrating = closed.roster.is_defended and is_calibration_due(self.settings, parent)
+        if is_calibrating:
             exact_indexes, discount = get_exact_indexes(self.optimizer), 0.0
-            calibration = encode_calibration(mean, parent.state.model, exact_indexes)
+            calibration = encode_calibration(
+                mean, totals.values(), parent.state.model, exact_indexes
+            )
             # The optimizer gets the previous mean, as if all workers had repeated their totals.
             mean = mean if self.inverter.previous is None else self.inverter.previous
-        if calibration is None or mean is self.inverter.previous or target is not None:
+        if not is_calibrating or mean is self.inverter.previous or target is not None:
             gradient = self._invert_smoothing(mean, totals) if closed.roster.is_defended else mean
             step, exact_step = self._compute_step(parent, gradient, position, target)
         delta = replace(

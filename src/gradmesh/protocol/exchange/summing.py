@@ -19,6 +19,7 @@ from gradmesh.buffers import allocate_array
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import add_scaled_share, add_share, convert_balance, encode_share
 from gradmesh.kernels.sketches import compute_checksum, compute_sketch
+from gradmesh.protocol.defense.calibration import is_calibration_due
 from gradmesh.protocol.defense.clipping import ClipInput, compute_clip_factors
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither, compute_padded_size
 from gradmesh.protocol.exchange.totals import (
@@ -49,10 +50,19 @@ class ShareSum(NamedTuple):
 def compute_numerators(
     pushes: Sequence[Push], version: Version, roster: Roster, settings: ProtocolSettings
 ) -> Numerators:
-    inputs = {push.entries[0].index: create_clip_input(push) for push in pushes if push.share}
+    is_calibrating = roster.is_defended and is_calibration_due(settings, version)
+    inputs, numerators = {}, {}
+    for push in (push for push in pushes if push.share):
+        if is_calibrating and not any(e.total and e.total.is_calibration for e in push.entries):
+            # A late worker's gradient would distort the zero-label mean.
+            numerators[push.entries[0].index] = 0
+        else:
+            inputs[push.entries[0].index] = create_clip_input(push)
     factors = compute_clip_factors(list(inputs.values()), version, roster, settings)
     pairs = zip(inputs, factors, strict=True)
-    return {sender: int(factor * CLIP_DENOMINATOR) for sender, factor in pairs if factor < 1}
+    return numerators | {
+        sender: int(factor * CLIP_DENOMINATOR) for sender, factor in pairs if factor < 1
+    }
 
 
 def create_clip_input(push: Push) -> ClipInput:
