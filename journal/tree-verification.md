@@ -41,6 +41,11 @@ is the limit of its one-hop matrix. An absent worker's column follows the links 
 | c4e3469 | 0 to 1,499 | 10 |
 | f75b39a | 100,000 to 109,999 | 64, of which at least 3 were errors of the fuzzer |
 | 9446106 | 200,000 to 208,523 | 19; `docs/verification.md` lists them |
+| ebb3517, with the defense | 430,000 to 430,399 | 0 |
+
+With the defense, 22% of the seeds have 20 to 45 workers, and faults are also aimed at co-signers, so earlier seeds name other jobs. A seed
+now takes about 5 s. Short runs before that last one found a clip that removed an honest worker, and the restoration of a best version without a
+site that had since returned. Jobs of 25 and 38 workers with most dials blocked still wait too long, while terms without co-signers fail one by one.
 
 Reading the code found one hole that the first 1,500 seeds had not: after one addition, "the half with the lowest index"
 and a majority of the old members can be disjoint, and both sides finished.
@@ -57,5 +62,6 @@ and a majority of the old members can be disjoint, and both sides finished.
   range does, and each fresh range found new causes.
 - Cumulative totals make a lost push harmless, but not free: at 300 workers, losing 0.3% of the messages made 40 rounds
   take 87 s instead of 45 s (3e625d9). The likely cause is that the grace periods of three levels add up.
-- The fuzzer limits simulated time and versions, but not events. One later seed ran for minutes, and the results behind it
-  were lost, because they are printed in order.
+- One seed ran for minutes, and hid the results behind it. Seeds now have a limit on events, and are printed as they end.
+- The availability check demanded progress that the protocol does not promise. It now also needs a quorum of the members that remain after an
+  amendment, and a term whose co-signers can dial its leader. It measures the start timeout on the slowest clock.

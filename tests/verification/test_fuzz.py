@@ -4,7 +4,9 @@ import subprocess
 import sys
 
 import pytest
+import typer
 
+from gradmesh.verification.fuzz.__main__ import check_seeds
 from gradmesh.verification.fuzz.checks import check_seed
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 
@@ -43,3 +45,8 @@ def test_stall_stops_the_job_and_ends_without_progress(operation):
 def test_a_seed_that_exceeds_the_event_limit_fails(monkeypatch):
     monkeypatch.setattr("gradmesh.verification.fuzz.trial._MAX_EVENT_COUNT", 200)
     assert "200 events were not enough" in dict(check_seed(1).violations)["termination"]
+
+
+def test_skipped_seeds_do_not_count_as_passed():
+    with pytest.raises(typer.BadParameter, match="none of these seeds"):
+        check_seeds(1, 3, min_workers=100)

@@ -30,6 +30,8 @@ def check_seeds(
         for seed in range(first_seed, first_seed + seed_count)
         if len(create_case(seed).scenario.members) >= min_workers
     ]
+    if not seeds:
+        raise typer.BadParameter(f"none of these seeds has a job of {min_workers} workers or more")
     counts: Counter[str] = Counter()
     failure_count = 0
     with ProcessPoolExecutor(processes if seed_count > 1 else 1) as executor:
@@ -44,7 +46,7 @@ def check_seeds(
                 typer.echo(f"seed {seed}: {rule}: {message}")
     for name, count in sorted(counts.items()):
         typer.echo(f"{count:>12,} {name}")
-    typer.echo(f"{seed_count - failure_count} passed, {failure_count} failed")
+    typer.echo(f"{len(seeds) - failure_count} passed, {failure_count} failed")
     if failure_count:
         typer.echo("Replay a seed with: python -m gradmesh.verification.fuzz SEED --trace")
         raise typer.Exit(1)

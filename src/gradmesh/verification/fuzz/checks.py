@@ -39,7 +39,9 @@ def check_trial(trial: Trial) -> HistoryReport:
         may_lose_rounds=_may_lose_rounds(trial),
     )
     report.violations += trial.findings
-    report.violations += [Finding("audit", text) for text in trial.simulator.audit().violations]
+    audit = trial.simulator.audit()
+    report.violations += [Finding("audit", text) for text in audit.violations]
+    report.violations += [Finding("altered_sums", str(item)) for item in audit.altered_sums]
     for event in ("invalid_message", "invalid_version", "refused_version"):
         report.violations += [Finding(event, text) for text in trial.list_log_messages(event)]
     report.counts["faults"] = len(trial.injector.injections) + len(
