@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from gradmesh.client.states import read_progress
+from gradmesh.client.states import read_durable_state, read_progress
 from gradmesh.launcher.train import train_job
 from gradmesh.verification.history.checker import check_history
 from gradmesh.verification.history.recorder import FileRecorder
@@ -46,8 +46,10 @@ def test_message_faults_and_a_slow_worker_cause_no_bias(workspace):
     )
 
     np.testing.assert_allclose(workspace.read_weights(), 1 / 5, rtol=0.02)
-    steps = [read_progress(workspace.path / f"run/workers/{i}").step_index for i in range(5)]
-    assert steps[1] < 0.6 * np.median(steps)
+    # Minibatch counts would not show the speed: they rise with the duration of a round.
+    states = [read_durable_state(workspace.path / f"run/workers/{i}") for i in range(5)]
+    speeds = [1 / state.totals[-1].total.seconds for state in states]
+    assert speeds[1] < 0.6 * np.median(speeds)
     assert any("The connection" in read_events(workspace, index) for index in range(5))
 
 
