@@ -8,8 +8,15 @@ from msgspec.structs import replace
 
 from gradmesh.protocol import InfluenceConfig
 from gradmesh.protocol.defense.smoothing import GradientSmoother, SmoothingInverter, split_state
+from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
-from tests.protocol.cluster import create_settings, create_simulator, list_cores, run_to_position
+from tests.protocol.cluster import (
+    create_settings,
+    create_simulator,
+    find_leader,
+    list_cores,
+    run_to_position,
+)
 from tests.protocol.parents import LIAR, PARENT, VERSION, Parent, create_push
 
 EXACT_INDEXES = np.array([1])
@@ -66,3 +73,14 @@ def test_an_optimizer_with_momentum_takes_the_same_steps_with_the_defense():
     assert horizons == [1, 10]
     # A handover rounds the momentum to 8 bits.
     np.testing.assert_allclose(*models, rtol=5e-3)
+
+
+def test_a_worker_that_is_always_late_misses_no_round_after_a_calibration():
+    settings = replace(create_settings(100), positive_rate=0.05)
+    simulator = create_simulator(create_topology([20]), settings=settings)
+    simulator._get_latency = lambda *indexes: 0.02 if 19 in indexes else 0.0005
+    run_to_position(simulator, 31)
+    for position in range(32, 38):
+        run_to_position(simulator, position)
+        tally = simulator.workers[find_leader(simulator)].core.relay.version.state.tally
+        assert not tally["absent_rounds"].any()

@@ -26,12 +26,17 @@ _FIRST_GRACE_FACTOR = 3
 
 @dataclass(frozen=True, slots=True)
 class _HeldPush:
-    """`masks` has the workers of `push`, by the version that their entries name."""
+    """`masks` has the workers of `push`, by the version that their entries name.
+
+    `fallback` is the push that a calibration has replaced. It counts again when that expires, or a
+    child that is always late would miss the round after each calibration.
+    """
 
     push: Push
     mask: int
     masks: dict[VersionId, int]
     newest_id: VersionId
+    fallback: "_HeldPush | None"
 
     def get_version_id(self, index: int) -> VersionId:
         """Return the version that the entry of worker `index` names."""
@@ -103,7 +108,9 @@ class Inbox:
         if previous is None or newest_id != previous.newest_id:
             self.pacer.record_delay(newest_id, now)
         self.pacer.record_arrival(push, masks.get(self.version.id, 0).bit_count(), now)
-        held = _HeldPush(push, mask, masks, newest_id)
+        has_calibration = any(entry.total and entry.total.is_calibration for entry in push.entries)
+        fallback = (previous.fallback or previous) if previous and has_calibration else None
+        held = _HeldPush(push, mask, masks, newest_id, fallback)
         self._assign_duplicates(sender, held)
         self._hold_push(sender, held)
         self.newest_id = max(self.newest_id, newest_id)
@@ -157,6 +164,8 @@ class Inbox:
         elif sender == self.index:
             vote = Push((replace(entries[0], total=None),), None)
             self._held[sender] = dataclasses.replace(held, push=vote)
+        elif held.fallback:
+            self._hold_push(sender, held.fallback)
 
 
 def sign_own_push(pushes: list[Push], parent: int, signer: Signer) -> list[Push]:
