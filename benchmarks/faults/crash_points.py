@@ -10,12 +10,15 @@ from contextlib import suppress
 from unittest.mock import patch
 
 from benchmarks.faults.private_features import get_shard_path
+from gradmesh.protocol.messages import decode_message
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.storage.disk import DirectoryDisk
-from gradmesh.verification.history.events import CompletionSent, PushSent, Sync, VersionSent, Write
+from gradmesh.verification.history.events import CompletionSent, Sync, VersionSent, Write
 from gradmesh.verification.history.files import HistoryFile
 from gradmesh.verification.history.recorder import Recorder
 from gradmesh.worker.job_worker import run_worker
+
+CALIBRATION_POSITIONS = {4, 12, *range(32, 1000, 32)}
 
 
 def list_commit_points(*record_kinds):
@@ -23,12 +26,21 @@ def list_commit_points(*record_kinds):
     return [f"{kind}.{stage}" for kind in record_kinds for stage in stages]
 
 
-TREE_POINTS = ["aggregator.before_send", "aggregator.after_send", "relay.before_send"]
+def list_send_points(*message_kinds):
+    return [f"{kind}.{stage}" for kind in message_kinds for stage in ("before_send", "after_send")]
+
+
+TREE_POINTS = [*list_send_points("aggregator"), "relay.before_send"]
 ROUND_POINTS = list_commit_points("push", "version", "first_version", "handover", "term")
 END_POINTS = [
     *list_commit_points("last_push", "last_version", "proposal", "acknowledgement", "final"),
     "completion.before_send",
 ]
+DEFENSE_TREE_POINTS = list_send_points("spot_check_request", "spot_check_inputs")
+DEFENSE_ROUND_POINTS = list_send_points(
+    "copy", "decision", "signature", "first_signature", "calibration"
+)
+DEFENSE_END_POINTS = list_send_points("last_decision", "last_signature", "proposal_signature")
 
 
 def arm_point(directory, point):
@@ -43,6 +55,10 @@ def list_reached_points(directory):
     return [(point, int(index)) for _, point, index in names]
 
 
+def get_position(decision):
+    return decision.parent.progress.position if decision else None
+
+
 class CrashPointRecorder(Recorder):
     def __init__(self, index, history_directory, point_directory, rounds):
         super().__init__(index, self.handle_event)
@@ -52,23 +68,47 @@ class CrashPointRecorder(Recorder):
         self.term = None
         self.led_term = None
         self.record_kinds = []
-        self.has_sent_sum = False
+        self.sent_kinds = set()
+        self.decision = None
+
+    def observe_send(self, peer, payload):
+        super().observe_send(peer, payload)
+        for kind in self.classify_message(decode_message(bytes(payload))):
+            self.sent_kinds.add(kind)
+            self.reach_point(f"{kind}.before_send")
+
+    def observe_receive(self, peer, payload):
+        """The loop has sent its earlier messages by the time that it reads the next one."""
+        while self.sent_kinds:
+            self.reach_point(f"{self.sent_kinds.pop()}.after_send")
+        super().observe_receive(peer, payload)
+        self.decision = decode_message(payload).decision or self.decision
+
+    def classify_message(self, message):
+        signed = message.receipt and message.receipt.signature and self.decision
+        kinds = {
+            "aggregator": message.push and len(message.push.entries) > 1,
+            "spot_check_request": message.input_request,
+            "spot_check_inputs": message.inputs,
+            "copy": message.copies,
+            "decision": message.decision,
+            "calibration": get_position(message.decision) in CALIBRATION_POSITIONS,
+            "last_decision": get_position(message.decision) == self.rounds - 1,
+            "signature": signed,
+            "first_signature": signed and signed.parent.term != signed.term,
+            "last_signature": get_position(signed) == self.rounds - 1,
+            "proposal_signature": get_position(signed) == self.rounds,
+        }
+        return [kind for kind, applies in kinds.items() if applies]
 
     def handle_event(self, event):
         self.history_file.append_event(event)
-        # The log's thread can report an event before the loop has sent the sum.
-        if self.has_sent_sum and not isinstance(event, Write | Sync):
-            self.has_sent_sum = False
-            self.reach_point("aggregator.after_send")
         match event:
             case Write():
                 self.record_kinds = self.classify_record(event)
                 self.reach_commit_stage("before_write")
             case Sync():
                 self.reach_commit_stage("after_sync")
-            case PushSent() if len(event.entries) > 1:
-                self.has_sent_sum = True
-                self.reach_point("aggregator.before_send")
             case VersionSent() if event.version.header.term != self.led_term:
                 self.reach_point("relay.before_send")
             case CompletionSent():

@@ -29,6 +29,7 @@ from gradmesh.provisioning.kit import read_manifest
 
 ROUNDS = 200
 NETWORK_KEYS = "reroute_rounds = 8"
+MIN_DEFENDED_WORKERS = 20
 ROUND_FAULT_COUNT = 16
 END_FAULT_COUNT = 5
 FAULT_FREQUENCIES = {"worker": 10, "site": 3, "all": 3, "pause": 2, "empty_disk": 1, "old_disk": 1}
@@ -73,13 +74,16 @@ class Trial:
 
     def inject_faults(self):
         generator = self.generator
-        tree_points = crash_points.TREE_POINTS * (len(set(self.sites)) - 1)
-        for point in generator.sample(crash_points.END_POINTS, END_FAULT_COUNT):
+        is_defended = len(self.sites) >= MIN_DEFENDED_WORKERS
+        round_points = crash_points.ROUND_POINTS + crash_points.DEFENSE_ROUND_POINTS * is_defended
+        tree_points = crash_points.TREE_POINTS + crash_points.DEFENSE_TREE_POINTS * is_defended
+        round_points += tree_points * min(2, len(set(self.sites)) - 1)
+        end_points = crash_points.END_POINTS + crash_points.DEFENSE_END_POINTS * is_defended
+        for point in generator.sample(end_points, END_FAULT_COUNT):
             crash_points.arm_point(self.directory, point)
         for due_round in sorted(generator.sample(range(ROUNDS - 10), ROUND_FAULT_COUNT)):
             self.handle_points_until(lambda due_round=due_round: self.round >= due_round)
-            point = generator.choice(crash_points.ROUND_POINTS + tree_points)
-            crash_points.arm_point(self.directory, point)
+            crash_points.arm_point(self.directory, generator.choice(round_points))
         self.handle_points_until(lambda: False)
 
     def handle_points_until(self, is_done):
@@ -197,12 +201,13 @@ def main():
     parser.add_argument("--faults", type=int, default=1000, help="The faults that send SIGKILL.")
     parser.add_argument("--seed", type=int, default=0, help="That of the first job.")
     parser.add_argument("--key-columns", type=int, default=0, help="They enlarge the model.")
+    parser.add_argument("--layouts", nargs="+", choices=LAYOUTS, default=list(LAYOUTS))
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     PROCESS_CONTEXT.set_forkserver_preload([crash_points.__name__, promises.__name__])
     summary = promises.CampaignSummary()
     for seed in itertools.count(arguments.seed):
-        name = list(LAYOUTS)[seed % len(LAYOUTS)]
+        name = arguments.layouts[seed % len(arguments.layouts)]
         directory = arguments.output_directory.absolute() / f"{seed}-{name}"
         result = run_trial(directory, LAYOUTS[name], seed, arguments.key_columns)
         if summary.add_job(directory.name, *result):

@@ -1,6 +1,6 @@
 """Runs short jobs back to back on real machines, whose power the caller cuts.
 
-    python -m benchmarks.faults.power_losses create JOBS JOB_COUNT HOST...      (15 hosts)
+    python -m benchmarks.faults.power_losses create JOBS JOB_COUNT LAYOUT HOST...  (one a worker)
     python -m benchmarks.faults.power_losses worker JOBS JOB_COUNT INDEX STATES RECORDS  (at boot)
     python -m benchmarks.faults.power_losses client JOBS RECORDS
     python -m benchmarks.faults.power_losses check JOBS JOB_COUNT COLLECTED...
@@ -31,10 +31,11 @@ app = typer.Typer(help=__doc__, rich_markup_mode=None, pretty_exceptions_enable=
 
 
 @app.command("create")
-def create_jobs(jobs: Path, job_count: int, hosts: list[str]):
+def create_jobs(jobs: Path, job_count: int, layout: str, hosts: list[str]):
     for number in range(job_count):
-        addresses = (f"{host}:{FIRST_PORT + number}" for host in hosts)
-        create_job(jobs / f"{number:04}", LAYOUTS["three_sites"], addresses, ROUNDS, NETWORK_KEYS)
+        first_port = FIRST_PORT + number * len(hosts)
+        addresses = (f"{host}:{port}" for port, host in enumerate(hosts, first_port))
+        create_job(jobs / f"{number:04}", LAYOUTS[layout], addresses, ROUNDS, NETWORK_KEYS)
 
 
 @app.command("worker")

@@ -23,6 +23,10 @@ LAYOUTS = {
     "three_sites": {"a": (5, "abc"), "b": (5, "abc"), "c": (5, "abc")},
     "neutral_zone": {"z": (3, "z"), "a": (7, "az"), "b": (7, "bz"), "c": (3, "z")},
     "chain": {"a": (3, "a"), "b": (3, "ab"), "c": (3, "bc")},
+    "flat_21": dict.fromkeys("abc", (7, "abc")),
+    "trees_30": dict.fromkeys("abc", (10, "abc")),
+    "seven_roots_42": dict.fromkeys("abcdef", (7, "abcdef")),
+    "chain_22": {"a": (8, "a"), "b": (7, "ab"), "c": (7, "bc")},
 }
 
 

@@ -18,6 +18,8 @@ from gradmesh.verification.history import check_history
 
 WEIGHT_TOLERANCE = 0.02
 MAX_PRINTED_VIOLATIONS = 5
+# No worker of these jobs is an attacker, so each of these events is a false alarm or a crash.
+FORBIDDEN_EVENTS = {"refused_version", "invalid_message", "invalid_version", "audit_alarm", "error"}
 
 
 def record_client_answers(kits_directory, record_path):
@@ -58,6 +60,15 @@ def check_client_answers(record_path, damaged_disks, counts):
                 yield f"worker {index} reported the finding {kind}"
 
 
+def check_event_logs(directory):
+    for path in sorted(directory.glob("states/*/events.jsonl*")):
+        # A power loss after the worker's exit can tear the last line.
+        for event in map(json.loads, path.read_text().split("\n")[:-1]):
+            is_named = event["event"] == "finished" and event["level"] != "info"
+            if is_named or event["event"] in FORBIDDEN_EVENTS:
+                yield f"a worker logged {event['event']}: {event['message']}"
+
+
 def audit_disks(directory):
     """No worker may run during this call."""
     indexes = range(len(read_manifest(directory / "kits").members))
@@ -80,6 +91,7 @@ def check_finished_job(directory, damaged_disks=()):
     )
     violations, counts = list(map(str, history.violations)), history.counts
     violations += check_client_answers(directory / "client.jsonl", damaged_disks, counts)
+    violations += check_event_logs(directory)
     audit = audit_disks(directory)
     # A damaged disk may have lost the total that the replay of the last round needs.
     if not audit.passed or (audit.relative_error != 0 and not damaged_disks):
