@@ -67,6 +67,11 @@ def list_site_sizes(name, worker_count):
     return [len(range(site, worker_count, count)) for site in range(count)]
 
 
+def count_rounds(name, worker_count):
+    """One simulated round of 900 workers takes several seconds."""
+    return LONG_TASK_ROUNDS if name == LONG_TASK else 600 if worker_count <= 100 else 200
+
+
 def compute_batch_size(name, worker_count):
     """The long task reads each row once, and 900 workers have about as many rows as 100."""
     return 64 if name == LONG_TASK and worker_count > 100 else 512
@@ -126,7 +131,7 @@ def format_job(name, worker_count, model, seed, has_early_stopping):
         + '[data]\nshards = "shards/*"\nholdout = "holdout.parquet"\n'
         + f'[model]\nkind = "{model}"\n'
         + "hidden_sizes = [64, 32]\n" * (name == LONG_TASK and model == "mlp")
-        + f"[training]\nrounds = {LONG_TASK_ROUNDS if name == LONG_TASK else 600}\nseed = {seed}\n"
+        + f"[training]\nrounds = {count_rounds(name, worker_count)}\nseed = {seed}\n"
         + f"batch_size = {compute_batch_size(name, worker_count)}\n"
         + "early_stopping = true\n" * has_early_stopping
     )

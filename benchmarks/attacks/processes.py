@@ -18,7 +18,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.attacks.data import LONG_TASK, LONG_TASK_ROUNDS, load_task
+from benchmarks.attacks.data import LONG_TASK, LONG_TASK_ROUNDS, format_job, load_task
 from benchmarks.attacks.placement import parse_faults
 from benchmarks.attacks.suite import GROUPS
 from benchmarks.attacks.trials import read_commit
@@ -106,7 +106,7 @@ def run_benchmark():
     task = load_task(directory / "data", read_commit(), LONG_TASK, count, "mlp", 21)
     job_path = task.job_path.with_stem("processes")
     network = f"[network]\nreroute_rounds = {round(0.03 * LONG_TASK_ROUNDS)}\n"
-    job_path.write_text(task.job_path.read_text() + network)
+    job_path.write_text(format_job(LONG_TASK, count, "mlp", 21, False) + network)
     seeds = range(arguments.seed, arguments.seed + arguments.runs)
     passed_count = sum(check_run(job_path, directory / f"run-{s}", count, s) for s in seeds)
     print(f"{passed_count} of {len(seeds)} runs passed")

@@ -4,6 +4,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Iterator
 from functools import lru_cache
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -45,12 +46,11 @@ class AttackerCore(WorkerCore):
         source: GradientSource,
         optimizer: RootOptimizer,
         signer: Signer,
-        nonce: int,
-        now: float,
+        *arguments: Any,
     ) -> None:
         self._attacker = attacker = Attacker(self, signer, coalition)
         learner = ForgingSource(attacker, source), ForgingOptimizer(attacker, optimizer)
-        super().__init__(settings, membership, state, *learner, signer, nonce, now)
+        super().__init__(settings, membership, state, *learner, signer, *arguments)
         _bypass_smoother(self.contributor._smoother, learner[0])
         self._version_forger = VersionForger(attacker)
         self._blind_signer = BlindSigner(attacker)
