@@ -65,3 +65,55 @@ and a majority of the old members can be disjoint, and both sides finished.
 - One seed ran for minutes, and hid the results behind it. Seeds now have a limit on events, and are printed as they end.
 - The availability check demanded progress that the protocol does not promise. It now also needs a quorum of the members that remain after an
   amendment, and a term whose co-signers can dial its leader. It measures the start timeout on the slowest clock.
+
+## Independent review after the defence
+
+A second reader, who had written none of the code, read `protocol/`, `migration/`, `audit/` and the changes to tests and
+checkers since `1ec6de9`, except those to the kernels' tests. All figures are simulated.
+
+### Checks that had lost strictness
+
+| Check | Evidence | Now |
+|---|---|---|
+| The offline audit tolerated up to `f` altered sums | With 37 of 40 logs false, all below one aggregator, it passed with an error of 0 | It replays the root's sum, reports the error, and is incomplete. Tests and fuzzer allow honest jobs no altered sum |
+| "Exact at the root" only without root clips | A root that clipped one input could declare another as rounding | The fingerprint has the signs of the root's sketch, so the root's values are compared too |
+| The value tolerance grew by one encoding unit for each clipped input | By reading: a clip rounds by one fixed-point unit | That unit |
+| "N passed" counted skipped seeds | By reading | Only checked seeds |
+| The fuzzer's jobs had no label rate | No seed had a calibration round, so none could find the zero-label totals that entered steps | Three seeds in four calibrate |
+| Mutated messages, unusable gradients, bounded memory and logs | Their tests were deleted with gossip | Ported |
+
+An altered sum cannot fail the audit, because one liar's log would then suffice. At 900 workers `f` is 45, which is more
+than a leader normally has children, so "more than `f`" never happens there. `incomplete` gives an attacker nothing new:
+it gets that verdict by deleting its disk.
+
+### Changes that were accepted
+
+- `attackers=` skips only a liar's own sums, and sums that a liar made ambiguous. It is empty by default.
+- The online audit needs no signature check, because parents verify entries before they sum them.
+- A second final model after disk damage and a start timeout was excused before, and is a stated limit.
+- The availability oracle excuses a connected quorum whose co-signers cannot dial a leader. That is a real loss of
+  availability. The oracle also takes the co-signers from the protocol's `Roster`, so it cannot see a bad choice of them.
+- The ported process tests have fewer rounds and the same tolerances. One asks only for any repeat, where it had asked for
+  a quarter of the job, and still checks the weights.
+
+### Faults in the protocol
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A child that is always one round late missed the round after each calibration | Weight 0.969; with early stopping, 180 repeated rounds against 0 | An expired calibration push gives way to the push that it replaced: 1.000, and 0 |
+| A loss that needs a positive row ended every worker in round 0, from 20 workers on | `DivergenceError` | Such a worker sends its ordinary total |
+| A relay's delta could have a mask of any length, and was applied before its digest was checked | 32 kB took 1.2 s and 18 MB; the time is quadratic | The decoder bounds the three fields that size the tally |
+| A child's `held_seconds` could push its parent's above the decoder's limit | The honest parent's sum was refused | An arrival is no earlier than the round's start |
+| A new leader kept the inputs of its last sum for its whole term, and undefended aggregators kept inputs too | 12 and 25 times the model's size, at 48 workers | Released |
+
+Nothing was wrong in 14 weight tests with calibration: amendments between 19 and 20 workers at three positions, a late
+return with early stopping, jobs that end just after a calibration, and row weights of 13 to 1 with a killed or slow worker.
+The largest error was 0.23%. In 75 jobs in which one member mutated 30% of its messages, no honest worker raised or was blamed.
+
+### Left open
+
+- A child whose lateness is near the 8 rounds for which a push is held still loses weight around calibrations: 0.985, and 57
+  repeated rounds against 33 without calibration.
+- A parent or co-signer retains a push's whole message, so each attacker can pin the largest allowed message there.
+- A defended leader that has 24 children retained 71 times the model's size, including the 12 above. That would be 11 GB at
+  40M parameters, but it was measured at 200,000, where the backlog for co-signers holds more rounds.

@@ -34,7 +34,8 @@ class QuadraticSource:
     best_position: int = 0
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
-        values = None if self.center is None else task.model - self.center
+        label = not task.has_zero_labels
+        values = None if self.center is None else task.model - label * self.center
         loss = 0.0 if values is None else float(values @ values) / 2
         overfit = _OVERFIT_PER_ROUND * max(0, task.position - self.best_position)
         validation_loss = loss + overfit if task.needs_validation else None

@@ -93,6 +93,7 @@ def _sample_settings(rng: random.Random, seed: int) -> ProtocolSettings:
             linger_seconds=1e6,
         ),
         tracking=TrackingConfig(share_bits=rng.choice((8, 8, 16, 64))),
+        positive_rate=0.05 if seed % 4 else 0.0,
     )
 
 
