@@ -78,6 +78,9 @@ clip was still a NumPy placeholder of 11 ms.
 The three changes of the last row were not timed separately. libsodium verifies in 74 us, and OpenSSL in 131 us. The
 relays' own comparison ran on a busy host, and showed nothing.
 
+With the final clip, `benchmarks.performance.defense_cost` gives 15.1 to 15.3 ms against 26.1 to 27.2 ms at 10,000 parameters, and
+1.5 to 1.9 s against 3.8 to 3.9 s for the 40M example on 20 workers. The target was 15%; these are 72% and 149%.
+
 What remains is serial work at each root for each child (decrypt, hash, verify, checksum, norm), and one more round trip. A round
 of 15 ms cannot absorb that within 15%: the 23 signatures alone take 1.7 ms. Two changes could, and neither is built.
 Overlapping the rounds hides the latency. For large models, the leader could send only its sum, whose digest seeds a random

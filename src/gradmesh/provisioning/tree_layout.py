@@ -17,7 +17,7 @@ class TreeLayout(Struct, frozen=True, kw_only=True):
         effective_node_count: For workers of equal speed.
         candidates: The workers that take turns as the leader.
         depth: The links on the longest path to the leader.
-        cross_site_vectors: The pushes and versions that cross between sites in each round.
+        cross_site_vectors: The pushes, copies and versions that cross sites in each round.
         sites_without_aggregator: For each site whose workers cannot dial one of their own, the
             vectors that they send to and get from other sites in each round. Other sites have 2.
         signature_count: The roots that sign each version. Fewer cannot forge one.
@@ -66,7 +66,10 @@ def analyze_layout(roster: Roster, weights: Sequence[float]) -> TreeLayout:
         links = [[members[index].site for index in path[:2]] for path in paths if len(path) > 1]
         counts = Counter(child for child, parent in links if child != parent)
         depth = max(depth, max(map(len, paths)) - 1)
-        cross_site_vectors = max(cross_site_vectors, counts.total())
+        vector_count = counts.total() + _count_cross_site_copies(
+            roster, term, paths[: len(members)]
+        )
+        cross_site_vectors = max(cross_site_vectors, vector_count)
         site_vectors |= counts
     critical = tuple(i for i in sorted(members) if not graph.can_train_without(1 << i))
     quorum_size = compute_quorum_size(len(members))
@@ -88,4 +91,17 @@ def analyze_layout(roster: Roster, weights: Sequence[float]) -> TreeLayout:
         critical_sites=tuple(
             site for site, mask in graph.site_masks.items() if not graph.can_train_without(mask)
         ),
+    )
+
+
+def _count_cross_site_copies(roster: Roster, term: int, push_paths: list[list[int]]) -> int:
+    """Each co-signer gets every input of the leader: from its sender, or else from the leader."""
+    members, leader = roster.members, roster.get_leader(term)
+    senders = [path[0] for path in push_paths if len(path) <= 2]
+    return sum(
+        members[sender if roster.membership.can_dial(sender, cosigner) else leader].site
+        != members[cosigner].site
+        for cosigner in roster.list_cosigners(term)
+        for sender in senders
+        if sender != cosigner
     )
