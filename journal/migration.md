@@ -58,9 +58,21 @@ resuming on trees, relative to 0.3.0 finishing the same run. Each is one run. Th
 | MLP, 40 rounds of 100 steps | 5 | -0.55% | -0.50% | -0.52% | +0.43% |
 | | 38 | -0.30% | -0.29% | +1.31% | +0.07% |
 
-**The optimizer stays.** I guessed that gossip's defaults would fail at the root, and first switched such jobs to SOAP. The
-gain is at most 0.2%. A manifest does not show whether the user wrote `optimizer = "adam"`, and a factory may read the rate,
-so I deleted that code.
+**Old defaults give way to the present ones.** The loss gains at most 0.2%, and a manifest does not show whether the user wrote
+`optimizer = "adam"`, so for an hour I kept the stored settings. That was wrong. On a machine with three times more busy
+processes than cores, two resumed weight tests of 20 workers ended with one weight 2.2% and 2.3% off, and named nobody. Workers had
+missed single rounds, and the tally assumes that the model forgets those faster than Adam does under the quadratic decay.
+In a lockstep model of the root, a worker misses 2% of the rounds before the last part, and nothing is repeated. This part of the
+weights then ends more than 2% off:
+
+| Rounds | Stored defaults | With the linear schedule | Present defaults |
+|---|---|---|---|
+| 300 | 44% | 20% | 1.7% |
+| 800 | 46% | 21% | 12% |
+| 2,000 | 43% | 1.1% | 0.1% |
+
+Simulated kills and message loss did not reproduce it. What remains with the present defaults comes from the
+inversion of the smoothing, which multiplies an absence by ten: without it, that column is 0.
 
 **The last third is repeated,** although it gains almost no loss. The imported tally can only assume equal weights. In the weight
 test, one of four workers was killed at 10% and the job stopped at 97%. Without the repeat, that worker ended with 0.80 of its

@@ -35,9 +35,9 @@ from tests.compatibility.archives import compare_states, extract_job
 @pytest.mark.parametrize(
     ("given", "expected"),
     [
-        ({}, {"rounds": 1500, "local_steps": 2, "optimizer": "adam", "validation_fraction": 0}),
+        ({}, {"rounds": 1500, "local_steps": 2, "optimizer": "soap", "validation_fraction": 0}),
         ({"rounds": 2000}, {"rounds": 2000, "early_stopping": False}),
-        ({"learning_rate": 0.2}, {"learning_rate": 0.2, "epsilon": 1e-4, "schedule": "quadratic"}),
+        ({"learning_rate": 0.2}, {"optimizer": "adam", "epsilon": 1e-4, "schedule": "linear"}),
         ({"rounds": 40, "local_steps": 100}, {"rounds": 1000, "local_steps": 4}),
         ({"rounds": 20, "local_steps": 10}, {"rounds": 200, "scheduler_rounds": 10}),
         ({"rounds": 20, "local_steps": 2}, {"rounds": 20, "local_steps": 2}),

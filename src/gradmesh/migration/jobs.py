@@ -46,6 +46,9 @@ _GOSSIP_DEFAULTS: Tables = {
     "tracking": {"smoothing": 0.9, "share_bits": 8},
     "influence": {"enabled": True, "limit": 3.0, "allowances": {}},
 }
+# They fix the length of the job and the order of its rows, so they follow no later default.
+_FIXED_TRAINING_KEYS = ("rounds", "batch_size", "seed")
+_OPTIMIZER_KEYS = ("optimizer", "learning_rate", "momentum", "beta2", "epsilon")
 _MIN_LONG_ROUND_STEPS = 8
 _TARGET_ROUNDS = 1000
 # Each worker of a large model chose its own number of steps, from 2 to 1,024. The manifest has
@@ -59,11 +62,13 @@ def convert_manifest(fields: Tables) -> Tables:
     if fields["format_version"] not in _GOSSIP_FORMATS:
         return fields
     stored = fields["job"]
-    document, given = drop_removed_keys(stored), select_given_keys(stored)
-    # The old defaults of these tables suit only gossip. Those of the optimizer still work.
-    document |= {name: given[name] for name in ("tracking", "influence")}
-    training = {key: value for key, value in document["training"].items() if value is not None}
-    document["training"] = training | _split_rounds(training["rounds"], _count_local_steps(fields))
+    given, training = select_given_keys(stored), stored["training"]
+    # Settings that were tuned together stay together. Any other follows the present default.
+    is_tuned = any(key in given["training"] for key in _OPTIMIZER_KEYS)
+    kept_keys = _FIXED_TRAINING_KEYS + (_OPTIMIZER_KEYS if is_tuned else ())
+    given["training"] |= {key: training[key] for key in kept_keys if training[key] is not None}
+    given["training"] |= _split_rounds(training["rounds"], _count_local_steps(fields))
+    document = given | {name: stored[name] for name in ("data", "model", "sites")}
     job = resolve_defaults(msgspec.convert(document, Job, str_keys=True), document)
     # The clip now reads the label deviation, so the allowance for it would count twice.
     members = [m | {"allowance": 1.0} if m.get("label_deviation") else m for m in fields["members"]]
