@@ -40,7 +40,7 @@ def test_message_faults_and_a_slow_worker_cause_no_bias(workspace):
     train_with_history(
         workspace,
         """
-        messages = {loss_rate = 0.05, duplicate_rate = 0.05, reorder_rate = 0.02, cut_rate = 0.001}
+        messages = {loss_rate = 0.05, duplicate_rate = 0.05, reorder_rate = 0.02, cut_rate = 0.005}
         faults = [{kind = "slow", workers = [1], speed = 0.33}]
         """,
     )

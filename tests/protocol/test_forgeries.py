@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import Entry, Push
-from gradmesh.protocol.exchange.versions import Delta, EncodedVersion
+from gradmesh.protocol.exchange.relay import Relay
+from gradmesh.protocol.exchange.versions import Delta, EncodedVersion, encode_version
 from gradmesh.protocol.membership.certificates import (
     Complaint,
     FinalCertificate,
@@ -117,3 +118,24 @@ def test_a_peer_cannot_keep_a_worker_busy_with_altered_versions():
         forger.send(version=EncodedVersion(header, Delta()))
         forger.simulator.step()
     assert len(list_events(forger.simulator, "invalid_version")) == 1
+
+
+def test_a_final_certificate_that_overtakes_two_versions_blames_no_relay():
+    simulator, versions, logs = create_simulator("flat", 50), {}, []
+    run_to_position(simulator, 5)
+    while len(versions) < 3:
+        simulator.step()
+        version = simulator.workers[0].core.relay.version
+        versions[version.id] = version
+    first, second, third = versions.values()
+    relay = Relay(first, lambda _: None, logs.append)
+    for version in (second, third):
+        assert relay.receive_version(encode_version(version, version.header.parent), 1)
+    decoding = relay.poll()
+    relay.require_digest(third.header.digest)
+    assert relay.receive_version(encode_version(third, second.id), 1)
+    while decoding:
+        decoding.finish(decoding.run(), 0.0)
+        decoding = relay.poll()
+    assert (logs, relay.received_id) == ([], first.id)
+    assert relay.is_needed(third.header, 1)

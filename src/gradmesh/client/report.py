@@ -69,7 +69,7 @@ def create_report(
             RestrictedWorker(*item) for item in trained.clipped_workers.items()
         ),
         stop_round=header.number if header.number < progress.position else None,
-        best_round=progress.best_position if result.version.is_restored else None,
+        best_round=progress.restored_position or None,
     )
     return report, trained
 

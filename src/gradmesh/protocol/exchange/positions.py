@@ -113,6 +113,7 @@ class _Planner(NamedTuple):
             repeated_rounds=progress.repeated_rounds + count,
             skipped_rounds=settings.rounds - count,
             best_position=0,
+            restored_position=0,
             idle_count=0,
             is_repeating=False,
         )
@@ -142,6 +143,8 @@ class _Planner(NamedTuple):
             if closed.parent.is_restored and count <= 2 * schedule.count_last_part_rounds(settings):
                 # Such a repair cannot overfit, but noise could make it lose to the best version.
                 progress = replace(progress, best_position=0)
+        if delta.restores_best and not progress.restored_position:
+            progress = replace(progress, restored_position=progress.best_position)
         if progress.position < settings.rounds:
             step, rounds = Step(progress.position), max(0, progress.recovery_rounds - 1)
             progress = replace(progress, position=step.position + 1, recovery_rounds=rounds)

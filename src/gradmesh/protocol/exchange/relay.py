@@ -67,6 +67,10 @@ class Relay:
         if self._decoding_id or not self._queue:
             return None
         encoded, sender = self._queue.popleft()
+        if encoded.delta and encoded.header.parent != self.version.id:
+            # The final certificate arrived while the parent was decoded, so that was not installed.
+            self._queue.clear()
+            return None
         self._decoding_id = encoded.header.id
         run = partial(_try_decoding, encoded, self.version)
         return Compute("vectors", run, partial(self._finish_decoding, sender))

@@ -78,7 +78,7 @@ def compute_cumulative_factors(summed: Push | RootInput) -> dict[int, float]:
     for clip in summed.clips:
         factors[clip.start : clip.stop] *= clip.numerator / CLIP_DENOMINATOR
     pairs = zip(summed.entries, factors.tolist(), strict=True)
-    return {entry.index: factor for entry, factor in pairs if entry.total}
+    return {entry.index: factor for entry, factor in pairs}
 
 
 def encode_clip_factors(root_input: RootInput, row_count: int) -> bytes:

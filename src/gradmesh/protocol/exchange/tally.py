@@ -73,7 +73,8 @@ def add_contributions(
     tally["weight"] = tally["weight"] * (1 - discount) + is_contributing * share
     tally["withheld_weight"] *= 1 - discount
     if clip_factors:
-        tally["withheld_weight"] += (1 - np.frombuffer(clip_factors, "<f4").astype(float)) * share
+        factors = np.frombuffer(clip_factors, "<f4").astype(float)
+        tally["withheld_weight"] += is_contributing * (1 - factors) * share
     tally["step_index"] += contributions["step_count"]
     tally["total_count"] += contributions["step_count"] > 0
     tally["silent_seconds"] *= ~has_reported & (presence == tally["presence"])

@@ -60,6 +60,7 @@ class Progress(Struct, frozen=True, array_like=True):
         regular_seconds: The time of all rounds, without waits.
         overtime_seconds: What late workers have cost, in waits and in repeated rounds.
         best_position: The position of the best validated model, or 0 if none counts.
+        restored_position: That of the best model to which the job first returned, or 0.
         failed_number: The first version whose input failed the audit, or 0.
         input_digest: That of the latest step's `RootInput`, so that its leader cannot log another.
         recovery_rounds: The steps that the optimizer still needs after the loss of its state.
@@ -75,6 +76,7 @@ class Progress(Struct, frozen=True, array_like=True):
     regular_seconds: Quantity = 0.0
     overtime_seconds: Quantity = 0.0
     best_position: Counter = 0
+    restored_position: Counter = 0
     failed_number: Count = 0
     input_digest: bytes = b""
     recovery_rounds: Counter = 0
