@@ -83,6 +83,8 @@ were under 0.12, and these attacks had 0.5 to 8.
 
 ## What failed
 
+- Inverting every round. That multiplied a worker's absence, and its return, by 10, and inflated Adam's second
+  moments. With `optimizer = "adam"`, two missed rounds left a weight of 0.93 under a tally of 0.99. Now it is 1.00.
 - A metric from the root's second moments, for tables: attackers raise the moments that they use (481%).
 - Whitening without the Euclidean half: the attack displaces the model along the steepest direction,
   and so widens the radius there.
@@ -125,5 +127,5 @@ One parent with 20 pushes needs 0.47 ms at 10,000 parameters, 1.8 ms at 110,000,
   no growth bound. A larger Euclidean share is the next thing to try.
 - An attacker's own shard is nearly as good as the holdout, so attacks without the oracle exceed 5%.
 - An attack can move the model so that an unusual honest shard is clipped. That is reported.
-- The inversion multiplies the jump from a site's departure or return by 10, for one round.
+- A round whose contributors have changed is not inverted. With 900 workers that may be most rounds.
 - Smoothed table gradients are dense in the rows that were used in the last few hundred rounds.

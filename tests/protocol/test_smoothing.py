@@ -84,3 +84,20 @@ def test_a_worker_that_is_always_late_misses_no_round_after_a_calibration():
         run_to_position(simulator, position)
         tally = simulator.workers[find_leader(simulator)].core.relay.version.state.tally
         assert not tally["absent_rounds"].any()
+
+
+def test_the_inversion_does_not_amplify_an_absence_or_a_return():
+    simulator, values = create_simulator(create_topology([20]), 1000), []
+    run_to_position(simulator, 65)
+    leader = find_leader(simulator)
+    victim, optimizer = (leader + 1) % 20, simulator.workers[leader].core._stepper.optimizer
+    compute_step = optimizer.compute_step
+
+    def record_gradient(model, gradient, position):
+        values.append(abs(gradient[victim]))
+        return compute_step(model, gradient, position)
+
+    optimizer.compute_step = record_gradient
+    simulator.workers[victim].kill(is_power_loss=False)
+    run_to_position(simulator, 85)
+    assert 0.8 / 20 < max(values) < 2 / 20

@@ -31,6 +31,7 @@ from gradmesh.protocol.exchange.summing import (
 from gradmesh.protocol.exchange.tally import (
     CONTRIBUTION_TYPE,
     Presence,
+    get_presence_mask,
 )
 from gradmesh.protocol.exchange.totals import (
     RootInput,
@@ -43,6 +44,7 @@ from gradmesh.protocol.exchange.versions import (
     apply_delta,
 )
 from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer, get_exact_indexes
+from gradmesh.protocol.membership.roster import create_mask
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, compute_digest, sign_struct
 
@@ -123,6 +125,10 @@ class Stepper:
         discount = schedule.compute_discount(
             self.settings, self.optimizer.get_rate_factor(position)
         )
+        contributor_mask = create_mask(index for index in totals if totals[index].weight)
+        if contributor_mask != get_presence_mask(parent.state.tally, Presence.CONTRIBUTING):
+            # The inversion would multiply the absence or the return of a worker by the horizon.
+            self.inverter.previous = None
         step, exact_step, calibration = None, b"", None
         is_calibrating = closed.roster.is_defended and is_calibration_due(self.settings, parent)
         if is_calibrating:
