@@ -72,7 +72,7 @@ weights then ends more than 2% off:
 | 2,000 | 43% | 1.1% | 0.1% |
 
 Simulated kills and message loss did not reproduce it. What remains with the present defaults comes from the
-inversion of the smoothing, which multiplies an absence by ten: without it, that column is 0.
+inversion of the smoothing, which then multiplied an absence by ten. Without it, that column is 0, so commit `c81575e` skips it in such rounds.
 
 **The last third is repeated,** although it gains almost no loss. The imported tally can only assume equal weights. In the weight
 test, one of four workers was killed at 10% and the job stopped at 97%. Without the repeat, that worker ended with 0.80 of its
