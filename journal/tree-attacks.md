@@ -69,3 +69,48 @@ worst of seeds 11 to 13. Each engine faces attacks written for it, so neither fi
 | 20 | Logistic | +18%, before the bound on growth | +11% (+15%) |
 | 100 | MLP | +23% | +48% (+79%) |
 | 100 | Logistic | +6%, two attacks | +104% |
+
+## The final matrix
+
+Loss above the fault-free job without the defence, logistic / MLP. The worst attacks were selected at 20 workers with seed 11,
+mostly on the MLP. The clip's constants and the inversion changed after these commits, and nothing was rerun.
+
+| Data | Attack | 20 workers, seeds 21 to 23, 0ed0f0c | 100, seed 21, 0ed0f0c | 900, seed 21, MLP |
+|---|---|---|---|---|
+| Long task | None | 0.0 / 0.2% | 0.0 / 0.4% | 0.4% |
+| | Times 10 | 0.1 / 0.5% | 0.1 / 0.6% | 0.4% |
+| | 50 rounds stale | 0.1 / 0.5% | 0.0 / 0.9% | |
+| | Flipped labels | 2.7 / 3.3% | | |
+| | Worst without the holdout (target 5%) | **6.0 / 8.9%** | **7.0 / 11.8%** | **12.9%** |
+| | Worst with it (15%) | 8.9 / 9.4% | 10.9 / 12.0% | 11.3% |
+| Hotspots | None | 0.0 / 0.2% | 0.0 / 0.0% | |
+| | Honest, with all labels 0 | 6.6 / 7.9% | MLP 3.8% | |
+| | Times 10 (2%) | 0.8 / 1.8% | 0.2 / 0.4% | 0.2% |
+| | 50 rounds stale (2%) | 0.0 / **2.4%** | 0.0 / 1.7% | |
+| | Flipped labels | 3.9 / 8.7% | | |
+| | Worst without the holdout (10%) | **17 / 26%** | **10.3 / 23%** | **21%** |
+| | Worst with it | 32 / 27% | 25 / 31% | |
+| Private keys | None (0.5%) | 0.1 / 0.3% | MLP 0.0% | |
+| Tenfold rates | None | 0.0 / 0.2% | | |
+| Tiny shards | None | 0.0 / **0.7%** | MLP 0.0% | |
+
+Empty cells were not run, nor was logistic regression at 900. The runs at 900 are from ebb3517 (long task, 19 GB each) and
+4c0365f (hotspots, 200 rounds). At 100, the MLP's worst cells on the long task cover three seeds, one for each of random, one site and
+dialable; its 23% covers three seeds.
+
+- Without an attack, the predicted rate was within 1.4%. On hotspot data at 20 workers, three of six such runs clipped and named
+  an honest worker, at 0.961 or more.
+- Attacks moved the predicted rate by up to 61%, and tenfold gradients by up to 33%.
+- A clipped sum lowers its honest workers, who are named: 12 at down to 0.65 with the attackers in one site, 10 at down to 0.86
+  under stale gradients on hotspots, and 42 of 900 at down to 0.89.
+- Forged sums at 100 workers cost 10.6%, and **19%** with a colluding leader.
+- In the weight test, a forged sum along `used` left the honest workers' coordinates up to 128% from their mean, with nobody named. The clip bounds
+  a vector's norm, and not its effect on one worker's private parameter.
+- Time, at be8de12 with 40 workers: at most **2.3** times, from a delay of 80 ms in each vector operation. Only the delays, the collusions and
+  six forged sums were rerun there. The other attacks on roles last ran in full at a5d19e9, with seed 11, before spot checks and the
+  present clip: none stopped the job, split the model or failed the audit.
+- Real processes at be8de12, 26 workers with one attacker, five attacks at once, the standard mix and a lost disk, on busy cores only:
+  **6 of 10 runs passed.** All had one model, no failed audit, and a loss within 2%. One, with forged sums, named three honest
+  workers. Three took 2.2 to 2.8 times
+  as long. Their attacker stayed connected without a valid push, which probably spends the budget's minimum of 60 s.
+  Such an attacker also disables its other attacks, so these runs say little about the loss.
