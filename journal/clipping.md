@@ -38,6 +38,7 @@ These keep honest weights. The cells are the lowest applied weight.
 | The same from numeric means | one column shifted by 5 deviations | 0.67 | above 0.98 |
 | `residual_deviation` | an ordinary shard in a site of hotspots | 0.40 | 1.00 |
 | A floor in units of the zero-label gradient | private keys, ordinary rate | 0.91 | 1.00 |
+| The same floor along that gradient | ordinary rate, overpredicted (hotspots, MLP, seed 25) | 0.91 | 0.99 |
 | A sum of most workers predicts little | the only worker of a site in a ring | 0.04 | unclipped in the unit test |
 
 `influence.limit` stays 3. With 2.5, attacks cost a tenth less, and honest weights fell to 0.976.
@@ -81,6 +82,30 @@ lengthens all gradients, and the radius follows: 141% at 20 workers and 607% at 
 The product of a push and the model has the unit of a loss, so it has an absolute bound. Honest values
 were under 0.12, and these attacks had 0.5 to 8.
 
+## Calibration with late workers
+
+The lockstep model has no late workers, and hid all of this. These figures are from the simulator,
+with the real core, 20 workers on hotspots and no attack.
+
+A late hotspot's real gradient in the zero-label mean shortened it by a third. The hotspot then got
+factors of 0.66 until the next calibration, and ended at 0.961. Such totals now get the factor 0.
+
+A calibration round also advanced the data position, which invalidated the gradient that a parent
+held. Any worker that was late in the next round was absent, and the held-out loss spiked.
+
+| Rule, with 2 slow workers, 2% loss and 95% jitter, seed 21 | Largest rise after a calibration | Rounds of 422 with an absence |
+|---|---|---|
+| Every round is inverted | 12% | |
+| No inversion when the contributors change | 5.7% | 13 |
+| A calibration total has an empty range of minibatches, and its round takes no step | 1.0% | 2 |
+| A parent falls back to its own previous gradient too | 0.6% | 0 |
+
+The removed step used the previous smoothed mean. A job now takes one step in 32 fewer. Reusing the
+round's real gradients in the next round stalled that for four rounds, because it needs fresh totals.
+
+With this and the floor along the zero-label gradient, "times 10" on the MLP costs 0.3% on seed 21,
+and the bias along the model 25%. At 0ed0f0c they cost 1.8% and 26%.
+
 ## What failed
 
 - Inverting every round. That multiplied a worker's absence, and its return, by 10, and inflated Adam's second
@@ -108,7 +133,8 @@ against attackers at the limit, and the benchmark's attackers must then aim inst
 - That a late calibration total would be harmless in the next round. The inversion multiplied it by
   10, Adam's second moments froze those parameters, and three workers ended 3% overweight, unnamed.
 - That a late ordinary total would be harmless in a calibration round. A slow hotspot's shortened the
-  zero-label gradient by a quarter, and its weight fell to 0.84. Such totals now get the factor 0.
+  zero-label gradient by a quarter, and its weight fell to 0.84. Such totals now get the factor 0,
+  but only in a sum that has a calibration total: any other sum stays in later rounds.
 - That the optimizer's metric would have to travel in the versions.
 - That the norm mattered most. On hotspots, the two feedback loops did.
 - That a fixed ratio could describe a hotspot. It is 12 here, and would be about 50 with equal features.
@@ -126,6 +152,8 @@ One parent with 20 pushes needs 0.47 ms at 10,000 parameters, 1.8 ms at 110,000,
   attacker that cancels its growth through the biases. They stay because jobs without statistics have
   no growth bound. A larger Euclidean share is the next thing to try.
 - An attacker's own shard is nearly as good as the holdout, so attacks without the oracle exceed 5%.
+- The longest honest push of a round is typically at 0.70 to 0.86 of its radius, so a more unusual
+  shard than those tried will be clipped, and named.
 - An attack can move the model so that an unusual honest shard is clipped. That is reported.
 - A round whose contributors have changed is not inverted. With 900 workers that may be most rounds.
 - Smoothed table gradients are dense in the rows that were used in the last few hundred rounds.

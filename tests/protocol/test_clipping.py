@@ -115,6 +115,15 @@ def test_a_hotspot_must_push_its_frauds_to_get_its_orthogonal_radius(multiple, i
     assert (compute_factors(vectors, zero_label=zero_label, **options)[0] < 1) == is_clipped
 
 
+@pytest.mark.parametrize(("multiple", "is_clipped"), [(0.55, False), (1.0, True)])
+def test_a_shard_with_the_usual_label_rate_may_be_overpredicted(multiple, is_clipped):
+    zero_label, *vectors = draw_vectors(13)
+    zero_label -= zero_label.mean()
+    vectors[0] += multiple * 10 * zero_label
+    factor, *others = compute_factors(vectors, zero_label=10 * zero_label, positive_rate=0.01)
+    assert (factor < 1) == is_clipped and set(others) == {1}
+
+
 @pytest.mark.parametrize(("value", "is_clipped"), [(-1, True), (1, False)])
 def test_a_push_of_usual_length_is_clipped_if_it_only_enlarges_the_model(value, is_clipped):
     zero_label, *vectors = draw_vectors(13)

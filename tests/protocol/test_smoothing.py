@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gradmesh.protocol import InfluenceConfig
 from gradmesh.protocol.defense.smoothing import GradientSmoother, SmoothingInverter, split_state
+from gradmesh.protocol.exchange.summing import compute_numerators
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
 from tests.protocol.cluster import (
@@ -17,7 +18,7 @@ from tests.protocol.cluster import (
     list_cores,
     run_to_position,
 )
-from tests.protocol.parents import LIAR, PARENT, VERSION, Parent, create_push
+from tests.protocol.parents import LIAR, OTHERS, PARENT, ROSTER, VERSION, Parent, create_push
 
 EXACT_INDEXES = np.array([1])
 
@@ -101,3 +102,43 @@ def test_the_inversion_does_not_amplify_an_absence_or_a_return():
     simulator.workers[victim].kill(is_power_loss=False)
     run_to_position(simulator, 85)
     assert 0.8 / 20 < max(values) < 2 / 20
+
+
+def test_a_push_that_is_lost_after_a_calibration_causes_no_absence():
+    settings, states = replace(create_settings(300), positive_rate=0.05), []
+    simulator = create_simulator(
+        create_topology([20]), settings=settings, messages={"loss_rate": 0.1}
+    )
+    for position in (12, 13, 14):
+        run_to_position(simulator, position)
+        states.append(simulator.workers[find_leader(simulator)].core.relay.version.state)
+        assert not states[-1].tally["absent_rounds"].any()
+    np.testing.assert_array_equal(states[0].model, states[1].model)
+
+
+def test_a_calibration_stalls_no_round():
+    settings, times = replace(create_settings(300), positive_rate=0.05), []
+    simulator = create_simulator("six_sites", settings=settings)
+    for position in range(8, 16):
+        run_to_position(simulator, position)
+        times.append(simulator.queue.now)
+    assert np.diff(times).max() < 2 * np.median(np.diff(times))
+
+
+def test_workers_compute_a_fresh_total_for_a_validation_after_a_calibration():
+    settings = replace(create_settings(300), positive_rate=0.05, validation_rounds=5)
+    simulator = create_simulator(create_topology([20]), settings=settings)
+    run_to_position(simulator, 6)
+    version = simulator.workers[find_leader(simulator)].core.relay.version
+    assert np.isfinite(np.frombuffer(version.delta.validation_losses, "<f4")).sum() > 15
+
+
+@pytest.mark.parametrize("is_calibration", [False, True])
+def test_only_a_sum_that_expires_with_the_calibration_omits_gradients(is_calibration):
+    pushes = [create_push(index, PARENT) for index in (PARENT, *OTHERS[:2])]
+    (entry,) = pushes[0].entries
+    entry = replace(entry, total=replace(entry.total, is_calibration=is_calibration))
+    pushes[0] = replace(pushes[0], entries=(entry,))
+    settings = replace(create_settings(9), positive_rate=0.05)
+    expected = dict.fromkeys(OTHERS[:2], 0) if is_calibration else {}
+    assert compute_numerators(pushes, VERSION, ROSTER, settings) == expected

@@ -165,7 +165,11 @@ class Committer:
             earlier = [old for old in totals if old.total.version_number < number]
             applied = [old for old in earlier if old.total.next_step_index <= step_index]
             applied.sort(key=lambda old: old.total.next_step_index)
-            self.write(totals=(*applied[-1:], *later[:2], total))
+            # A parent can use the gradient before a calibration again in the round after it.
+            gradients = [old for old in applied if not old.total.is_calibration]
+            calibrations = [old for old in applied if old.total.is_calibration]
+            calibrations = [old for old in calibrations if old.total.step_index == step_index]
+            self.write(totals=(*gradients[-1:], *calibrations[-1:], *later[:2], total))
 
     def write_version(self, version: Version) -> None:
         if version.id > self.pending.version.id and not self.pending.final:

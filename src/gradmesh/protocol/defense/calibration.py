@@ -2,6 +2,7 @@
 
 Their mean is the zero-label gradient. It tells the clip which direction and length an unusual label
 rate explains. Gradients alone cannot: the others' sum opposes a hotspot and an attacker alike.
+Such a round takes no step, and its zero-label totals advance no data position.
 """
 
 import math

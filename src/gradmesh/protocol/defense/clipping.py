@@ -116,8 +116,10 @@ def _score_norms(
     # An honest shard's orthogonal part comes with a parallel one, which an attacker would omit.
     alignments = parallel * spreads * (deviations > 0)
     alignments /= orthogonal * np.maximum(deviations, spreads / scales) + _TINY
-    # A shard with the job's label rate can still have other frauds than the job.
-    floors = _MIN_ALIGNMENT * np.maximum(spreads, rate * scales * np.sqrt(weights))
+    # A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
+    min_deviations = _MIN_ALIGNMENT * rate * scales * np.sqrt(weights)
+    explained = np.maximum(explained, _PARALLEL_FACTOR * unit * min_deviations)
+    floors = np.maximum(_MIN_ALIGNMENT * spreads, min_deviations)
     extra = _ORTHOGONAL_FACTOR * unit * np.maximum(spreads * np.minimum(alignments, 1), floors)
     return _add_squares(
         parallel / _add_squares(radii, explained), orthogonal / _add_squares(radii, extra)

@@ -108,8 +108,7 @@ class Inbox:
         if previous is None or newest_id != previous.newest_id:
             self.pacer.record_delay(newest_id, now)
         self.pacer.record_arrival(push, masks.get(self.version.id, 0).bit_count(), now)
-        has_calibration = any(entry.total and entry.total.is_calibration for entry in push.entries)
-        fallback = (previous.fallback or previous) if previous and has_calibration else None
+        fallback = (previous.fallback or previous) if previous and push.has_calibration() else None
         held = _HeldPush(push, mask, masks, newest_id, fallback)
         self._assign_duplicates(sender, held)
         self._hold_push(sender, held)
@@ -161,11 +160,11 @@ class Inbox:
             if entry.total and entry.version < version.id
         ):
             self._held[sender] = held
+        elif held.fallback:
+            self._hold_push(sender, held.fallback)
         elif sender == self.index:
             vote = Push((replace(entries[0], total=None),), None)
             self._held[sender] = dataclasses.replace(held, push=vote)
-        elif held.fallback:
-            self._hold_push(sender, held.fallback)
 
 
 def sign_own_push(pushes: list[Push], parent: int, signer: Signer) -> list[Push]:

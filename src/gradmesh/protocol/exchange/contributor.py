@@ -62,6 +62,7 @@ class Contributor:
         self._source = source
         self._latest: EncodedTotal | None = None
         self._calibration: EncodedTotal | None = None
+        self._has_calibrated = False
         self._smoother = GradientSmoother(exact_indexes)
         self._latest_version_id = INITIAL_VERSION_ID
         self._task_version_id: VersionId | None = None
@@ -84,7 +85,16 @@ class Contributor:
         is_recent = self._latest_version_id == version.id or 0 < age <= version.header.max_age
         if not (is_recent and total.is_adjacent_to(step_index)):
             return None
-        return (self._calibration if self._is_calibrating(version) else None) or self._latest
+        if not (self._calibration and self._is_calibrating(version)):
+            return self._latest
+        # An empty range keeps the data position, so the parent's held gradient stays applicable.
+        total, share = self._calibration.total, self._calibration.share
+        if not total.step_index == total.next_step_index == step_index:
+            total = msgspec.structs.replace(
+                total, step_index=step_index, next_step_index=step_index
+            )
+            self._calibration = EncodedTotal(total, share)
+        return self._calibration
 
     def is_ready(self, version: Version) -> bool:
         """Return whether to report now, because no better total will arrive in this round."""
@@ -99,7 +109,10 @@ class Contributor:
             return None
         step_index, late = version.get_step_index(self._index), self.get_total(version)
         is_stalled = now > round_start + _STALL_ROUNDS * round_seconds
-        if late and late.total.step_index == step_index and late.share and not is_stalled:
+        # After a calibration round all totals are late, but a round closes only with fresh ones.
+        needs_fresh_total = is_stalled or self._has_calibrated
+        is_unapplied = self._latest and self._latest.total.step_index == step_index
+        if late and is_unapplied and late.share and not needs_fresh_total:
             return None
         step_count = self._plan_step_count(version.header.compute_seconds, round_seconds)
         position = version.header.progress.position
@@ -138,6 +151,7 @@ class Contributor:
         total = msgspec.structs.replace(result.gradient.total, seconds=seconds)
         self._latest = EncodedTotal(total, result.gradient.share)
         self._latest_version_id, self._task_version_id = version_id, None
+        self._has_calibrated = result.calibration is not None
         # A worker that is too slow for a calibration round repeats its previous vector for it.
         calibration, self._calibration = result.calibration or self._calibration, None
         if calibration and calibration.total.weight == total.weight:

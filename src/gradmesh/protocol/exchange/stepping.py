@@ -136,11 +136,10 @@ class Stepper:
             calibration = encode_calibration(
                 mean, totals.values(), parent.state.model, exact_indexes
             )
-            # The optimizer gets the previous mean, as if all workers had repeated their totals.
-            mean = mean if self.inverter.previous is None else self.inverter.previous
-        if not is_calibrating or mean is self.inverter.previous or target is not None:
-            gradient = self._invert_smoothing(mean, totals) if closed.roster.is_defended else mean
-            step, exact_step = self._compute_step(parent, gradient, position, target)
+        elif closed.roster.is_defended:
+            mean = self._invert_smoothing(mean, totals)
+        if not is_calibrating or target is not None:
+            step, exact_step = self._compute_step(parent, mean, position, target)
         delta = replace(
             delta,
             calibration=calibration,

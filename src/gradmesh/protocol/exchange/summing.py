@@ -51,9 +51,11 @@ def compute_numerators(
     pushes: Sequence[Push], version: Version, roster: Roster, settings: ProtocolSettings
 ) -> Numerators:
     is_calibrating = roster.is_defended and is_calibration_due(settings, version)
+    # A sum without a calibration total stays in later rounds, so it must keep its gradients.
+    is_calibrating = is_calibrating and any(push.has_calibration() for push in pushes)
     inputs, numerators = {}, {}
     for push in (push for push in pushes if push.share):
-        if is_calibrating and not any(e.total and e.total.is_calibration for e in push.entries):
+        if is_calibrating and not push.has_calibration():
             # A late worker's gradient would distort the zero-label mean.
             numerators[push.entries[0].index] = 0
         else:

@@ -110,6 +110,9 @@ class Push(Struct, frozen=True, array_like=True):
     clip_version: VersionId | None = None
     signature: bytes = b""
 
+    def has_calibration(self) -> bool:
+        return any(entry.total and entry.total.is_calibration for entry in self.entries)
+
 
 class RootInput(Struct, frozen=True, array_like=True):
     """What a leader summed for the version after `parent`, as it logs it for the offline audit.
