@@ -95,3 +95,79 @@ These machines tear no 4 KiB block, and any sync saves all renames. Only the sim
 - `gradmesh worker` exited with 0 without naming a missing worker, and workers exited so quickly that `status --watch` never saw the end.
 - Every new kit had the key `tracking.engine`, which 0.3.0 refuses. Gossip kits now omit it. That release reads one
   whose statistics files it wrote itself; others have a newer feature encoding.
+
+## The second check, with the defence
+
+Clipping, spot checks, co-signing and calibration rounds act from 20 workers on, and only one layout above had that many. This check
+was again made apart from the engine's authors. It adds layouts of 21, 22, 30 and 42 workers, and 20 points: before and after a copy,
+a decision, a co-signer's signature, a spot check's request and its answer, also in a term's first round, a calibration round, the last
+round and the proposal. No limit, timeout or earlier check was changed.
+
+| Promise | Made in | Evidence |
+|---|---|---|
+| A logged push is applied exactly once | Requirements, guarantee 1 | The history checker, in both campaigns |
+| Trackers sum to gradients, with an error of exactly 0 | Requirements, guarantee 2, README | The checker, every client's verdict, and the offline replay |
+| A round never falls, also after a lost or restored disk | Requirements, guarantee 3 | The client's record; `status` through an upgrade |
+| A cut-off worker is delayed, and the others train on | Requirements, guarantee 4 | Data positions; rounds while a victim is down; a partition for 65% of a job |
+| A worker that never returns is named, and gets the model later | Guarantee 4 | One job of the power-loss campaign |
+| All finishing workers have the same bytes | Guarantee 4 | Every job's model files |
+| No unnamed worker's weight is more than 2% off | Guarantee 2, README | The weights that the model implies. **Broken three times, and once still** |
+| Honest workers are not refused or named | Guarantee 5 | New: no `refused_version`, `invalid_message`, `invalid_version`, `audit_alarm` or `error` in any event log. A power loss erases most of that log |
+| Any process may be killed, and `train` resumes | README | The kills of all workers, and the runs at the end of this file |
+| 5% of attackers move the loss by at most a bound | Requirements, guarantee 5 | Not checked here. `benchmarks/attacks` measures it |
+
+### Kills
+
+The jobs shared six cores of a machine with a load average of 40 to 100, so each took two to five minutes.
+
+| Commit | SIGKILLs | Jobs | With the defence | Failed | Largest error of a weight |
+|---|---|---|---|---|---|
+| `e0887af` | 369 | 3 | 3 | 2 | 7.0% |
+| `82a3b93` | 785 | 6 | 6 | 0 | 0.38% |
+| `3b4f2ac` | 1,365 | 13 | 7 | 1 | 0.91% |
+| `61c0d08` | 583 | 7 | 4 | 0 | 0.03% |
+| `35f7399` | 832 | 7 | 7 | 0 | 0.62% |
+| A draft of `8f7094b` | 751 | 7 | 7 | 0 | 0.08% |
+
+At `8f7094b` itself, my time limit ended both jobs before their checks.
+
+- **Training on zero labels.** The first job ended with three workers at 1.026, and the second with a site at 1.06. Both audits passed,
+  and nobody was named. I guessed at an oscillation from stale totals. But the three were exactly those whose calibration push had been
+  held and summed again in the next round, and the inversion multiplied that vector by ten. It happened after 5 of that job's last 12
+  calibrations, and needs only a late worker. The fuzzer had no calibration rounds. A calibration total now expires with its round.
+- **Two sums for the same entries.** In a calibration round, a late aggregator summed its old pushes again with all factors 0, and
+  sent that zero vector. Nothing marked it to expire. Four jobs that I searched had not applied one in a later round, but the checker refuses it.
+  Since `8f7094b`, only a sum that has a calibration total sets such factors.
+- **One absence, multiplied by ten.** A compatibility test failed once with a weight of 0.978. In a lockstep simulation with Adam, two
+  missed rounds before the last part gave 0.926, shown as 0.992, and 1.000 without smoothing. The roots no longer invert across a change
+  of contributors, which gives 1.000 there.
+- **Open: the quadratic schedule.** In the simulator, with 8 workers, 800 rounds and the default optimizer, a pause of one worker from
+  93% to 95.75% leaves it at 0.948, shown as 0.991. The job repeats 8 rounds. The tally discounts a round by its rate, but the absence still
+  moves the model. The linear and cosine schedules repeat 175 and 148 rounds, and they and the quartic one end at 1.000.
+
+### Power losses
+
+There were 21 virtual machines with one core each, and one for the client, with the same delays and timeouts as before.
+
+| Commit | Workers | Losses | Of one, seven and all machines | Jobs | Starts | Pushes | Client rounds | Largest error of a weight |
+|---|---|---|---|---|---|---|---|---|
+| `82a3b93` | 21 | 45 | 20, 16, 9 | 9 | 623 | 51,294 | 43,273 | 0.13% |
+| `3b4f2ac` | 42 | 58 | 33, 15, 10 | 7 | 1,008 | 116,453 | 71,558 | 0.55% |
+
+About 64 of the 103 losses found a worker at its point. Fifteen jobs passed every check. In the ninth, my script failed to start a
+site after its loss. That job ended as promised: it named those seven workers, the audit was `incomplete`, and they got the same model
+when they started two minutes later. Its weights are not in the table. A loss every ten seconds spoils each repeat, so one job of 100
+rounds took 1,447 versions. This campaign was not repeated after the later fixes.
+
+### Following the manual
+
+| Run | Result |
+|---|---|
+| 24 workers, defaults, no fault | 53 warnings at the start, about workers that did not listen yet. At `61c0d08`, none, and nobody is named |
+| The same with lost messages, a partition, a kill, slow workers and a lost disk | 720 repeated rounds, and a held-out loss of 0.10594 against 0.10591 |
+| A PyTorch factory with BatchNorm and dropout, 20 workers | No refused version, and all weights 1.000 |
+| Twelve `members` changes through 19, 20, 19, 25, 26 and 25 members | Passed, with equal models and nobody named |
+| 22 workers of 0.3.0, stopped at round 1,158 of 2,000 | Resumed and passed. No round fell, and the old model kept its loss |
+
+Two things confuse. After early stopping, `train` printed "ran 442 rounds" and then "returned to the model of round 1100", because only
+the second counts skipped rounds; it now says "schedule position". In a run directory, `members add` refuses the path of a removed worker's shard, as 0.3.0 did.
