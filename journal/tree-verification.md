@@ -117,3 +117,17 @@ The largest error was 0.23%. In 75 jobs in which one member mutated 30% of its m
 - A parent or co-signer retains a push's whole message, so each attacker can pin the largest allowed message there.
 - A defended leader that has 24 children retained 71 times the model's size, including the 12 above. That would be 11 GB at
   40M parameters, but it was measured at 200,000, where the backlog for co-signers holds more rounds.
+
+## Open seeds at 8f7094b
+
+Of 1,366 seeds from 720000 on, these fail. The run was stopped, so slow seeds are underrepresented.
+
+| Seeds | Failure | What is known |
+|---|---|---|
+| 720161, 720627, 720929, 720973; also 710715 | Weights 3% to 36% off, and nobody named | All but 720973, which was not examined, are defended jobs of 30 rounds. In 710715 the whole schedule is repeated for a late worker, oscillates at the peak rate, and loses three steps to calibration. It passes without the early calibrations |
+| 720967, 720742 | No progress after the faults | In 720967, 11 workers hold the same idle version and none needs a gradient, but the leader waits for `gradients`. Not diagnosed |
+| 720809, 721001 | Healthy workers named | Their budget was spent |
+| 720124 | Two final models, one from before an amendment | Probably the removal of a cut-off quorum |
+
+From earlier ranges: in 700184 most dials are blocked, and 710576, which also fails `availability`, was not examined. In 710090 a
+co-signer refuses a leader whose disk was rolled back within its term. That looks right, but the fuzzer counts every refusal.

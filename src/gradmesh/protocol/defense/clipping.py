@@ -23,7 +23,7 @@ from gradmesh.protocol.settings import ProtocolSettings
 
 # What a label deviation of 1 adds to the radius along the zero-label gradient, and across it, in
 # multiples of that gradient's norm. A shard's frauds differ from the job's, which adds the latter.
-_PARALLEL_FACTOR = 1.25
+_PARALLEL_FACTOR = 1.5
 _ORTHOGONAL_FACTOR = 0.9
 _MIN_OVERALL_FRACTION = 0.5
 _MIN_ALIGNMENT = 0.5
