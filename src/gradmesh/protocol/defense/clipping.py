@@ -30,6 +30,8 @@ _MIN_ALIGNMENT = 0.5
 # Larger weights lengthen all gradients, and with them every radius. So a push may enlarge the model
 # only by this multiple of the typical loss, which has the unit of a gradient times the model.
 _GROWTH_FACTOR = 0.3
+# A push up to this multiple of its radius is scaled to the radius. A longer one counts ever less.
+_MAX_PLAUSIBLE_SCORE = 2
 _TINY = 1e-100
 
 _WorkerValues = tuple[tuple[int, float], ...]
@@ -114,7 +116,8 @@ def compute_clip_factors(
     loss_weights = np.maximum(weights, 1) * scales + spreads / (settings.positive_rate or 1.0)
     max_growths = limits * growth * weights + _GROWTH_FACTOR * loss * loss_weights + _TINY
     scores = np.fmax(scores, growths / max_growths)
-    return list((1 / np.maximum(scores / allowances, 1)).tolist())
+    scores = np.maximum(scores / allowances, 1)
+    return list((1 / (scores * np.maximum(scores / _MAX_PLAUSIBLE_SCORE, 1))).tolist())
 
 
 def _add_squares(first: Doubles, second: Doubles) -> Doubles:
