@@ -110,6 +110,7 @@ and the bias along the model 25%. At 0ed0f0c they cost 1.8% and 26%.
 
 - A parallel factor of 1.25. Once calibration rounds took no step, a shard with a shifted column kept only 0.935. It is
   1.5 again, as in the attack matrix. A wider orthogonal factor or more calibrations also passed, so that shard has little margin.
+  The floor keeps 1.25: at 1.5, an ordinary attacker counted for 3.16 workers.
 - Inverting every round. That multiplied a worker's absence, and its return, by 10, and inflated Adam's second
   moments. With `optimizer = "adam"`, two missed rounds left a weight of 0.93 under a tally of 0.99. Now it is 1.00.
 - A metric from the root's second moments, for tables: attackers raise the moments that they use (481%).

@@ -25,6 +25,8 @@ from gradmesh.protocol.settings import ProtocolSettings
 # multiples of that gradient's norm. A shard's frauds differ from the job's, which adds the latter.
 _PARALLEL_FACTOR = 1.5
 _ORTHOGONAL_FACTOR = 0.9
+# Every shard gets the floor, so a larger one would let any attacker exceed `influence.limit`.
+_PARALLEL_FLOOR_FACTOR = 1.25
 _MIN_OVERALL_FRACTION = 0.5
 _MIN_ALIGNMENT = 0.5
 # Larger weights lengthen all gradients, and with them every radius. So a push may enlarge the model
@@ -118,7 +120,7 @@ def _score_norms(
     alignments /= orthogonal * np.maximum(deviations, spreads / scales) + _TINY
     # A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
     min_deviations = _MIN_ALIGNMENT * rate * scales * np.sqrt(weights)
-    explained = np.maximum(explained, _PARALLEL_FACTOR * unit * min_deviations)
+    explained = np.maximum(explained, _PARALLEL_FLOOR_FACTOR * unit * min_deviations)
     floors = np.maximum(_MIN_ALIGNMENT * spreads, min_deviations)
     extra = _ORTHOGONAL_FACTOR * unit * np.maximum(spreads * np.minimum(alignments, 1), floors)
     return _add_squares(
