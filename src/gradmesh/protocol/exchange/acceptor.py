@@ -18,7 +18,7 @@ from gradmesh.protocol.exchange.acceptance import (
     verify_push,
 )
 from gradmesh.protocol.exchange.aggregator import Inbox
-from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS
+from gradmesh.protocol.exchange.blocks import compute_sum_bits
 from gradmesh.protocol.exchange.spot_checks import InputBatch, InputRequest, ReceivedPush, SpotCheck
 from gradmesh.protocol.exchange.summing import compute_sum
 from gradmesh.protocol.exchange.totals import Push
@@ -83,7 +83,7 @@ class Acceptor:
         check_push(push, sender, self._inbox.index, self._roster, self._inbox.version)
         if not self._roster.is_defended:
             self._inbox.add_push(push, now)
-        elif push.share and push.share[0] > max(MIN_SUM_BITS, self._settings.tracking.share_bits):
+        elif push.share and push.share[0] > compute_sum_bits(self._settings.tracking.share_bits):
             raise ValueError(f"a push has mantissas of {push.share[0]} bits, more than the job's")
         elif sender not in self._faulty_senders:
             self._queue_push(push, sender)

@@ -19,6 +19,10 @@ _VALUE_TOLERANCE, _BLOCK_TOLERANCE_FACTOR = 2.0**-20, 16
 _EXACT_VALUE_TYPE = np.dtype([("index", "<u4"), ("value", "<f4")])
 
 
+def compute_sum_bits(share_bits: int) -> int:
+    return max(MIN_SUM_BITS, share_bits)
+
+
 def compute_padded_size(parameter_count: int) -> int:
     return -(-parameter_count // BLOCK_SIZE) * BLOCK_SIZE
 

@@ -15,8 +15,8 @@ from gradmesh.protocol.defense.calibration import encode_calibration, is_calibra
 from gradmesh.protocol.defense.smoothing import SmoothingInverter, compute_horizon, split_state
 from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.blocks import (
-    MIN_SUM_BITS,
     compute_dither,
+    compute_sum_bits,
     encode_vector,
     extract_exact_values,
     is_within_limit,
@@ -174,7 +174,7 @@ class Stepper:
                 f"the optimizer's step in round {position} is non-finite or above "
                 f"{MAX_SHARE_VALUE:g}; lower training.learning_rate, and start a new job"
             )
-        bits = max(MIN_SUM_BITS, self.settings.tracking.share_bits)
+        bits = compute_sum_bits(self.settings.tracking.share_bits)
         return encode_vector(step, bits, compute_dither(0, parent.header.number)), exact_step
 
     def _create_header(

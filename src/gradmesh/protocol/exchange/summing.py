@@ -21,7 +21,7 @@ from gradmesh.kernels.shares import add_scaled_share, add_share, convert_balance
 from gradmesh.kernels.sketches import compute_checksum, compute_sketch
 from gradmesh.protocol.defense.calibration import is_calibration_due
 from gradmesh.protocol.defense.clipping import ClipInput, compute_clip_factors
-from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, compute_dither, compute_padded_size
+from gradmesh.protocol.exchange.blocks import compute_dither, compute_padded_size, compute_sum_bits
 from gradmesh.protocol.exchange.totals import (
     CLIP_DENOMINATOR,
     MAX_ENCODED_BITS,
@@ -143,7 +143,7 @@ def compute_sum(
     pushes: Sequence[Push], version: Version, roster: Roster, settings: ProtocolSettings
 ) -> Push:
     """Return the push of the aggregator that has these inputs, with equal bits on every machine."""
-    own, bits = pushes[0].entries[0], max(MIN_SUM_BITS, settings.tracking.share_bits)
+    own, bits = pushes[0].entries[0], compute_sum_bits(settings.tracking.share_bits)
     numerators = compute_numerators(pushes, version, roster, settings)
     dither = compute_dither(own.index, own.version.number)
     push = merge_pushes(pushes, numerators, len(version.state.model), bits, dither)
