@@ -3,7 +3,7 @@
 Each measurement runs in a new process, so that it has its own peak memory. Files are in the
 page cache. With --streaming, a worker trains on ever larger directories of links to one file,
 with a second core for prefetching; the last is over ten times the process's peak memory.
-With --start, only the time to the first batch is measured, on directories of up to 400 GB.
+With --start, only the time to the first batch is measured, on directories of up to 10 GB.
 """
 
 import argparse
@@ -23,7 +23,6 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 
 from gradmesh.data.config import DataConfig
-from gradmesh.data.fast_start import open_sampler
 from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.sampler import ShardSampler
@@ -38,11 +37,10 @@ from gradmesh.worker.job_worker import run_worker
 CONFIG = DataConfig(shards="*")
 BATCH_SIZE = 256
 STEP_COUNT = 10_000
-# Past the early batches of Parquet, and among those of the larger CSV shards.
 LATE_STEP = 20_000
 # The layout's index in the result of `write_shards`, and the numbers of links to its file.
 STREAMED_SHARDS = {0: (1,), 1: (2, 32), 3: (16,)}
-STARTED_SHARDS = {0: (64, 1024, 16_384), 1: (1, 32, 1024), 2: (1, 2), 3: (1, 32, 1024), 4: (1, 2)}
+STARTED_SHARDS = {0: (64, 1024), 2: (1,), 3: (1,), 4: (1,)}
 
 
 def write_shards(directory, row_count):
@@ -90,14 +88,12 @@ def measure_start(path, encoding):
     """Time the first batch of a directory shard: with no state, and after a restart."""
     results = {}
     with tempfile.TemporaryDirectory(dir=path.parent) as name:
-        state, create = Path(name), partial(open_sampler, path, encoding, BATCH_SIZE, 0)
-        for case, step in (("first start, s", 0), ("", LATE_STEP), ("restart, s", LATE_STEP)):
+        state, create = Path(name), partial(ShardSampler, path, encoding, BATCH_SIZE, 0)
+        for case, step in (("first start, s", 0), ("restart, s", LATE_STEP)):
             start = time.perf_counter()
             with closing(GrowingShard(path, encoding, create, state, state / "c", print)) as shard:
                 shard.read_batch(step)
                 results[case] = time.perf_counter() - start
-    # That pass did the work that a worker does in the background.
-    del results[""]
     return results
 
 

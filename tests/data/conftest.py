@@ -3,8 +3,16 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 import pytest
 
+from gradmesh.data import segments
 from gradmesh.data.config import DataConfig
 from gradmesh.data.statistics import compute_statistics, merge_statistics
+
+
+@pytest.fixture(autouse=True)
+def scale_down_segments(monkeypatch):
+    """Divide a shard of 96 row groups into segments, if it exceeds the test's `memory_bytes`."""
+    monkeypatch.setattr(segments, "MIN_ROW_GROUP_COUNT", 32)
+    monkeypatch.setattr(segments, "MIN_SEGMENT_BUDGETS", 0.5)
 
 
 @pytest.fixture

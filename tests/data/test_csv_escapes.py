@@ -70,14 +70,6 @@ def test_detection_does_not_depend_on_block_boundaries(monkeypatch):
         assert csv_escapes.detect_escapes(io.StringIO(text), ",", 2), length
 
 
-@pytest.mark.parametrize("format_rows", [format_like_spark, format_like_python])
-def test_byte_ranges_use_the_dialect_of_the_whole_file(write_file, format_rows):
-    path = write_file("a.csv", format_rows(create_rows(VALUES)))
-    ranges = [range(start, start + 7) for start in range(0, path.stat().st_size, 7)]
-    parts = [read_column(path, "note", byte_ranges=[offsets]) for offsets in ranges]
-    assert [value for part in parts for value in part] == VALUES
-
-
 def test_escaped_quote_in_an_unquoted_value(write_file):
     text = format_like_python(create_rows(VALUES[:2]), doublequote=False, escapechar="\\")
     assert read_column(write_file("a.csv", text), "note") == VALUES[:2]

@@ -7,8 +7,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
-from gradmesh.data.fast_start import open_sampler
 from gradmesh.data.growing_shard import GrowingShard
+from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.validation import split_shard
 
 ENCODING = FeatureEncoding(
@@ -24,7 +24,7 @@ def write_values(directory, name, values):
 
 def open_shard(directory, batch_size=64):
     path = directory / "shard"
-    create_sampler = partial(open_sampler, path, ENCODING, batch_size, 0)
+    create_sampler = partial(ShardSampler, path, ENCODING, batch_size, 0)
     return closing(
         GrowingShard(path, ENCODING, create_sampler, directory, directory / "cache", print)
     )

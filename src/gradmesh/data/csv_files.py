@@ -7,14 +7,12 @@ meaning depend on the row order and differ between sites.
 import csv
 import io
 import itertools
-import re
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from functools import lru_cache, reduce
 from pathlib import Path
 from typing import NamedTuple, TextIO
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
@@ -30,7 +28,6 @@ _BLOCK_BYTES = 1 << 20
 # Each column of a chunk has a fixed cost, so a chunk of a wide file joins several blocks.
 _COLUMNS_PER_BLOCK = 16
 _MAX_CHUNK_BLOCK_COUNT = 16
-_ESCAPE = re.compile(rb'\\["\\]')
 
 
 class _Header(NamedTuple):
@@ -39,18 +36,13 @@ class _Header(NamedTuple):
     names: tuple[str, ...]
 
 
-def read_csv(
-    file: Path, selection: ColumnSelection, byte_ranges: Sequence[range] | None = None
-) -> Iterator[pa.RecordBatch]:
+def read_csv(file: Path, selection: ColumnSelection) -> Iterator[pa.RecordBatch]:
     """Yield the selected columns of `file` in chunks, without its blank rows."""
     header = _find_header(file, selection.required)
     if header is None:
         return
     indices = selection.match_header(file, header.names)
-    if byte_ranges is None:
-        blocks = _read_file_blocks(file, header)
-    else:
-        blocks = _read_range_blocks(file, header, byte_ranges)
+    blocks = _read_file_blocks(file, header)
     blocks = (_drop_blank_rows(block).select(list(indices.values())) for block in blocks)
     block_count = min(1 + len(indices) // _COLUMNS_PER_BLOCK, _MAX_CHUNK_BLOCK_COUNT)
     while group := list(itertools.islice(blocks, block_count)):
@@ -91,23 +83,6 @@ def _read_file_blocks(file: Path, header: _Header) -> Iterator[pa.RecordBatch]:
         for block in _parse_escaped_blocks(file, header, stream):
             yield block[row_count:]
             row_count = max(row_count - len(block), 0)
-
-
-def _read_range_blocks(
-    file: Path, header: _Header, byte_ranges: Sequence[range]
-) -> Iterator[pa.RecordBatch]:
-    content = _read_lines(file, header, byte_ranges)
-    has_escapes = b"\\" in content and _ESCAPE.search(content) and _has_escapes(file, header)
-    # A line with an odd number of quotes may be a part of a row, and so may its neighbors.
-    characters = np.frombuffer(_ESCAPE.sub(b"", content) if has_escapes else content, np.uint8)
-    quotes, line_ends = (np.flatnonzero(characters == ord(symbol)) for symbol in '"\n')
-    if (np.searchsorted(quotes, line_ends) % 2).any():
-        raise _build_offset_error(file)
-    if has_escapes:
-        stream = io.TextIOWrapper(io.BytesIO(content), encoding="utf-8", newline="")
-        yield from _parse_escaped_blocks(file, header, stream)
-    elif content:
-        yield from _parse_blocks(file, header, pa.BufferReader(content), header.line_index + 1)
 
 
 def _has_backslash(values: pa.Array, characters: bytes) -> bool:
@@ -168,22 +143,6 @@ def _find_header(file: Path, required: Collection[str]) -> _Header | None:
         )
     has_rows = lines[-1] or any(lines[header.line_index + 1 :])
     return header if has_rows else None
-
-
-def _read_lines(file: Path, header: _Header, byte_ranges: Sequence[range]) -> bytes:
-    """Return the lines after the header that start in `byte_ranges`."""
-    parts: list[bytes] = []
-    with file.open("rb") as stream:
-        for _ in range(header.line_index + 1):
-            if b"\r" in stream.readline(_BLOCK_BYTES).rstrip():
-                raise _build_offset_error(file)
-        header_bytes = stream.tell()
-        for offsets in byte_ranges:
-            stream.seek(max(offsets.start, header_bytes) - 1)
-            stream.readline(_BLOCK_BYTES)
-            if (size := offsets.stop - stream.tell()) > 0:
-                parts += stream.read(size - 1), stream.readline(_BLOCK_BYTES)
-    return b"".join(parts)
 
 
 def _parse_blocks(
@@ -276,10 +235,6 @@ def _translate_encoding_errors(file: Path) -> Iterator[None]:
         yield
     except (UnicodeDecodeError, csv.Error):
         raise _build_encoding_error(file) from None
-
-
-def _build_offset_error(file: Path) -> InputError:
-    return InputError(f"{file}: rows cannot be located by their byte offsets")
 
 
 def _build_encoding_error(file: Path) -> InputError:

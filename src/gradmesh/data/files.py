@@ -51,22 +51,19 @@ def read_chunks(
     file: DataFile,
     selection: ColumnSelection,
     row_groups: Sequence[int] | None = None,
-    byte_ranges: Sequence[range] | None = None,
 ) -> Iterator[dict[str, Column]]:
     """Yield the selected columns in non-empty chunks.
 
     Args:
         row_groups: Read only these, from a Parquet file.
-        byte_ranges: Read only the rows that start in these, from a plain CSV file.
     """
-    return map(simplify_types, read_raw_chunks(file, selection, row_groups, byte_ranges))
+    return map(simplify_types, read_raw_chunks(file, selection, row_groups))
 
 
 def read_raw_chunks(
     file: DataFile,
     selection: ColumnSelection,
     row_groups: Sequence[int] | None = None,
-    byte_ranges: Sequence[range] | None = None,
 ) -> Iterator[dict[str, Column]]:
     """As `read_chunks`, with the file's own types. A stored column overrides a partition value."""
     path = file.path
@@ -76,10 +73,10 @@ def read_raw_chunks(
         required=[name for name in selection.required if name not in partitions],
         is_optional=lambda name: name in partitions or selection.is_optional(name),
     )
-    if is_typed := byte_ranges is None and is_parquet(path):
+    if is_typed := is_parquet(path):
         batches = read_parquet(file, stored_selection, row_groups)
     else:
-        batches = read_csv(path, stored_selection, byte_ranges)
+        batches = read_csv(path, stored_selection)
     row_offset = 0
     with translate_read_errors(path):
         for batch in filter(len, batches):

@@ -17,7 +17,6 @@ import xxhash
 
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.fast_start import Sampler
 from gradmesh.data.file_history import (
     FileHistory,
     FileListing,
@@ -26,6 +25,7 @@ from gradmesh.data.file_history import (
     list_file_versions,
 )
 from gradmesh.data.file_scanner import FileScanner
+from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.shards import compute_sort_key
 from gradmesh.errors import GradmeshError
 
@@ -38,7 +38,7 @@ EventWriter = Callable[[str, str, int], None]
 
 class _Selection(NamedTuple):
     files: FileSet
-    sampler: Sampler
+    sampler: ShardSampler
     cache_directory: Path
 
 
@@ -46,7 +46,7 @@ class GrowingShard:
     """A `BatchSource` over the directory `path`. Call `read_batch` before any scan.
 
     Args:
-        create_sampler: `open_sampler` with all arguments bound but `cache_directory`, `files` and
+        create_sampler: `ShardSampler` with all arguments bound but `cache_directory`, `files` and
             `cancellation`.
         state_directory: Holds the file history.
         cache_directory: A directory private to this object.
@@ -56,7 +56,7 @@ class GrowingShard:
         self,
         path: Path,
         encoding: FeatureEncoding,
-        create_sampler: Callable[..., Sampler],
+        create_sampler: Callable[..., ShardSampler],
         state_directory: Path,
         cache_directory: Path,
         write_event: EventWriter,
@@ -128,7 +128,7 @@ class GrowingShard:
                 raise GradmeshError(f"{self._path} has no valid file; check that it is mounted")
             with self._lock:
                 if files and accepted_files == self._history.get_files():
-                    self._next_selection = self._load_files(files, is_background=True)
+                    self._next_selection = self._load_files(files)
             self._scan_problem = ""
         except CancelledError:
             pass
@@ -157,7 +157,7 @@ class GrowingShard:
             files = _find_recorded_files(self._history.get_files(self._step_index), current_files)
         self._select_files(self._load_files(files))
 
-    def _load_files(self, listing: FileListing, *, is_background: bool = False) -> _Selection:
+    def _load_files(self, listing: FileListing) -> _Selection:
         versions = sorted(listing, key=lambda version: compute_sort_key(version.name))
         files = [listing[version] for version in versions]
         identity = ascii(versions)
@@ -168,9 +168,6 @@ class GrowingShard:
         try:
             sampler = self._create_sampler(cache_directory, files=files, cancellation=cancellation)
             sampler.read_batch(self._step_index)
-            if is_background:
-                # The count waits for the whole preparation, whose failure must not end training.
-                _ = sampler.row_count
         except GradmeshError:
             shutil.rmtree(cache_directory, ignore_errors=True)
             raise

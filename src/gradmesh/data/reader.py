@@ -38,11 +38,10 @@ def encode_file(
     encoding: FeatureEncoding,
     *,
     row_groups: Sequence[int] | None = None,
-    byte_ranges: Sequence[range] | None = None,
 ) -> Iterator[Batch]:
-    """Yield the labelled rows of one file, or of the part of it that `read_chunks` selects."""
+    """Yield the labelled rows of one file, or of its `row_groups`."""
     names = _list_columns(encoding, with_labels=True)
-    for chunk in read_chunks(file, ColumnSelection(names), row_groups, byte_ranges):
+    for chunk in read_chunks(file, ColumnSelection(names), row_groups):
         yield _encode_chunk(chunk, encoding, with_labels=True)
 
 

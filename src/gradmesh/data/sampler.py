@@ -34,7 +34,13 @@ from gradmesh.data.plan_cache import load_plan
 from gradmesh.data.prefetch import Prefetcher
 from gradmesh.data.reader import encode_file
 from gradmesh.data.row_cache import BLOCK_ROW_COUNT, CacheFile, Rows, pack_rows, unpack_rows
-from gradmesh.data.segments import RowGroup, StratifiedPartition, plan_segments
+from gradmesh.data.segments import (
+    RowGroup,
+    SegmentPartition,
+    StratifiedPartition,
+    Stripes,
+    plan_segments,
+)
 from gradmesh.data.shards import list_data_files
 from gradmesh.errors import GradmeshError
 
@@ -44,8 +50,8 @@ _WINDOWS_PER_BUDGET = 4
 _MAX_SMALL_SHARD_BYTES = 16 << 20
 _SEGMENT_STREAM, _WINDOW_STREAM, _ROW_STREAM = range(3)
 
-# Files with the row groups to read from each; None reads the whole file.
-_Sources = Sequence[tuple[DataFile, list[int] | None]]
+# Files with the stripes to read from each; None reads the whole file.
+_Sources = Sequence[tuple[DataFile, list[Stripes] | None]]
 
 
 class _Segment(NamedTuple):
@@ -71,7 +77,6 @@ class ShardSampler:
             `memory_bytes`. The default is a temporary directory, which a restart cannot reuse.
         memory_bytes: The budget for encoded rows. The order of a larger shard depends on it.
         files: The files to read, instead of all that `path` has.
-        row_groups: The row groups to read, instead of `files`.
         cancellation: Once it is set, decoding raises `CancelledError`. `close` sets it.
         may_fork: Decode a small shard in a child process, if this is the main thread. That saves
             5 MiB for each process, and suits only a process without threads of a user's program.
@@ -87,7 +92,6 @@ class ShardSampler:
         *,
         memory_bytes: int = DEFAULT_MEMORY_BYTES,
         files: Sequence[DataFile] | None = None,
-        row_groups: Sequence[RowGroup] | None = None,
         cancellation: Event | None = None,
         may_fork: bool = False,
     ) -> None:
@@ -104,9 +108,7 @@ class ShardSampler:
         self._all_rows: Rows | CacheFile | None = None
         self._row_groups: list[RowGroup] = []
         self._segment_count = 1
-        if row_groups is not None:
-            self._all_rows = self._load_rows(_list_sources(row_groups))
-        elif may_fork and current_thread() is main_thread():
+        if may_fork and current_thread() is main_thread():
             self._all_rows = self._load_rows_in_child(files)
         if self._all_rows is None:
             self._row_groups, self._segment_count = self._plan_segments(files)
@@ -189,15 +191,13 @@ class ShardSampler:
         if self._all_rows is not None:
             return _Segment(range(epoch_start, epoch_start + self.row_count), self._all_rows)
         generator = create_generator(self._seed, _SEGMENT_STREAM, epoch_start)
-        partition = StratifiedPartition(len(self._row_groups), self._segment_count, generator)
-        row_counts = np.array([group.row_count for group in self._row_groups])
-        sizes = [row_counts[partition.get_items(i)].sum() for i in range(self._segment_count)]
-        index, positions = _locate_part(np.array(sizes), epoch_start, position)
-        sources = _list_sources([self._row_groups[item] for item in partition.get_items(index)])
+        partition = SegmentPartition(self._row_groups, self._segment_count, generator)
+        index, positions = _locate_part(partition.row_counts, epoch_start, position)
+        sources = _list_sources(partition.list_stripes(index))
         # Consecutive segments alternate between two caches, because both are in use.
         rows = self._load_rows(sources, str((epoch_index * self._segment_count + index) % 2))
         if len(rows) != len(positions):
-            raise GradmeshError(f"{self._path}: a file changed during training; restart the worker")
+            raise _build_changed_error(self._path)
         return _Segment(positions, rows)
 
     def _load_rows(self, sources: _Sources, cache_name: str = "") -> Rows | CacheFile:
@@ -227,7 +227,10 @@ class ShardSampler:
         digest = xxhash.xxh3_128(
             f"{self._encoding.compute_fingerprint()} {self._max_row_count}".encode()
         )
-        for file, row_groups in sources:
+        for file, stripes in sources:
+            row_groups = stripes and [
+                (item.group.index, item.group.stripe_count, item.indexes) for item in stripes
+            ]
             with translate_read_errors(path := file.path):
                 status = path.stat()
             identity = (os.path.abspath(path), status.st_size, status.st_mtime_ns, row_groups)
@@ -239,23 +242,40 @@ def create_generator(seed: int, stream: int, position: int) -> np.random.Generat
     return np.random.default_rng([stream, *divmod(position, 2**32), seed % 2**64])
 
 
-def _list_sources(groups: Sequence[RowGroup]) -> _Sources:
-    return [
-        (file, [group.index for group in file_groups])
-        for file, file_groups in itertools.groupby(groups, lambda group: group.file)
-    ]
+def _list_sources(stripes: Sequence[Stripes]) -> _Sources:
+    by_file = itertools.groupby(stripes, lambda item: item.group.file)
+    return [(file, list(file_stripes)) for file, file_stripes in by_file]
 
 
 def _read_sources(
     sources: _Sources, encoding: FeatureEncoding, cancellation: Event
 ) -> Iterator[Rows]:
-    for file, row_groups in sources:
-        for batch in encode_file(file, encoding, row_groups=row_groups):
+    for file, stripes in sources:
+        row_groups = None if stripes is None else [item.group.index for item in stripes]
+        chunks = map(pack_rows, encode_file(file, encoding, row_groups=row_groups))
+        for chunk in chunks if stripes is None else _select_stripes(chunks, stripes):
             if cancellation.is_set():
                 raise CancelledError
-            yield pack_rows(batch)
+            yield chunk
     # The allocator would keep the decoding buffers, in each of up to 1,000 processes.
     pa.default_memory_pool().release_unused()
+
+
+def _select_stripes(chunks: Iterator[Rows], stripes: list[Stripes]) -> Iterator[Rows]:
+    """Filter `chunks`, which hold the whole row groups of `stripes`."""
+    masks = (item.compute_row_mask() for item in stripes)
+    mask = np.empty(0, np.bool_)
+    for chunk in chunks:
+        while len(mask) < len(chunk):
+            if (next_mask := next(masks, None)) is None:
+                raise _build_changed_error(stripes[0].group.file.path)
+            mask = np.concatenate([mask, next_mask])
+        yield chunk[mask[: len(chunk)]]
+        mask = mask[len(chunk) :]
+
+
+def _build_changed_error(path: Path) -> GradmeshError:
+    return GradmeshError(f"{path}: a file changed during training; restart the worker")
 
 
 def _locate_part(sizes: NDArray[np.int64], start: int, position: int) -> tuple[int, range]:

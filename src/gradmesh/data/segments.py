@@ -1,5 +1,10 @@
-"""Division of a large Parquet shard into segments, each a stratified sample of its row groups."""
+"""Division of a Parquet shard that is too large to cache into segments that each represent it.
 
+A segment is a stratified sample of stripes. A row group is one stripe, unless it has several times
+the mean share of a label's rows: then it is that many, so its rows reach that many segments.
+"""
+
+import itertools
 from collections.abc import Iterator, Sequence
 from concurrent.futures import CancelledError
 from threading import Event
@@ -11,25 +16,33 @@ from numpy.typing import NDArray
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import normalize_name
 from gradmesh.data.data_file import DataFile
-from gradmesh.data.files import is_parquet, translate_read_errors
-from gradmesh.data.parquet_files import (
-    count_stored_rows,
-    match_columns,
-    open_parquet,
-    split_deletion_mask,
-)
+from gradmesh.data.files import is_parquet, read_chunks, translate_read_errors
+from gradmesh.data.parquet_files import count_stored_rows, open_parquet, split_deletion_mask
+from gradmesh.data.values import parse_labels
 
-MIN_ROW_GROUP_COUNT = 32
-_MAX_SINGLE_LABEL_FRACTION = 0.05
+# Neighboring rows resemble each other, so a segment's sampling error depends on its row groups.
+MIN_ROW_GROUP_COUNT = 256
+# The smallest mean size of a segment, in memory budgets.
+MIN_SEGMENT_BUDGETS = 32
 
 
 class RowGroup(Struct, frozen=True, gc=False):
-    """One Parquet row group. `label_range` is None if the file has no statistics for the label."""
+    """One Parquet row group. Its row `i` is in stripe `i % stripe_count`."""
 
     file: DataFile
     index: int
     row_count: int
-    label_range: tuple[object, object] | None
+    stripe_count: int
+
+
+class Stripes(Struct, frozen=True):
+    """The stripes `indexes` of a row group."""
+
+    group: RowGroup
+    indexes: list[int]
+
+    def compute_row_mask(self) -> NDArray[np.bool_]:
+        return np.isin(np.arange(self.group.row_count) % self.group.stripe_count, self.indexes)
 
 
 class StratifiedPartition:
@@ -58,60 +71,83 @@ class StratifiedPartition:
         return np.asarray((len(self._starts) - 1) * item_size + last_sizes, np.int64)
 
 
+class SegmentPartition:
+    """The segments of one epoch."""
+
+    def __init__(
+        self, groups: Sequence[RowGroup], segment_count: int, generator: np.random.Generator
+    ) -> None:
+        self._groups = groups
+        stripe_counts = np.array([group.stripe_count for group in groups])
+        row_counts = np.array([group.row_count for group in groups])
+        self._group_indexes = owners = np.repeat(np.arange(len(groups)), stripe_counts)
+        self._stripe_indexes = np.arange(len(owners)) - owners.searchsorted(owners)
+        self._partition = StratifiedPartition(len(owners), segment_count, generator)
+        sizes = -((self._stripe_indexes - row_counts[owners]) // stripe_counts[owners])
+        self.row_counts = np.array(
+            [sizes[self._partition.get_items(index)].sum() for index in range(segment_count)]
+        )
+
+    def list_stripes(self, segment_index: int) -> list[Stripes]:
+        items = self._partition.get_items(segment_index).tolist()
+        return [
+            Stripes(self._groups[index], self._stripe_indexes[list(group_items)].tolist())
+            for index, group_items in itertools.groupby(items, self._group_indexes.item)
+        ]
+
+
 def plan_segments(
     files: Sequence[DataFile], label: str, max_row_count: int, cancellation: Event
 ) -> tuple[list[RowGroup], int]:
-    """Return the row groups and the segment count, from the footers of `files` alone.
-
-    The count is 1 if the shard is small, or if no subset of its row groups represents it.
-    """
+    """Return the row groups and the segment count, which is 1 for a shard that is loaded whole."""
     if not all(is_parquet(file.path) for file in files):
         return [], 1
-    groups: list[RowGroup] = []
-    for file in files:
-        if cancellation.is_set():
-            raise CancelledError
-        groups += list_row_groups(file, label)
-    # Half the budget is the mean segment size, because row groups differ in size.
+
+    def iterate_files() -> Iterator[DataFile]:
+        for file in files:
+            if cancellation.is_set():
+                raise CancelledError
+            yield file
+
+    row_counts = {file: _count_rows(file) for file in iterate_files()}
+    groups = [(file, *group) for file in files for group in enumerate(row_counts[file])]
+    sizes = np.array([row_count for *_, row_count in groups], np.int64)
+    group_count = int(np.count_nonzero(sizes))
     segment_count = min(
-        len(groups) // MIN_ROW_GROUP_COUNT,
-        2 * sum(group.row_count for group in groups) // max_row_count,
+        group_count // MIN_ROW_GROUP_COUNT,
+        int(sizes.sum() // (MIN_SEGMENT_BUDGETS * max_row_count)),
     )
-    if segment_count <= 2 or is_clustered_by_label(groups):
+    # Two segments are cached at a time.
+    if segment_count <= 2:
         return [], 1
-    return groups, segment_count
+    positive_counts = np.concatenate(
+        [_count_positives(file, label, row_counts[file]) for file in iterate_files()]
+    )
+    shares = [
+        counts / max(counts.sum(), 1) for counts in (positive_counts, sizes - positive_counts)
+    ]
+    stripe_counts = np.clip(np.rint(group_count * np.max(shares, axis=0)), 1, sizes)
+    return [
+        RowGroup(file, index, row_count, int(stripe_count))
+        for (file, index, row_count), stripe_count in zip(groups, stripe_counts, strict=True)
+        if row_count
+    ], segment_count
 
 
-def is_clustered_by_label(groups: Sequence[RowGroup]) -> bool:
-    ranges = [group.label_range for group in groups]
-    if None not in ranges and len(set(ranges)) == 1:
-        return False
-    single_label_count = sum(bounds is None or bounds[0] == bounds[1] for bounds in ranges)
-    return single_label_count > _MAX_SINGLE_LABEL_FRACTION * len(groups)
-
-
-def list_row_groups(file: DataFile, label: str) -> list[RowGroup]:
-    """Return the row groups that have rows. Deleted rows do not count."""
-    return list(_iterate_row_groups(file, normalize_name(label)))
-
-
-def _iterate_row_groups(file: DataFile, label: str) -> Iterator[RowGroup]:
+def _count_rows(file: DataFile) -> list[int]:
+    """Return the row count of each row group, without deleted rows."""
     with translate_read_errors(file.path), open_parquet(file.path) as parquet:
-        metadata = parquet.metadata
-        row_counts = count_stored_rows(metadata)
-        if masks := split_deletion_mask(file, row_counts):
-            row_counts = [int(np.count_nonzero(~mask)) for mask in masks]
-        if not any(row_counts):
-            return
-        # The label may be a partition column, which the file does not store.
-        stored_name = match_columns(file, parquet, ColumnSelection((), label.__eq__)).get(label)
-        paths = [metadata.schema.column(index).path for index in range(metadata.num_columns)]
-        label_index = paths.index(stored_name) if stored_name in paths else None
-        for index, row_count in enumerate(row_counts):
-            if row_count:
-                group = metadata.row_group(index)
-                statistics = None if label_index is None else group.column(label_index).statistics
-                label_range = None
-                if statistics is not None and statistics.has_min_max:
-                    label_range = statistics.min, statistics.max
-                yield RowGroup(file, index, row_count, label_range)
+        row_counts = count_stored_rows(parquet.metadata)
+        masks = split_deletion_mask(file, row_counts)
+    return [int(np.count_nonzero(~mask)) for mask in masks] or row_counts
+
+
+def _count_positives(file: DataFile, label: str, row_counts: list[int]) -> NDArray[np.int64]:
+    """Return the number of rows with label 1 in each row group."""
+    label, stops = normalize_name(label), np.cumsum(row_counts)
+    cumulative_counts, offset = np.zeros(len(stops), np.int64), 0
+    for chunk in read_chunks(file, ColumnSelection([label])):
+        labels = parse_labels(chunk[label])
+        cumulative_counts += np.flatnonzero(labels).searchsorted(stops - offset)
+        offset += len(labels)
+    return np.diff(cumulative_counts, prepend=0)

@@ -11,8 +11,8 @@ from typing import Any
 from threadpoolctl import ThreadpoolController
 
 from gradmesh.data.batch import BatchSource
-from gradmesh.data.fast_start import Sampler, open_sampler
 from gradmesh.data.growing_shard import GrowingShard
+from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import InputError
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
@@ -112,10 +112,10 @@ def create_sampler(
     data_path: Path,
     cache_directory: Path | None = None,
     **options: Any,
-) -> Sampler:
+) -> ShardSampler:
     training = manifest.job.training
     seed = training.seed * _SEED_STRIDE + index
-    return open_sampler(
+    return ShardSampler(
         data_path, manifest.encoding, training.batch_size, seed, cache_directory, **options
     )
 
@@ -144,11 +144,11 @@ def limit_threads(thread_count: int) -> None:
 
 def _open_shard(
     manifest: Manifest,
-    create: Callable[..., Sampler],
+    create: Callable[..., ShardSampler],
     path: Path,
     state_directory: Path,
     event_log: EventLog,
-) -> Sampler | GrowingShard:
+) -> ShardSampler | GrowingShard:
     cache_directory = state_directory / _CACHE_DIRECTORY_NAME
     if not path.is_dir():
         return create(cache_directory)

@@ -1,0 +1,69 @@
+"""Any run of batches represents the shard, wherever its rare label is stored."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from gradmesh.data import segments
+from gradmesh.data.encoding import FeatureEncoding, NumericFeature
+from gradmesh.data.sampler import ShardSampler
+
+ROW_COUNT, BATCH_SIZE, INTERVAL_COUNT = 400_000, 1000, 8
+ENCODING = FeatureEncoding(
+    label="label", positive_rate=0.01, numeric_features=(NumericFeature(name="row"),)
+)
+ROWS = np.arange(ROW_COUNT)
+RARE_ROWS = {
+    "sorted": ROWS >= ROW_COUNT - 4000,
+    "partly-sorted": (ROWS >= ROW_COUNT - 3000) | (ROWS % 400 == 0),
+    "bursts": (ROWS % 150_000 // 1000 == 77) | (ROWS % 400 == 0),
+}
+
+
+def write_shard(write_file, labels, suffix="parquet", file_count=1):
+    for index, rows in enumerate(np.split(ROWS, file_count)):
+        columns = {"row": rows, "label": labels[rows]}
+        path = write_file(f"shard/{index}.{suffix}", columns, row_group_size=1000)
+    return path.parent
+
+
+def read_rows(path, steps, cache_name="cache"):
+    cache = path.parent / cache_name
+    with closing(ShardSampler(path, ENCODING, BATCH_SIZE, 0, cache, memory_bytes=400_000)) as shard:
+        return np.concatenate([shard.read_batch(step).numeric[:, 0] for step in steps]).astype(int)
+
+
+@pytest.mark.parametrize("order", RARE_ROWS)
+@pytest.mark.parametrize("rare_label", [True, False])
+@pytest.mark.parametrize(("suffix", "file_count"), [("parquet", 1), ("parquet", 50), ("csv", 1)])
+def test_each_part_of_an_epoch_has_its_share_of_the_rare_label(
+    write_file, order, rare_label, suffix, file_count
+):
+    is_rare = RARE_ROWS[order]
+    path = write_shard(write_file, is_rare == rare_label, suffix, file_count)
+    rows = read_rows(path, range(ROW_COUNT // BATCH_SIZE))
+    np.testing.assert_array_equal(np.sort(rows), ROWS)
+    rates = is_rare[rows].reshape(INTERVAL_COUNT, -1).mean(axis=1)
+    np.testing.assert_allclose(rates, is_rare.mean(), rtol=0.15)
+
+
+def test_label_partitions_are_mixed(write_file):
+    write_file("shard/label=0/a.parquet", {"row": ROWS[4000:]}, row_group_size=1000)
+    path = write_file("shard/label=1/a.parquet", {"row": ROWS[:4000]}).parent.parent
+    assert np.mean(read_rows(path, range(50)) < 4000) == pytest.approx(0.01, rel=0.15)
+
+
+@pytest.mark.parametrize("change", [None, "damage", "rewrite"])
+def test_restart_reuses_the_plan_unless_it_may_be_wrong(write_file, monkeypatch, change):
+    path = write_shard(write_file, RARE_ROWS["bursts"], file_count=50)
+    read_rows(path, [500])
+    if change == "damage":
+        (plan_path,) = (path.parent / "cache").glob("row-groups*")
+        plan_path.write_bytes(plan_path.read_bytes()[:-32])
+    elif change == "rewrite":
+        write_file("shard/1.parquet", {"row": [0, 1], "label": [0, 1]})
+    expected = read_rows(path, [500], "new-cache")
+    if change is None:
+        monkeypatch.delattr(segments, "open_parquet")
+    np.testing.assert_array_equal(read_rows(path, [500]), expected)
