@@ -45,7 +45,8 @@ def test_each_part_of_an_epoch_has_its_share_of_the_rare_label(
     rows = read_rows(path, range(ROW_COUNT // BATCH_SIZE))
     np.testing.assert_array_equal(np.sort(rows), ROWS)
     rates = is_rare[rows].reshape(INTERVAL_COUNT, -1).mean(axis=1)
-    np.testing.assert_allclose(rates, is_rare.mean(), rtol=0.15)
+    # An interval has 500 rare rows, and a block of the cache holds up to 32 of them.
+    np.testing.assert_allclose(rates, is_rare.mean(), rtol=0.25)
 
 
 def test_label_partitions_are_mixed(write_file):

@@ -10,7 +10,6 @@ import itertools
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from functools import lru_cache, reduce
-from pathlib import Path
 from typing import NamedTuple, TextIO
 
 import pyarrow as pa
@@ -20,8 +19,10 @@ import pyarrow.csv as arrow_csv
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import normalize_name
 from gradmesh.data.csv_escapes import convert_escapes, detect_escapes
+from gradmesh.data.data_file import DataFile
 from gradmesh.errors import InputError
 
+CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _DELIMITERS = ",;\t|"
 _HEADER_SEARCH_LINE_COUNT = 50
 _BLOCK_BYTES = 1 << 20
@@ -36,12 +37,12 @@ class _Header(NamedTuple):
     names: tuple[str, ...]
 
 
-def read_csv(file: Path, selection: ColumnSelection) -> Iterator[pa.RecordBatch]:
+def read_csv(file: DataFile, selection: ColumnSelection) -> Iterator[pa.RecordBatch]:
     """Yield the selected columns of `file` in chunks, without its blank rows."""
     header = _find_header(file, selection.required)
     if header is None:
         return
-    indices = selection.match_header(file, header.names)
+    indices = selection.match_header(file.path, header.names)
     blocks = _read_file_blocks(file, header)
     blocks = (_drop_blank_rows(block).select(list(indices.values())) for block in blocks)
     block_count = min(1 + len(indices) // _COLUMNS_PER_BLOCK, _MAX_CHUNK_BLOCK_COUNT)
@@ -49,19 +50,24 @@ def read_csv(file: Path, selection: ColumnSelection) -> Iterator[pa.RecordBatch]
         yield pa.concat_batches(group).rename_columns(list(indices))
 
 
-def open_decompressed(file: Path) -> pa.NativeFile:
+def open_decompressed(file: DataFile) -> pa.NativeFile:
     # PyArrow expands a leading "~" of a relative path.
-    return pa.input_stream(file.absolute())
+    stream = pa.OSFile(str(file.path.absolute()))
+    if file.byte_count is not None:
+        if stream.size() < file.byte_count:
+            raise InputError(f"{file}: the file was truncated after it was listed; copy it again")
+        stream = stream.get_stream(0, file.byte_count)
+    return pa.input_stream(stream, compression=CODECS.get(file.path.suffix))
 
 
-def _open_text(file: Path, skipped_line_count: int = 0) -> io.TextIOWrapper:
+def _open_text(file: DataFile, skipped_line_count: int = 0) -> io.TextIOWrapper:
     stream = io.TextIOWrapper(open_decompressed(file), encoding="utf-8-sig", newline="")
     for _ in range(skipped_line_count):
         stream.readline(_BLOCK_BYTES)
     return stream
 
 
-def _read_file_blocks(file: Path, header: _Header) -> Iterator[pa.RecordBatch]:
+def _read_file_blocks(file: DataFile, header: _Header) -> Iterator[pa.RecordBatch]:
     """Both dialects give the same rows up to a backslash, so only that starts the detection."""
     row_count, are_quotes_checked = 0, False
     try:
@@ -90,13 +96,13 @@ def _has_backslash(values: pa.Array, characters: bytes) -> bool:
     return b"\\" in characters and characters.count(b"\\") > pc.equal(values, "\\N").true_count
 
 
-def _has_escapes(file: Path, header: _Header) -> bool:
-    status = file.stat()
-    return _scan_for_escapes(file.absolute(), header, (status.st_size, status.st_mtime_ns))
+def _has_escapes(file: DataFile, header: _Header) -> bool:
+    status = file.path.stat()
+    return _scan_for_escapes(file, header, (status.st_ino, status.st_size, status.st_mtime_ns))
 
 
 @lru_cache(maxsize=1024)
-def _scan_for_escapes(file: Path, header: _Header, version: tuple[int, int]) -> bool:
+def _scan_for_escapes(file: DataFile, header: _Header, version: tuple[int, ...]) -> bool:
     """`version` is only a part of the cache key."""
     with open_decompressed(file) as raw_stream:
         block = b""
@@ -108,16 +114,18 @@ def _scan_for_escapes(file: Path, header: _Header, version: tuple[int, int]) -> 
         return detect_escapes(stream, header.delimiter, len(header.names))
 
 
-def _parse_escaped_blocks(file: Path, header: _Header, stream: TextIO) -> Iterator[pa.RecordBatch]:
+def _parse_escaped_blocks(
+    file: DataFile, header: _Header, stream: TextIO
+) -> Iterator[pa.RecordBatch]:
     row_offset = header.line_index + 1
     with _translate_encoding_errors(file):
-        for rows in convert_escapes(file, stream, header.delimiter):
+        for rows in convert_escapes(file.path, stream, header.delimiter):
             content = pa.BufferReader("".join(rows).encode())
             yield from _parse_blocks(file, header, content, row_offset)
             row_offset += len(rows)
 
 
-def _find_header(file: Path, required: Collection[str]) -> _Header | None:
+def _find_header(file: DataFile, required: Collection[str]) -> _Header | None:
     """Return the line and delimiter that give the most `required` names; None if no row exists."""
     with _translate_encoding_errors(file):
         with _open_text(file) as stream:
@@ -146,7 +154,7 @@ def _find_header(file: Path, required: Collection[str]) -> _Header | None:
 
 
 def _parse_blocks(
-    file: Path, header: _Header, stream: pa.NativeFile, row_offset: int = 0
+    file: DataFile, header: _Header, stream: pa.NativeFile, row_offset: int = 0
 ) -> Iterator[pa.RecordBatch]:
     """Parse RFC 4180. `stream` is the whole file, or data rows from `row_offset` of it."""
     names = [str(index) for index in range(len(header.names))]
@@ -202,7 +210,7 @@ def _has_value_like_rows(block: pa.RecordBatch, contents: list[bytes], delimiter
     return False
 
 
-def _check_quotes_closed(file: Path, header: _Header) -> None:
+def _check_quotes_closed(file: DataFile, header: _Header) -> None:
     """Arrow joins the rows from an unclosed quote to the next quote, or to the end of the file."""
     csv.field_size_limit(max(csv.field_size_limit(), 2 * _BLOCK_BYTES))
     with _open_text(file, header.line_index) as stream:
@@ -230,14 +238,14 @@ def _drop_blank_rows(block: pa.RecordBatch) -> pa.RecordBatch:
 
 
 @contextmanager
-def _translate_encoding_errors(file: Path) -> Iterator[None]:
+def _translate_encoding_errors(file: DataFile) -> Iterator[None]:
     try:
         yield
     except (UnicodeDecodeError, csv.Error):
         raise _build_encoding_error(file) from None
 
 
-def _build_encoding_error(file: Path) -> InputError:
+def _build_encoding_error(file: DataFile) -> InputError:
     return InputError(
         f"{file}: the file is neither Parquet nor CSV in UTF-8; save it in one of these formats"
     )

@@ -15,11 +15,16 @@ _ZERO_PADDING = re.compile(r"^0+(?=[0-9]+$)")
 
 
 class DataFile(Struct, frozen=True, gc=False):
-    """The file `name` under the directory `shard`, or `shard` itself if `name` is empty."""
+    """The file `name` under the directory `shard`, or `shard` itself if `name` is empty.
+
+    Attributes:
+        byte_count: The size at which the file was listed. CSV rows after it are not read.
+    """
 
     shard: Path
     name: str = ""
     table_entry: TableEntry | None = None
+    byte_count: int | None = None
 
     def __str__(self) -> str:
         return str(self.path)

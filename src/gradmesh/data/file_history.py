@@ -48,7 +48,7 @@ def list_file_versions(shard: Path) -> FileListing:
     listing = {}
     for file in list_data_files(shard):
         if version := read_file_version(file):
-            listing[version] = file
+            listing[version] = msgspec.structs.replace(file, byte_count=version.size)
         elif file.table_entry:
             raise InputError(
                 f"{file}: the table's log lists this file, but it is missing; copy the whole "

@@ -2,10 +2,14 @@
 
 import os
 from collections.abc import Callable
+from concurrent.futures import CancelledError
+from contextlib import suppress
 from pathlib import Path
 from threading import Event
 
-from gradmesh.data.csv_files import open_decompressed
+from msgspec.structs import replace
+
+from gradmesh.data.csv_files import CODECS
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.file_history import (
@@ -22,6 +26,9 @@ from gradmesh.errors import InputError
 
 class FileScanner:
     """Accepts a file once two consecutive scans see the same version and every row encodes.
+
+    An accepted version stays in use until its file is deleted or has a valid replacement. If the
+    file has grown, that version is its first `size` bytes.
 
     Files of a table are complete once its log lists them. They change all at once or not at all,
     because a part of a commit would omit or repeat rows.
@@ -44,40 +51,105 @@ class FileScanner:
         self._cancellation = cancellation
         self._previous_files: FileSet = frozenset()
         self._verdicts: dict[tuple[FileVersion, bool], bool] = {}
+        self._inodes: dict[FileVersion, int | None] = {}
+
+    def list_files(self, accepted_files: FileSet = frozenset()) -> FileListing:
+        """Return the current files, valid or not."""
+        files = list_file_versions(self._shard)
+        self._inodes = {
+            version: self._inodes.get(version) or _read_inode(self._shard / version.name)
+            for version in accepted_files.union(files)
+        }
+        return files
 
     def scan_files(self, accepted_files: FileSet) -> FileListing | None:
-        """Return the files to train on, or None if `accepted_files` stay in use."""
-        files = list_file_versions(self._shard)
+        """Return the files to train on, or None if `accepted_files` stay in use.
+
+        Raises:
+            InputError: Loading the change would lose the rows of an overwritten file.
+        """
+        files = self.list_files(accepted_files)
         previous_files, self._previous_files = self._previous_files, frozenset(files)
         self._verdicts = {key: value for key, value in self._verdicts.items() if key[0] in files}
+        accepted = {version.name: version for version in accepted_files}
         new_files = files.keys() - accepted_files
         skipped_files = {
             version
             for version in new_files
             if not (version.table_digest or version in previous_files)
-            or not self._is_valid(version, files[version])
+            or not self._is_valid(version, files[version], accepted.get(version.name))
         }
         if any(version.table_digest for version in skipped_files):
             return None
-        # Loaded rows stay in use while their file is being rewritten.
-        has_removal = {file.name for file in accepted_files} - {file.name for file in files}
-        if new_files == skipped_files and not has_removal:
+        if new_files == skipped_files and accepted.keys() <= {file.name for file in files}:
             return None
-        return {version: file for version, file in files.items() if version not in skipped_files}
+        for version in skipped_files:
+            file = files.pop(version)
+            if (old := accepted.get(version.name)) is None:
+                continue
+            if self._has_valid_prefix(file, version.size, old.size):
+                files[old] = replace(file, byte_count=old.size)
+            elif self._inodes.get(old) != self._inodes.get(version):
+                # After a rotation, the new log may never have the same size in two scans.
+                self._check_file(file, old)
+                files[version] = file
+            else:
+                raise InputError(
+                    f"{file}: the file was overwritten, and is incomplete or invalid; other "
+                    "changes to the shard take effect once it is valid or deleted"
+                )
+        return files
 
-    def _is_valid(self, version: FileVersion, file: DataFile) -> bool:
+    def restore_files(self, accepted_files: FileSet) -> FileListing:
+        """Return `accepted_files` to load again, with replacements for those that are gone.
+
+        Raises:
+            InputError: An accepted file was overwritten by an invalid one.
+        """
+        files = self.list_files(accepted_files)
+        accepted = {version.name: version for version in accepted_files}
+        restored: FileListing = {}
+        new_files: FileListing = {}
+        for version, file in files.items():
+            old = accepted.get(version.name)
+            # A copy of a shard has other modification times. A scan validates it again.
+            if (
+                old
+                and old.table_digest == version.table_digest
+                and (
+                    old.size == version.size or self._has_valid_prefix(file, version.size, old.size)
+                )
+            ):
+                restored[old] = replace(file, byte_count=old.size)
+            else:
+                new_files[version] = file
+        if len(restored) == len(accepted):
+            return restored
+        # A compaction or rotation may have moved the missing rows into any of the new files.
+        problem = f"{self._shard} has no valid file; check that it is mounted"
+        for version, file in new_files.items():
+            try:
+                if not file.table_entry:
+                    self._check_file(file, accepted.get(version.name))
+                restored[version] = file
+            except InputError as error:
+                if version.name in accepted:
+                    raise
+                problem = str(error)
+        if not restored:
+            raise InputError(problem)
+        return restored
+
+    def _is_valid(self, version: FileVersion, file: DataFile, accepted: FileVersion | None) -> bool:
         # A change of permissions does not change the version, but it can make the file valid.
         key = (version, os.access(file.path, os.R_OK))
         if key not in self._verdicts:
-            self._verdicts[key] = self._validate_file(version, file)
+            self._verdicts[key] = self._validate_file(file, accepted)
         return self._verdicts[key] and version == read_file_version(file)
 
-    def _validate_file(self, version: FileVersion, file: DataFile) -> bool:
+    def _validate_file(self, file: DataFile, accepted: FileVersion | None) -> bool:
         try:
-            _check_last_line(file.path, version.size)
-            for _ in encode_file(file, self._encoding):
-                if self._cancellation.is_set():
-                    return False
+            self._check_file(file, accepted)
         except InputError as error:
             consequence = (
                 "No version of the table that has this file is used"
@@ -88,14 +160,43 @@ class FileScanner:
             return False
         return True
 
-
-def _check_last_line(path: Path, size: int) -> None:
-    """Parquet and compressed files have trailers. Plain text shows truncation only by this."""
-    if size == 0 or is_parquet(path):
-        return
-    with translate_read_errors(path), open_decompressed(path) as stream:
-        if stream.seekable() and stream.read_at(1, size - 1) not in (b"\n", b"\r"):
+    def _check_file(self, file: DataFile, accepted: FileVersion | None) -> None:
+        """A file with the size of its `accepted` version is not truncated, however it ends."""
+        size = file.byte_count or 0
+        if not (accepted and accepted.size == size) and not _has_line_break(file, size - 1, size):
             raise InputError(
-                f"{path}: the last line has no line break, so the file may be truncated; "
+                f"{file}: the last line has no line break, so the file may be truncated; "
                 "copy it again, or add the line break"
             )
+        self._check_rows(file)
+
+    def _has_valid_prefix(self, file: DataFile, size: int, prefix_size: int) -> bool:
+        with suppress(InputError):
+            if size == prefix_size or (
+                size > prefix_size
+                and not is_parquet(file.path)
+                and _has_line_break(file, prefix_size - 1, prefix_size + 1)
+            ):
+                self._check_rows(replace(file, byte_count=prefix_size))
+                return True
+        return False
+
+    def _check_rows(self, file: DataFile) -> None:
+        for _ in encode_file(file, self._encoding):
+            if self._cancellation.is_set():
+                raise CancelledError
+
+
+def _has_line_break(file: DataFile, start: int, stop: int) -> bool:
+    """Search a byte range of plain text. Other formats pass, since trailers show a truncation."""
+    if start < 0 or file.path.suffix in CODECS or is_parquet(file.path):
+        return True
+    with translate_read_errors(file.path), file.path.open("rb") as stream:
+        content = os.pread(stream.fileno(), stop - start, start)
+    return b"\n" in content or b"\r" in content
+
+
+def _read_inode(path: Path) -> int | None:
+    with suppress(OSError):
+        return path.stat().st_ino
+    return None

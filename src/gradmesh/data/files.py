@@ -76,7 +76,7 @@ def read_raw_chunks(
     if is_typed := is_parquet(path):
         batches = read_parquet(file, stored_selection, row_groups)
     else:
-        batches = read_csv(path, stored_selection)
+        batches = read_csv(file, stored_selection)
     row_offset = 0
     with translate_read_errors(path):
         for batch in filter(len, batches):

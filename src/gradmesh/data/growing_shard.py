@@ -21,8 +21,6 @@ from gradmesh.data.file_history import (
     FileHistory,
     FileListing,
     FileSet,
-    FileVersion,
-    list_file_versions,
 )
 from gradmesh.data.file_scanner import FileScanner
 from gradmesh.data.sampler import ShardSampler
@@ -97,12 +95,8 @@ class GrowingShard:
             return self._selection.sampler.read_batch(step_index)
         except GradmeshError:
             with self._lock:
-                files = {
-                    version: file
-                    for version, file in list_file_versions(self._path).items()
-                    if file.table_entry or version in self._selection.files
-                }
-                if not files or files.keys() == self._selection.files:
+                files = self._scanner.restore_files(self._selection.files)
+                if files.keys() == self._selection.files:
                     raise
                 self._select_files(self._load_files(files))
         return self.read_batch(step_index)
@@ -150,11 +144,10 @@ class GrowingShard:
         if self._next_selection is not None:
             self._select_files(self._next_selection)
             return
-        current_files = list_file_versions(self._path)
         if self._history.is_empty:
-            files = current_files
+            files = self._scanner.list_files()
         else:
-            files = _find_recorded_files(self._history.get_files(self._step_index), current_files)
+            files = self._scanner.restore_files(self._history.get_files(self._step_index))
         self._select_files(self._load_files(files))
 
     def _load_files(self, listing: FileListing) -> _Selection:
@@ -198,23 +191,3 @@ class GrowingShard:
 
     def _report_rejection(self, message: str) -> None:
         self._write_event("file_rejected", message, logging.WARNING)
-
-
-def _find_recorded_files(recorded_files: FileSet, current_files: FileListing) -> FileListing:
-    """Return what remains of `recorded_files`, or all `current_files` if nothing remains."""
-
-    def get_key(version: FileVersion) -> tuple[str, int, str]:
-        # A copy of a shard has other modification times. The scanner validates it again.
-        return version.name, version.size, version.table_digest
-
-    current_keys = set(map(get_key, current_files))
-    kept = {key: version for version in recorded_files if (key := get_key(version)) in current_keys}
-    if recorded_files and not kept:
-        return current_files
-    # A table may have moved the rows of a removed file into any of its new files.
-    has_removal = len(kept) < len(recorded_files)
-    return {
-        kept.get(get_key(version), version): file
-        for version, file in current_files.items()
-        if get_key(version) in kept or (has_removal and file.table_entry)
-    }

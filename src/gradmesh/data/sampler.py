@@ -228,12 +228,16 @@ class ShardSampler:
             f"{self._encoding.compute_fingerprint()} {self._max_row_count}".encode()
         )
         for file, stripes in sources:
-            row_groups = stripes and [
-                (item.group.index, item.group.stripe_count, item.indexes) for item in stripes
-            ]
+            row_groups = (
+                None
+                if stripes is None
+                else [(item.group.index, item.group.stripe_count, item.indexes) for item in stripes]
+            )
             with translate_read_errors(path := file.path):
                 status = path.stat()
-            identity = (os.path.abspath(path), status.st_size, status.st_mtime_ns, row_groups)
+            # An append does not change a listed version, which has its own cache directory.
+            version = [file.byte_count] if file.byte_count else [status.st_size, status.st_mtime_ns]
+            identity = (os.path.abspath(path), *version, row_groups)
             digest.update(ascii((identity, file.name, file.compute_table_digest())).encode())
         return digest.hexdigest()
 

@@ -1,0 +1,147 @@
+"""An accepted file stays in use until it has a valid replacement, also across a restart."""
+
+import gzip
+import shutil
+from functools import partial
+
+import pytest
+
+from gradmesh.data.encoding import FeatureEncoding, NumericFeature
+from gradmesh.data.growing_shard import GrowingShard
+from gradmesh.data.sampler import ShardSampler
+from gradmesh.errors import InputError
+
+ENCODING = FeatureEncoding(
+    label="label", positive_rate=0.5, numeric_features=(NumericFeature(name="row"),)
+)
+HEADER = b"label,row\n"
+
+
+def format_rows(start, stop):
+    return "".join(f"{row % 2},{row}\n" for row in range(start, stop)).encode()
+
+
+class Worker:
+    """Its batch size exceeds the row count, so each batch is the whole shard."""
+
+    def __init__(self, directory):
+        self.path, self.state = directory / "shard", directory / "state"
+        self.shard, self.events = None, []
+        self.path.mkdir()
+        self.append_bytes("archive.csv", HEADER + format_rows(0, 10))
+
+    def append_bytes(self, name, content):
+        with (self.path / name).open("ab") as stream:
+            stream.write(gzip.compress(content) if name.endswith(".gz") else content)
+
+    def restart_shard(self):
+        create = partial(ShardSampler, self.path, ENCODING, 1000, 0)
+        self.shard = GrowingShard(
+            self.path,
+            ENCODING,
+            create,
+            self.state,
+            self.state / "cache",
+            lambda name, *_: self.events.append(name),
+        )
+        return self.read_rows()
+
+    def read_rows(self, scan_count=0):
+        for _ in range(scan_count):
+            self.shard.scan_directory()
+        return sorted(self.shard.read_batch(0).numeric[:, 0].astype(int))
+
+
+@pytest.fixture
+def worker(tmp_path):
+    return Worker(tmp_path)
+
+
+@pytest.mark.parametrize("name", ["log.csv", "log.csv.gz"])
+@pytest.mark.parametrize("appended", [b"0,20\n", b"0,2", b"0"])
+def test_restart_keeps_the_accepted_rows_of_an_appended_file(worker, name, appended):
+    worker.append_bytes(name, HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    worker.append_bytes(name, appended)
+    assert worker.restart_shard() == list(range(20))
+    worker.append_bytes(name, format_rows(20, 22).removeprefix(appended))
+    assert worker.read_rows(scan_count=2) == list(range(22))
+
+
+@pytest.mark.parametrize("is_removal", [False, True])
+def test_change_of_another_file_keeps_the_rows_of_an_appended_file(worker, is_removal):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    if is_removal:
+        (worker.path / "archive.csv").unlink()
+    else:
+        worker.append_bytes("new.csv", HEADER + format_rows(20, 30))
+    for _ in range(3):
+        worker.append_bytes("log.csv", b"1,99\n")
+        rows = worker.read_rows(scan_count=1)
+    assert rows == list(range(10, 20) if is_removal else range(30))
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_rotated_log_has_each_row_once(worker, is_restarted):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    worker.append_bytes("log.csv", format_rows(20, 30))
+    (worker.path / "log.csv").rename(worker.path / "log-1.csv")
+    worker.append_bytes("log.csv", HEADER)
+    assert worker.read_rows(scan_count=1) == list(range(20))
+    worker.append_bytes("log.csv", format_rows(30, 31))
+    rows = worker.restart_shard() if is_restarted else worker.read_rows(scan_count=1)
+    assert rows == list(range(31))
+
+
+@pytest.mark.parametrize("chunk_size", [5, 7], ids=["whole-lines", "partial-lines"])
+def test_new_file_waits_for_a_rewrite_in_progress(worker, chunk_size):
+    worker.append_bytes("export.csv", HEADER + (content := format_rows(10, 20)))
+    worker.restart_shard()
+    worker.append_bytes("new.csv", HEADER + format_rows(20, 30))
+    (worker.path / "export.csv").write_bytes(HEADER)
+    for start in range(0, 3 * chunk_size, chunk_size):
+        worker.append_bytes("export.csv", content[start : start + chunk_size])
+        assert worker.read_rows(scan_count=1) == list(range(20))
+    assert worker.events == ["shard_scan_failed"]
+    worker.append_bytes("export.csv", content[3 * chunk_size :])
+    assert worker.read_rows(scan_count=2) == list(range(30))
+
+
+def test_accepted_file_without_a_final_line_break_survives_a_copy_and_an_append(worker, tmp_path):
+    worker.append_bytes("export.csv", HEADER + format_rows(10, 20).rstrip())
+    worker.restart_shard()
+    worker.path = shutil.copytree(worker.path, tmp_path / "copy", copy_function=shutil.copy)
+    worker.restart_shard()
+    assert worker.read_rows(scan_count=2) == list(range(20))
+    assert "file_rejected" not in worker.events
+    worker.append_bytes("export.csv", b"\n0,20")
+    assert worker.restart_shard() == list(range(20))
+
+
+@pytest.mark.parametrize("row_count", [3, 300])
+@pytest.mark.parametrize("has_other_file", [False, True])
+def test_restart_refuses_a_truncated_replacement(worker, row_count, has_other_file):
+    if has_other_file:
+        worker.append_bytes("other.csv", HEADER + format_rows(10, 20))
+    expected = worker.restart_shard()
+    (worker.path / "archive.csv").write_bytes(HEADER + format_rows(100, 100 + row_count)[:-2])
+    assert worker.read_rows(scan_count=2) == expected
+    with pytest.raises(InputError, match=r"archive\.csv: the last line has no line break"):
+        worker.restart_shard()
+
+
+def test_restart_after_a_compaction_takes_only_the_valid_files(worker):
+    worker.append_bytes("kept.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    (worker.path / "archive.csv").rename(worker.path / "compacted.csv")
+    worker.append_bytes("truncated.csv", HEADER + b"1,9")
+    assert worker.restart_shard() == list(range(20))
+
+
+def test_restart_refuses_an_emptied_directory(worker):
+    worker.restart_shard()
+    (worker.path / "archive.csv").unlink()
+    with pytest.raises(InputError, match="check that it is mounted"):
+        worker.restart_shard()
