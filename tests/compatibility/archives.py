@@ -11,6 +11,8 @@ from gradmesh.client.states import read_durable_state, read_progress
 
 RELEASES_DIRECTORY = Path(__file__).with_name("releases")
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in RELEASES_DIRECTORY.iterdir())
+GOSSIP_RELEASES = ["0.1.0", "0.2.0", "0.3.0"]
+TREE_RELEASES = [release for release in RELEASES if release not in GOSSIP_RELEASES]
 
 
 def extract_job(name, release="0.3.0"):

@@ -8,6 +8,8 @@ has further jobs of the gossip engine, and the script that wrote them.
 
 import json
 import os
+import shutil
+import signal
 import sys
 import tarfile
 import tempfile
@@ -32,7 +34,7 @@ def start_run(workspace, *arguments):
     """Create the kits in this process, where the certificate lifetimes are overridden."""
     with open_run(workspace.path / "job.toml", RunDirectory(workspace.path / "run")):
         pass
-    workspace.start(*TRAIN, *arguments)
+    return workspace.start(*TRAIN, *arguments)
 
 
 def write_amended_run(workspace):
@@ -78,6 +80,44 @@ def write_deployed_worker(workspace):
     workspace.write_file("evaluation.json", json.dumps(evaluation))
 
 
+def stop_run(workspace, launcher, round_number):
+    wait_until(lambda: read_progress(Path("run/workers/0")).round > round_number)
+    launcher.terminate()
+    workspace.finish(launcher, 1)
+
+
+def finish_copy(workspace):
+    shutil.copytree("run", "finished")
+    workspace.write_file("report.json", json.dumps(workspace.run_json(*TRAIN[:-1], "finished")))
+
+
+def write_defended_run(workspace):
+    """Twenty workers, so versions are co-signed. One copy is stopped, and one is finished."""
+    workspace.create_weight_job([20] * 20, rounds=400)
+    workspace.set_step_seconds(HOLD_SECONDS)
+    stop_run(workspace, start_run(workspace), 150)
+    workspace.set_step_seconds(0)
+    finish_copy(workspace)
+
+
+def write_early_stopping_run(workspace):
+    """An MLP that overfits. One copy is stopped before the validation loss ends it."""
+    job_path = workspace.create_fraud_job(3, tables='[model]\nkind = "mlp"\nl2 = 0\n')
+    text = job_path.read_text().replace("rounds = 300", "batch_size = 8192")
+    job_path.write_text(text.replace("[data]", "[data]\nmax_bucket_count = 64"))
+    stop_run(workspace, start_run(workspace), 70)
+    finish_copy(workspace)
+
+
+def write_absence_run(workspace):
+    """Four workers, ended by SIGKILL after worker 3 has missed most rounds."""
+    workspace.create_weight_job([20] * 4, rounds=400)
+    workspace.set_step_seconds(HOLD_SECONDS)
+    start_run(workspace)
+    os.kill(workspace.wait_for_round(60)[3].pid, signal.SIGSTOP)
+    wait_until(lambda: read_progress(Path("run/workers/0")).round > 340)
+
+
 def describe_state(path):
     state = read_durable_state(path)
     progress = msgspec.to_builtins(read_progress(path)) | {"model_round": 0}
@@ -94,7 +134,13 @@ def create_archive(archive_path):
     certificates.issue_certificate.__defaults__ = (CERTIFICATE_LIFETIME,)
     certificates._CLOCK_SKEW_ALLOWANCE = timedelta(days=365 * 30)
     with tarfile.open(archive_path, "w:xz") as archive:
-        for write_files in (write_amended_run, write_deployed_worker):
+        for write_files in (
+            write_amended_run,
+            write_deployed_worker,
+            write_defended_run,
+            write_early_stopping_run,
+            write_absence_run,
+        ):
             with tempfile.TemporaryDirectory() as directory, chdir(directory):
                 workspace = Workspace(Path(directory))
                 try:

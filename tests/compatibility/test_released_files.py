@@ -12,7 +12,7 @@ import safetensors.numpy
 import gradmesh
 from gradmesh.monitoring.history import HISTORY_FILE_NAME, read_history
 from gradmesh.provisioning.kit import load_kit
-from tests.compatibility.archives import RELEASES, extract_job, read_files
+from tests.compatibility.archives import GOSSIP_RELEASES, RELEASES, extract_job, read_files
 
 for_each_release = pytest.mark.parametrize("release", RELEASES)
 
@@ -33,7 +33,8 @@ def test_a_model_and_an_export_of_its_log_score_as_they_did(workspace, release):
         gradmesh.predict_file(f"{name}.safetensors", "holdout.parquet", "new.parquet")
         assert_equal_scores()
     metadata = workspace.read_metadata("new.safetensors")
-    assert (int(metadata["round"]), metadata["applied_weights"]) == (progress["round"], "{}")
+    key, weights = ("round", "{}") if release in GOSSIP_RELEASES else ("position", '{"0":1.0}')
+    assert (int(metadata["round"]), metadata["applied_weights"]) == (progress[key], weights)
     merged = gradmesh.merge_histogram_files(["histogram.json"])
     assert merged.log_loss == pytest.approx(expected["log_loss"])
 
@@ -57,7 +58,7 @@ def test_a_job_file_and_its_statistics_give_the_same_encoding(workspace, release
     assert plan.manifest.encoding == load_kit(Path("kits")).manifest.encoding
 
 
-@for_each_release
+@pytest.mark.parametrize("release", GOSSIP_RELEASES)
 @pytest.mark.parametrize("name", ["amended_run", "attacked_run"])
 def test_commands_read_a_stopped_run_without_changing_it(workspace, release, name):
     progresses = extract_job(name, release)
@@ -89,7 +90,8 @@ def test_a_history_keeps_its_samples(workspace, release):
     samples = read_history(Path("state"), stored["job_id"]).samples
     gradmesh.write_report("state", "report.html")
 
-    expected = [(row[0], row[3], row[5]) for row in stored["samples"]]
+    verdict_index = 5 if release in GOSSIP_RELEASES else 4
+    expected = [(row[0], row[3], row[verdict_index]) for row in stored["samples"]]
     assert [(s.round, s.site_losses, s.verdict) for s in samples] == expected != []
 
 

@@ -17,6 +17,7 @@ from gradmesh.monitoring.history import read_history
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.transport.certificates import Authority, sign_bytes
 from tests.compatibility.archives import (
+    GOSSIP_RELEASES,
     RELEASES,
     assert_resumed,
     compare_states,
@@ -80,9 +81,10 @@ def test_a_deployed_worker_resumes_from_its_kit(workspace, release):
     before = json.loads(Path("evaluation.json").read_text())
     after = gradmesh.evaluate_files("state/model.safetensors", "holdout.parquet")
     assert after.log_loss == pytest.approx(before["log_loss"], rel=0.3)
-    for path in Path("state").glob("*.gossip"):
-        path.replace(path.with_suffix(""))
-    compare_states()
+    if release in GOSSIP_RELEASES:
+        for path in Path("state").glob("*.gossip"):
+            path.replace(path.with_suffix(""))
+        compare_states()
 
 
 def test_long_rounds_are_split_and_the_old_job_file_still_resumes_them(workspace):
