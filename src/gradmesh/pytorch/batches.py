@@ -1,35 +1,124 @@
 """The batches of a `DataLoader` as a function of the data position."""
 
 import copy
-from collections.abc import Iterator
-from itertools import chain, islice
+from collections.abc import Callable, Iterable, Iterator
+from itertools import count, islice, repeat
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import torch
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import DataLoader, IterableDataset, get_worker_info
+
+from gradmesh.errors import InputError
+from gradmesh.pytorch.random_streams import RandomStream, seed_components
+
+_SAMPLER_STREAM, _DATA_STREAM, _SUBPROCESS_STREAM = range(3)
+
+
+class _SeededSampler:
+    """Draws from a stream of its own, so that skipping a batch does not change later indexes."""
+
+    def __init__(self, sampler: Iterable[Any]) -> None:
+        self._sampler = sampler
+        self.seed = self.start_index = 0
+
+    def __iter__(self) -> Iterator[Any]:
+        streams = repeat(RandomStream(self.seed, _SAMPLER_STREAM, 0))
+        return islice(_iterate_with_streams(self._sampler, streams), self.start_index, None)
+
+
+class _SubprocessInitializer:
+    """A `worker_init_fn` that seeds each epoch. PyTorch seeds a persistent subprocess only once."""
+
+    def __init__(self, initialize_worker: Callable[[int], None] | None) -> None:
+        self._initialize_worker = initialize_worker
+        self.seed_and_epoch = torch.zeros(2, dtype=torch.int64, device="cpu")
+        self.seed_and_epoch.share_memory_()  # type: ignore[no-untyped-call]
+
+    def __call__(self, worker_id: int) -> None:
+        if self._initialize_worker:
+            self._initialize_worker(worker_id)
+        worker_info: Any = get_worker_info()
+        iterate_rows = type(worker_info.dataset).__iter__
+
+        def iterate_seeded_rows(dataset: object) -> Any:
+            if dataset is worker_info.dataset:
+                seed, epoch = self.seed_and_epoch.tolist()
+                RandomStream(seed, _SUBPROCESS_STREAM, worker_id).swap_states()
+                seed_components(dataset, seed, epoch)
+            return iterate_rows(dataset)
+
+        type(worker_info.dataset).__iter__ = iterate_seeded_rows
+
+
+class _SeededLoader:
+    """A private copy of a `DataLoader`."""
+
+    def __init__(self, loader: DataLoader[Any]) -> None:
+        self._loader = copy.copy(loader)
+        self._is_iterable = isinstance(loader.dataset, IterableDataset)
+        name = "sampler" if loader.batch_sampler is None else "batch_sampler"
+        self._sampler = _SeededSampler(getattr(loader, name))
+        # `DataLoader.__setattr__` refuses the samplers.
+        vars(self._loader).update({name: self._sampler}, generator=None, _iterator=None)
+        self._initializer: _SubprocessInitializer | None = None
+        if self._is_iterable and loader.persistent_workers:
+            self._initializer = _SubprocessInitializer(loader.worker_init_fn)
+            self._loader.worker_init_fn = self._initializer
+
+    def iterate_epoch(self, seed: int, epoch: int, start_index: int) -> Iterator[Any]:
+        """Load the skipped batches only if the data set has no indexes."""
+        if self._initializer:
+            self._initializer.seed_and_epoch.copy_(torch.tensor([seed, epoch]))
+        if self._is_iterable:
+            stream = RandomStream(seed, _DATA_STREAM, 0)
+            return islice(_iterate_with_streams(self._loader, repeat(stream)), start_index, None)
+        self._sampler.seed, self._sampler.start_index = seed, start_index
+        streams = (RandomStream(seed, _DATA_STREAM, index) for index in count(start_index - 1))
+        return _iterate_with_streams(self._loader, streams)
+
+
+_persistent_loaders: WeakKeyDictionary[DataLoader[Any], _SeededLoader] = WeakKeyDictionary()
+
+
+def count_epoch_positions(loader: DataLoader[Any]) -> int:
+    """Return the largest number of batches that an epoch can have."""
+    if isinstance(loader.dataset, IterableDataset) and len(loader):
+        # Each subprocess may end with a partial batch.
+        return len(loader) + max(loader.num_workers - 1, 0)
+    return len(loader)
 
 
 def start_epoch(loader: DataLoader[Any], seed: int, epoch: int, start_index: int) -> Iterator[Any]:
-    """Return the batches from `start_index` on, in an order that only `seed` and `epoch` select."""
-    if hasattr(loader.sampler, "set_epoch"):
-        loader.sampler.set_epoch(epoch)
-    with torch.random.fork_rng(devices=[]):
-        (loader.generator or torch.default_generator).manual_seed(seed)
-        batches = _skip_batches(loader, start_index)
-        # A sampler draws its seed when the first batch is requested.
-        return chain(list(islice(batches, 1)), batches)
+    """Yield the batches from `start_index` on, in an order that only `seed` and `epoch` select."""
+    seeded_loader = _persistent_loaders.get(loader) or _SeededLoader(loader)
+    if loader.persistent_workers:
+        _persistent_loaders[loader] = seeded_loader
+    position_count, batch_count = count_epoch_positions(loader), start_index
+    seed_components(loader, seed, epoch)
+    for batch in seeded_loader.iterate_epoch(seed, epoch, start_index):
+        if (batch_count := batch_count + 1) > position_count:
+            raise InputError(
+                f"epoch {epoch} has more than the {position_count} batches that len(loader) "
+                "allows, so data positions would be ambiguous; return an upper bound from "
+                "__len__ of the data set or sampler"
+            )
+        yield batch
+    if batch_count == 0:
+        raise InputError(
+            f"epoch {epoch} has no batch, but len(loader) is {len(loader)}; make each call of "
+            "__iter__ start a new pass over the rows"
+        )
 
 
-def _skip_batches(loader: DataLoader[Any], count: int) -> Iterator[Any]:
-    """Load the skipped batches only if the data set has no indexes."""
-    if not count or loader.batch_sampler is None or isinstance(loader.dataset, IterableDataset):
-        if getattr(loader, "_iterator", None) is not None:
-            # Persistent workers draw their seed only once, but a restarted program draws it again.
-            torch.empty((), dtype=torch.int64).random_(generator=loader.generator)
-        return islice(loader, count, None)
-    remainder = copy.copy(loader)
-    # `DataLoader.__setattr__` refuses these attributes.
-    vars(remainder).update(
-        batch_sampler=islice(loader.batch_sampler, count, None), persistent_workers=False
-    )
-    return iter(remainder)
+def _iterate_with_streams(items: Iterable[Any], streams: Iterator[RandomStream]) -> Iterator[Any]:
+    """Compute the iterator, and then each item, with the next of `streams` as global state."""
+    with next(streams).use_states():
+        iterator = iter(items)
+    for stream in streams:
+        with stream.use_states():
+            try:
+                item = next(iterator)
+            except StopIteration:
+                return
+        yield item

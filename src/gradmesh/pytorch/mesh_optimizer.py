@@ -16,7 +16,7 @@ from torch.utils.data import DataLoader
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.profiles import describe_tensors
-from gradmesh.pytorch.batches import start_epoch
+from gradmesh.pytorch.batches import count_epoch_positions, start_epoch
 from gradmesh.pytorch.round_loop import RoundLoop
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.worker.lifecycle import get_worker_index
@@ -132,10 +132,10 @@ class MeshOptimizer:
         epoch is seeded, so a restarted worker receives the batches of an uninterrupted one.
         """
         while not self.is_finished:
-            if len(loader) == 0:
+            if (position_count := count_epoch_positions(loader)) == 0:
                 self._add_step(is_loader_empty=True)
                 continue
-            epoch, batch_index = divmod(self.step_index, len(loader))
+            epoch, batch_index = divmod(self.step_index, position_count)
             seed = hash((self._training.seed, self.worker_index, epoch))
             batches = start_epoch(loader, seed, epoch, batch_index)
             for end_index, batch in enumerate(batches, self.step_index + 1):
@@ -148,8 +148,8 @@ class MeshOptimizer:
                 if self.is_finished or self.step_index != end_index:
                     break
             else:
-                # The length of an iterable data set is only an estimate.
-                self.step_index = max(self.step_index, (epoch + 1) * len(loader))
+                # An epoch may have fewer batches than positions.
+                self.step_index = max(self.step_index, (epoch + 1) * position_count)
 
     def close(self) -> None:
         """Stop the worker. This also happens when the job ends and when the process exits."""

@@ -1,0 +1,20 @@
+# `iterate_batches` repeated, skipped and doubled rows
+
+An independent test of the PyTorch clients found three faults.
+
+| Loader | Result | Cause |
+|---|---|---|
+| A weighted sampler, and `generator=` | 30 equal epochs, with 425 of 1,000 rows | Only the loader's generator was seeded, and the global one was restored after each epoch |
+| A shuffle buffer, or a sampler's own generator | A restart dropped 21% of an epoch and doubled 21% | The seed applied only until the first batch |
+| An `IterableDataset` in four subprocesses | The same 35% of the rows were skipped in every epoch | Partial batches beyond `len(loader)` became the next epoch's offset |
+
+The loader now has private states of the three global generators, which are swapped in for each batch.
+The sampler has another set, so skipping a batch's augmentation does not change later indexes. Reseeding
+before each batch would be simpler, but it would override a data set that seeds itself, as for a fixed split.
+Generators in attributes are seeded in each epoch, also in persistent subprocesses.
+
+An epoch has one more position for each further subprocess. A longer epoch is refused: storing the
+epochs' true lengths would make the data position depend on the worker's disk.
+
+The order of batches differs from that of earlier releases, and a data set whose `__len__` is too small
+no longer runs. `tests/pytorch/test_batch_order.py` has eleven kinds of loader.
