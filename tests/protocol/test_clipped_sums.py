@@ -8,6 +8,7 @@ from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import add_scaled_share, decode_share
 from gradmesh.kernels.sketches import compute_checksum
 from gradmesh.protocol import create_status
+from gradmesh.protocol.defense.clipping import ClipResult
 from gradmesh.protocol.exchange import stepping, summing
 from gradmesh.protocol.exchange.blocks import encode_vector
 from gradmesh.protocol.exchange.totals import CLIP_DENOMINATOR
@@ -26,9 +27,9 @@ EXPECTED_WEIGHTS = [1, 1, 0.64, 0.8, 0.4]
 @pytest.fixture(autouse=True)
 def use_fixed_factors(monkeypatch):
     def list_factors(inputs, *_):
-        return [FACTORS.get(next(iter(item.weights)), 1.0) for item in inputs]
+        return ClipResult([FACTORS.get(next(iter(item.weights)), 1.0) for item in inputs])
 
-    monkeypatch.setattr(summing, "compute_clip_factors", list_factors)
+    monkeypatch.setattr(summing, "compute_clip", list_factors)
 
 
 def run_trial(rounds=40):

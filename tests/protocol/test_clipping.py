@@ -15,7 +15,7 @@ from gradmesh.protocol import (
     TensorProfile,
 )
 from gradmesh.protocol.defense.calibration import encode_calibration
-from gradmesh.protocol.defense.clipping import ClipInput, compute_clip_factors
+from gradmesh.protocol.defense.clipping import ClipInput, compute_clip
 from gradmesh.protocol.exchange.blocks import encode_vector
 from gradmesh.protocol.exchange.totals import Total
 from gradmesh.protocol.exchange.versions import (
@@ -57,7 +57,7 @@ def compute_factors(vectors, counts=(), zero_label=None, member=(), amendments=(
         for vector, start, stop in zip(vectors, [0, *stops], stops, strict=False)
     ]
     roster = Roster(membership.copy_version(membership.version), 0)
-    return compute_clip_factors(inputs, version, roster, ProtocolSettings(rounds=1, **settings))
+    return compute_clip(inputs, version, roster, ProtocolSettings(rounds=1, **settings)).factors
 
 
 @pytest.mark.parametrize(
@@ -141,7 +141,8 @@ def test_a_sum_is_bounded_by_the_other_sums_and_not_by_its_worker_count():
 
 
 def test_a_sum_of_most_workers_does_not_set_its_own_radius():
-    vectors = draw_vectors(4)
+    """The job tolerates 6 attackers, so fewer than 13 other workers have no honest majority."""
+    vectors = draw_vectors(14)
     vectors[0] *= 10_000
     assert 100 * compute_factors(vectors, [100])[0] == pytest.approx(LIMIT, rel=0.1)
 

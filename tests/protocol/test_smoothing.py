@@ -141,4 +141,4 @@ def test_only_a_sum_that_expires_with_the_calibration_omits_gradients(is_calibra
     pushes[0] = replace(pushes[0], entries=(entry,))
     settings = replace(create_settings(9), positive_rate=0.05)
     expected = dict.fromkeys(OTHERS[:2], 0) if is_calibration else {}
-    assert compute_numerators(pushes, VERSION, ROSTER, settings) == expected
+    assert compute_numerators(pushes, VERSION, ROSTER, settings)[0] == expected

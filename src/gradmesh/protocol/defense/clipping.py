@@ -3,6 +3,9 @@
 A push may be `influence.limit` times as long as the median of the others predicts. A shard whose
 label rate differs from the job's gets more: most of it along the direction that this difference
 explains, which is that of the zero-label gradient. journal/clipping.md has the gain of each part.
+
+The length of a sum does not show that of its workers' gradients: they cancel at the optimum, and
+add up when they resist an attacker. So each sum reports the medians of its workers.
 """
 
 import math
@@ -16,7 +19,8 @@ import numpy as np
 from gradmesh.arrays import Buffer
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.protocol.defense.medians import Doubles, compute_medians
-from gradmesh.protocol.defense.metric import compute_products
+from gradmesh.protocol.defense.metric import Products, compute_products, count_bands
+from gradmesh.protocol.exchange.totals import MAX_MEDIAN, WorkerMedians
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership.roster import Roster
 from gradmesh.protocol.settings import ProtocolSettings
@@ -43,12 +47,21 @@ class ClipInput(NamedTuple):
     Attributes:
         weights: The objective weight in each of its totals, by worker index.
         loss: The median training loss of its totals, or 0 if it is unknown.
+        medians: Those that its aggregator reports.
     """
 
     share: Buffer
     shift: int
     weights: Mapping[int, float]
     loss: float = 0.0
+    medians: WorkerMedians | None = None
+
+
+class ClipResult(NamedTuple):
+    """A factor in [0, 1] for each input, and the medians over the workers of all inputs."""
+
+    factors: list[float]
+    medians: WorkerMedians | None = None
 
 
 class _Expectations(NamedTuple):
@@ -57,6 +70,7 @@ class _Expectations(NamedTuple):
     Attributes:
         surpluses: The sum of their positive label deviations. `deficits` has the negative ones.
         spreads: The length of the sum of their label deviations, if each has its own direction.
+        min_scales: Their smallest `gradient_scale`.
     """
 
     weights: Doubles
@@ -65,6 +79,7 @@ class _Expectations(NamedTuple):
     surpluses: Doubles
     deficits: Doubles
     spreads: Doubles
+    min_scales: Doubles
 
 
 class _Measurements(NamedTuple):
@@ -73,6 +88,7 @@ class _Measurements(NamedTuple):
     Attributes:
         growths: Each input's negated dot product with the model.
         unit: The norm of the gradient that a label deviation of 1 causes.
+        reports: Each input's `medians`, if they have the model's number of bands.
     """
 
     parallel: Doubles
@@ -80,41 +96,64 @@ class _Measurements(NamedTuple):
     growths: Doubles
     losses: list[float]
     unit: float
+    products: Products
+    reports: list[WorkerMedians | None]
 
 
-def compute_clip_factors(
+def compute_clip(
     inputs: Sequence[ClipInput], version: Version, roster: Roster, settings: ProtocolSettings
-) -> list[float]:
-    """Return a factor in [0, 1] for each input, with the same bits on every machine."""
-    if len(inputs) < 2 or not (settings.influence.enabled and roster.attacker_count):
-        return [1.0] * len(inputs)
+) -> ClipResult:
+    """The result has the same bits on every machine."""
+    if not (inputs and settings.influence.enabled and roster.attacker_count):
+        return ClipResult([1.0] * len(inputs))
+    if len(inputs) == 1:
+        return ClipResult([1.0], inputs[0].medians)
     job_allowances = tuple(settings.influence.allowances.items())
     groups = (tuple(item.weights.items()) for item in inputs)
     rows = [_compute_expectation(roster, group, job_allowances) for group in groups]
     expected = _Expectations(*np.array(rows).T)
-    # No push has a majority, so none sets its own radius.
-    votes = np.array([len(item.weights) for item in inputs], float)
-    votes = np.minimum(votes, sorted(votes.tolist())[-2])
+    votes = _count_votes(inputs, roster.attacker_count)
     measured = _measure_inputs(inputs, expected.weights, votes, version, settings)
     relative_scales = expected.scales / expected.scales.min()
     limits, rate = settings.influence.limit * relative_scales, settings.positive_rate
-    scores = np.fmax(
-        _score_norms(measured, expected, votes, limits, rate),
-        _score_growths(measured, expected, votes, limits, rate),
-    )
-    return list((1 / np.maximum(scores / expected.allowances, 1)).tolist())
+    norm_scores, norm = _score_norms(measured, expected, votes, limits, rate)
+    growth_scores, growth = _score_growths(measured, expected, votes, limits, rate)
+    factors = 1 / np.maximum(np.fmax(norm_scores, growth_scores) / expected.allowances, 1)
+    medians = [norm / measured.products.median_norm, growth, *measured.products.median_energies]
+    fraction, growth, *energies = np.fmin(medians, MAX_MEDIAN).tolist()
+    return ClipResult(factors.tolist(), WorkerMedians(tuple(energies), fraction, growth))
+
+
+def _count_votes(inputs: Sequence[ClipInput], attacker_count: int) -> Doubles:
+    """Return each input's weight in the medians: its workers that have rows, up to a limit.
+
+    The largest sum has a majority, and so sets its own radius, only if attackers could otherwise
+    have one. They control the medians of sums with up to `2 * attacker_count` workers in all.
+    """
+    counts = [max(1, sum(map(bool, item.weights.values()))) for item in inputs]
+    max_count = max(sorted(counts)[-2], 2 * attacker_count + 1)
+    return np.array([min(count, max_count) for count in counts], float)
 
 
 def _score_norms(
     measured: _Measurements, expected: _Expectations, votes: Doubles, limits: Doubles, rate: float
-) -> Doubles:
-    """Return each input's length as a multiple of the largest permitted one in its direction."""
-    weights, scales, _, surpluses, deficits, spreads = expected
+) -> tuple[Doubles, float]:
+    """Return each input's length as a multiple of its limit, and a worker's median length."""
+    weights, scales, _, surpluses, deficits, spreads, min_scales = expected
     parallel, orthogonal, unit = np.abs(measured.parallel), measured.orthogonal, measured.unit
     deviations = (measured.parallel < 0) * surpluses + (measured.parallel > 0) * deficits
     explained = _PARALLEL_FACTOR * unit * deviations
     unexplained = _add_squares(orthogonal, np.maximum(parallel - explained, 0))
-    radii = limits * _predict_norms(unexplained, weights, votes) + _TINY
+    predictions = _convert_norms(unexplained, weights)
+    worker_norms = unexplained / weights
+    # `limits` is relative to the input with the smallest scale, and a median to such a worker.
+    sizes, scale = np.maximum(weights, 1), scales.min() / min_scales.min()
+    for index, report in enumerate(measured.reports):
+        if report:
+            norm = report.unexplained_fraction * measured.products.worker_norms[index]
+            bounds = scale * norm * np.sqrt(sizes), scale * norm * sizes
+            worker_norms[index], predictions[:, index] = norm, predictions[:, index].clip(*bounds)
+    radii = limits * _select_predictions(predictions, votes) + _TINY
     # An honest shard's orthogonal part comes with a parallel one, which an attacker would omit.
     alignments = parallel * spreads * (deviations > 0)
     alignments /= orthogonal * np.maximum(deviations, spreads / scales) + _TINY
@@ -123,22 +162,25 @@ def _score_norms(
     explained = np.maximum(explained, _PARALLEL_FLOOR_FACTOR * unit * min_deviations)
     floors = np.maximum(_MIN_ALIGNMENT * spreads, min_deviations)
     extra = _ORTHOGONAL_FACTOR * unit * np.maximum(spreads * np.minimum(alignments, 1), floors)
-    return _add_squares(
+    scores = _add_squares(
         parallel / _add_squares(radii, explained), orthogonal / _add_squares(radii, extra)
     )
+    return scores, compute_medians(worker_norms[None], votes)[0]
 
 
 # A worker may claim any loss.
 @np.errstate(over="ignore")
 def _score_growths(
     measured: _Measurements, expected: _Expectations, votes: Doubles, limits: Doubles, rate: float
-) -> Doubles:
-    """Return how much each input enlarges the model, as a multiple of what is permitted."""
+) -> tuple[Doubles, float]:
+    """Return each input's growth as a multiple of its limit, and a worker's median growth."""
     growths, weights = measured.growths, expected.weights
-    growth, loss = compute_medians(np.array([np.abs(growths) / weights, measured.losses]), votes)
+    pairs = zip(measured.reports, np.abs(growths) / weights, strict=True)
+    worker_growths = [report.growth if report else growth for report, growth in pairs]
+    growth, loss = compute_medians(np.array([worker_growths, measured.losses]), votes)
     loss_weights = np.maximum(weights, 1) * expected.scales + expected.spreads / (rate or 1.0)
     max_growths: Doubles = limits * growth * weights + _GROWTH_FACTOR * loss * loss_weights
-    return growths / (max_growths + _TINY)
+    return growths / (max_growths + _TINY), growth
 
 
 def _add_squares(first: Doubles, second: Doubles) -> Doubles:
@@ -155,34 +197,48 @@ def _measure_inputs(
 ) -> _Measurements:
     reference, count = [version.calibration.share] if version.calibration else [], len(inputs)
     units, padding = np.array([1 << item.shift for item in inputs], float), [0.0] * len(reference)
-    energies, products, model_products = compute_products(
+    band_count = count_bands(settings.tensors, len(version.state.model))
+    reports = [
+        item.medians if item.medians and len(item.medians.energies) == band_count else None
+        for item in inputs
+    ]
+    products = compute_products(
         [item.share for item in inputs] + reference,
         np.concatenate([units * units / weights, padding]),
         np.concatenate([votes, padding]),
         settings.tensors,
         len(version.state.model),
         version.calibration.model_share if version.calibration else None,
+        [report.energies if report else () for report in reports],
     )
+    energies, cross_products, model_products, *_ = products
     norm = math.sqrt(energies[-1]) if reference else 0.0
-    parallel = products[:count] * units * (1 / norm if norm else 0.0)
+    parallel = cross_products[:count] * units * (1 / norm if norm else 0.0)
     orthogonal = np.sqrt(np.maximum(energies[:count] * units * units - parallel * parallel, 0))
     growths = units * model_products[:count] / -(FIXED_POINT_SCALE * FIXED_POINT_SCALE)
     unit = norm / (settings.positive_rate or 1.0)
     losses = [item.loss if item.loss > 0 else math.inf for item in inputs]
-    return _Measurements(parallel, orthogonal, growths, losses, unit)
+    return _Measurements(parallel, orthogonal, growths, losses, unit, products, reports)
 
 
-def _predict_norms(norms: Doubles, weights: Doubles, votes: Doubles) -> Doubles:
-    """Return the norm that the inputs typically have, converted to each one's weight.
+def _convert_norms(norms: Doubles, weights: Doubles) -> Doubles:
+    """Return a matrix whose row `i` has the norm of each input, converted to `weights[i]`.
 
     A norm grows at most in proportion to the weight, and at least with its square root. The
-    conversion takes the upper bound, so inputs of a similar size predict best. Attackers can be
-    most of those, if they all choose one parent, so the median over all workers limits theirs.
+    conversion takes the upper bound.
     """
     ratios = np.maximum(weights, 1)[:, None] / weights
     # At the optimum all gradients cancel, so a sum of most workers is as short as that of the rest.
     remainders = np.maximum(1 - weights / math.fsum(weights.tolist()), _TINY)
-    predictions = norms * np.maximum(ratios, np.sqrt(np.minimum(ratios / remainders, 1)))
+    return norms * np.maximum(ratios, np.sqrt(np.minimum(ratios / remainders, 1)))
+
+
+def _select_predictions(predictions: Doubles, votes: Doubles) -> Doubles:
+    """Return the typical value of each row.
+
+    Inputs of a similar size predict best. Attackers can be most of those, if they all choose one
+    parent, so the median over all workers limits theirs.
+    """
     similar = compute_medians(predictions, np.minimum(votes, votes[:, None]))
     overall = compute_medians(predictions, votes)
     return similar.clip(_MIN_OVERALL_FRACTION * overall, overall)
@@ -209,6 +265,7 @@ def _compute_expectation(
         math.fsum(map(max, ranges)),
         -math.fsum(map(min, ranges)),
         max([*sums, math.sqrt(math.fsum(length * length for length in lengths))]),
+        min(scales, default=1.0),
     )
 
 

@@ -6,6 +6,7 @@ bounds a push whatever the attackers do to those medians.
 """
 
 import math
+from collections.abc import Sequence
 from functools import lru_cache
 from itertools import groupby
 from typing import NamedTuple
@@ -39,6 +40,27 @@ class _Layout(NamedTuple):
     dimensions: Doubles
 
 
+class Products(NamedTuple):
+    """All but `median_energies`, which has one value for each band, have one for each share.
+
+    Attributes:
+        cross_products: With the last share.
+        worker_norms: The norm of a typical worker in the share.
+        median_norm: The norm of a vector that has `median_energies`.
+    """
+
+    squared_norms: Doubles
+    cross_products: Doubles
+    model_products: list[float]
+    worker_norms: Doubles
+    median_energies: Doubles
+    median_norm: float
+
+
+def count_bands(tensors: tuple[TensorProfile, ...], parameter_count: int) -> int:
+    return _create_layout(tensors, parameter_count).dimensions.size
+
+
 def compute_products(
     shares: list[Buffer],
     scales: Doubles,
@@ -46,12 +68,14 @@ def compute_products(
     tensors: tuple[TensorProfile, ...],
     parameter_count: int,
     model_share: Buffer | None,
-) -> tuple[Doubles, Doubles, list[float]]:
+    reported_energies: Sequence[Sequence[float]] = (),
+) -> Products:
     """Return each share's squared norm, its product with the last, and with the model.
 
     Args:
         scales: Converts each share's energy to that of one worker, for the medians.
         votes: The weight of each share in the medians.
+        reported_energies: Replaces the converted energies of each share for which it has any.
     """
     layout = _create_layout(tensors, parameter_count)
     products, model_products = compute_band_products(
@@ -61,14 +85,27 @@ def compute_products(
     products = _merge_vectors(products, layout.matrix_count).transpose(2, 0, 3, 1)
     np.maximum(products[0], 0, out=products[0])
     products = products.reshape(2, -1, len(shares))
-    medians = compute_medians(products[0] * scales, votes).reshape(layout.dimensions.shape) + _TINY
+    worker_energies = products[0] * scales
+    for index, reported in enumerate(reported_energies):
+        if reported:
+            worker_energies[:, index] = reported
+    median_energies = compute_medians(worker_energies, votes)
+    medians = median_energies.reshape(layout.dimensions.shape) + _TINY
     energies = medians.cumsum(axis=1)[:, -1:]
     damped = energies + _TENSOR_DAMPING * sorted(energies.ravel().tolist())[len(energies) // 2]
     fractions = medians / energies + _BAND_DAMPING * layout.dimensions
     weights = layout.dimensions / (fractions * damped * len(energies))
     weights += 1 / math.fsum(energies.ravel().tolist())
-    squared_norms, cross_products = (products * weights.reshape(-1, 1)).cumsum(axis=1)[:, -1]
-    return squared_norms, cross_products, model_products
+    rows = np.stack([*products, worker_energies]) * weights.reshape(-1, 1)
+    squared_norms, cross_products, squared_worker_norms = rows.cumsum(axis=1)[:, -1]
+    return Products(
+        squared_norms,
+        cross_products,
+        model_products,
+        np.sqrt(squared_worker_norms),
+        median_energies,
+        math.sqrt(math.fsum((weights * medians).ravel().tolist())),
+    )
 
 
 def _merge_vectors(products: Doubles, matrix_count: int) -> Doubles:

@@ -20,7 +20,7 @@ from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import add_scaled_share, add_share, convert_balance, encode_share
 from gradmesh.kernels.sketches import compute_checksum, compute_sketch
 from gradmesh.protocol.defense.calibration import is_calibration_due
-from gradmesh.protocol.defense.clipping import ClipInput, compute_clip_factors
+from gradmesh.protocol.defense.clipping import ClipInput, compute_clip
 from gradmesh.protocol.exchange.blocks import compute_dither, compute_padded_size, compute_sum_bits
 from gradmesh.protocol.exchange.totals import (
     CLIP_DENOMINATOR,
@@ -28,6 +28,7 @@ from gradmesh.protocol.exchange.totals import (
     Clip,
     Push,
     RootInput,
+    WorkerMedians,
 )
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership.roster import Roster
@@ -49,7 +50,8 @@ class ShareSum(NamedTuple):
 
 def compute_numerators(
     pushes: Sequence[Push], version: Version, roster: Roster, settings: ProtocolSettings
-) -> Numerators:
+) -> tuple[Numerators, WorkerMedians | None]:
+    """Also return the value of `Push.medians` for the sum of `pushes`."""
     is_calibrating = roster.is_defended and is_calibration_due(settings, version)
     # A sum without a calibration total stays in later rounds, so it must keep its gradients.
     is_calibrating = is_calibrating and any(push.has_calibration() for push in pushes)
@@ -60,18 +62,18 @@ def compute_numerators(
             numerators[push.entries[0].index] = 0
         else:
             inputs[push.entries[0].index] = create_clip_input(push)
-    factors = compute_clip_factors(list(inputs.values()), version, roster, settings)
+    factors, medians = compute_clip(list(inputs.values()), version, roster, settings)
     pairs = zip(inputs, factors, strict=True)
-    return numerators | {
-        sender: int(factor * CLIP_DENOMINATOR) for sender, factor in pairs if factor < 1
-    }
+    numerators |= {sender: int(factor * CLIP_DENOMINATOR) for sender, factor in pairs if factor < 1}
+    return numerators, medians
 
 
 def create_clip_input(push: Push) -> ClipInput:
     assert push.share is not None
     weights = {entry.index: entry.total.weight for entry in push.entries if entry.total}
     losses = [entry.total.loss for entry in push.entries if entry.total and entry.total.loss > 0]
-    return ClipInput(push.share, push.shift, weights, statistics.median_low(losses or [0.0]))
+    loss = statistics.median_low(losses or [0.0])
+    return ClipInput(push.share, push.shift, weights, loss, push.medians)
 
 
 def compute_cumulative_factors(summed: Push | RootInput) -> dict[int, float]:
@@ -144,10 +146,10 @@ def compute_sum(
 ) -> Push:
     """Return the push of the aggregator that has these inputs, with equal bits on every machine."""
     own, bits = pushes[0].entries[0], compute_sum_bits(settings.tracking.share_bits)
-    numerators = compute_numerators(pushes, version, roster, settings)
+    numerators, medians = compute_numerators(pushes, version, roster, settings)
     dither = compute_dither(own.index, own.version.number)
     push = merge_pushes(pushes, numerators, len(version.state.model), bits, dither)
-    return replace(push, clip_version=version.id)
+    return replace(push, clip_version=version.id, medians=medians)
 
 
 def compute_mean_gradient(
@@ -155,7 +157,7 @@ def compute_mean_gradient(
 ) -> tuple[FloatVector, RootInput]:
     """The divisor includes what was withheld, so that a clip raises no other worker's weight."""
     entries = tuple({entry.index: entry for push in pushes for entry in push.entries}.values())
-    numerators = compute_numerators(pushes, parent, roster, settings)
+    numerators, _ = compute_numerators(pushes, parent, roster, settings)
     tracker, _, rounding_checksum = sum_shares(pushes, numerators, len(parent.state.model))
     sketch, clips = compute_sketch(tracker), list_clips(pushes, numerators)
     gradient = convert_balance(tracker, parent.state.model)

@@ -20,6 +20,10 @@ from gradmesh.protocol.signatures import SIGNATURE_SIZE, compute_digest
 MAX_ENCODED_BITS = 53
 # An odd number has an inverse modulo 2**64, so a checksum can be scaled exactly as its vector is.
 CLIP_DENOMINATOR = 2**16 + 1
+# Exceeds the squared length of any share, in fixed-point units.
+MAX_MEDIAN = 1e60
+
+_Median = Annotated[float, Meta(ge=0, le=MAX_MEDIAN)]
 
 
 class Total(Struct, frozen=True, array_like=True):
@@ -87,6 +91,20 @@ class Clip(Struct, frozen=True, array_like=True):
     numerator: Annotated[int, Meta(ge=0, lt=CLIP_DENOMINATOR)]
 
 
+class WorkerMedians(Struct, frozen=True, array_like=True):
+    """Describes a typical worker of weight 1 in a sum, for the clip at the aggregator's parent.
+
+    Attributes:
+        energies: Its squared length in each band of the clip's norm.
+        unexplained_fraction: The part of its norm that its label rate does not explain.
+        growth: The magnitude of its product with the model.
+    """
+
+    energies: tuple[_Median, ...]
+    unexplained_fraction: _Median
+    growth: _Median
+
+
 class Push(Struct, frozen=True, array_like=True):
     """The sum of the totals in `entries`, of which the first is the sender's own.
 
@@ -98,6 +116,7 @@ class Push(Struct, frozen=True, array_like=True):
         held_seconds: How long the sender waited after half of its subtree had reported.
         clip_version: The version at which an aggregator clipped its inputs.
         signature: The sender's, in a defended job.
+        medians: Those of the workers in an aggregator's sum, in a defended job.
     """
 
     entries: Annotated[tuple[Entry, ...], Meta(min_length=1)]
@@ -109,6 +128,7 @@ class Push(Struct, frozen=True, array_like=True):
     held_seconds: Quantity = 0.0
     clip_version: VersionId | None = None
     signature: bytes = b""
+    medians: WorkerMedians | None = None
 
     def has_calibration(self) -> bool:
         return any(entry.total and entry.total.is_calibration for entry in self.entries)

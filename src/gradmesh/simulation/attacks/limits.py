@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.protocol import GradientTask
-from gradmesh.protocol.defense.clipping import ClipInput, compute_clip_factors
+from gradmesh.protocol.defense.clipping import ClipInput, compute_clip
 from gradmesh.protocol.defense.metric import compute_products
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, encode_vector, subtract_share
 from gradmesh.simulation import faults
@@ -31,7 +31,7 @@ def find_accepted_norm(attacker: Attacker, direction: FloatVector, task: Gradien
     ]
     settings = replace(core.settings, influence=replace(core.settings.influence, enabled=True))
     roster = core.control.election.roster
-    return norm * compute_clip_factors(inputs, core.relay.version, roster, settings)[0]
+    return norm * compute_clip(inputs, core.relay.version, roster, settings).factors[0]
 
 
 def disguise_direction(
