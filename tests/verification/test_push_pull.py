@@ -2,7 +2,8 @@
 
 `X`, `Y` and `G` are measured from what the workers installed, logged, sent and received. `R` and
 `C` are built only from who pulled from and pushed to whom. A round is two iterations: the pushes,
-with `R = I` and `a = 0`, then the step, the pulls and the new gradients, with `C = I`.
+with `R = I` and `a = 0`, then the step, the pulls and the new gradients, with `C = I`. Between
+two rounds, a rollback may replace `X` by the value that it had at an earlier position.
 """
 
 import dataclasses
@@ -43,6 +44,7 @@ class Recording:
     def __init__(self):
         self.totals, self.sent, self.received, self.parents, self.root_inputs = {}, {}, {}, {}, {}
         self.pull_parents, self.models = defaultdict(dict), defaultdict(dict)
+        self.positions = {}
 
     def create_core(self, *arguments):
         core = WorkerCore(*arguments)
@@ -50,6 +52,7 @@ class Recording:
 
         def record_version(version, now):
             self.models[version.id][core.index] = version.state.model
+            self.positions[version.id] = version.header.progress.position
             install_version(version, now)
 
         core.relay.install_version = record_version
@@ -160,7 +163,11 @@ def assert_iteration(state, next_state, pull_matrix, push_matrix, step_size):
 def assert_push_pull(recording, steps):
     gradients, previous_entries = recording.measure_gradients(steps[0][1]), ()
     state = np.zeros_like(IDENTITY), gradients, gradients
+    root_models = [state[0][0]]
     for (version_id, entries), (_, next_entries) in pairwise([*steps, steps[-1]]):
+        if (position := recording.positions[version_id]) < len(root_models):
+            del root_models[position:]
+            state = np.tile(root_models[-1], (WORKER_COUNT, 1)), *state[1:]
         (models, _, gradients), balances = state, recording.measure_balances(entries)
         pushed = models, gradients + balances, gradients
         assert_iteration(state, pushed, IDENTITY, build_push_matrix(entries, previous_entries), 0)
@@ -171,6 +178,7 @@ def assert_push_pull(recording, steps):
         pulls = {i: [recording.pull_parents[version_id][i]] for i in installed if i != root}
         step_size = LEARNING_RATE / sum(entry.total is not None for entry in entries)
         assert_iteration(pushed, state, multiply_hops(pulls), IDENTITY, step_size)
+        root_models.append(models[root])
 
 
 def test_run_is_push_pull_gradient_tracking():

@@ -117,8 +117,7 @@ def get_exact_indexes(optimizer: RootOptimizer) -> NDArray[np.intp]:
     return getattr(optimizer, "exact_indexes", np.zeros(0, np.intp))
 
 
-@runtime_checkable
 class RestartableOptimizer(Protocol):
-    """A `RootOptimizer` whose job may start again, if a repeat would overfit its best model."""
+    """A `RootOptimizer` whose job can roll back to its initial model."""
 
     def create_initial_model(self) -> FloatVector: ...

@@ -177,9 +177,13 @@ def _create_membership(
         if record.amendment.action == "add":
             weight = manifest.compute_objective_weight(record.row_count)
             membership.objective_weights[record.amendment.member.index] = weight
+            # A `row_count` of 0 can also mean that the operator did not describe the shard.
+            if record.row_count or not weight:
+                membership.has_rows[record.amendment.member.index] = record.row_count > 0
         return record.amendment
 
     membership = Membership(manifest.sites, manifest.members, verify_amendment)
     membership.objective_weights = manifest.compute_objective_weights()
+    membership.has_rows = manifest.find_shards_with_rows()
     membership.apply_amendments(signed_amendments)
     return membership

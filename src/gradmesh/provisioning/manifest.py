@@ -14,7 +14,7 @@ from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site, TensorP
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
 
-_PROTOCOL_VERSION = 2
+_PROTOCOL_VERSION = 3
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
@@ -66,6 +66,10 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
     def compute_objective_weights(self) -> dict[int, float]:
         return dict(enumerate(map(self.compute_objective_weight, self.row_counts)))
+
+    def find_shards_with_rows(self) -> dict[int, bool]:
+        """Return whether each original member has rows. An external job's shards are unknown."""
+        return dict(enumerate(map(bool, self.row_counts))) if any(self.row_counts) else {}
 
 
 class AmendmentRecord(Struct, frozen=True, kw_only=True):

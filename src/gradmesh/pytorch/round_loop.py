@@ -15,6 +15,7 @@ from gradmesh.protocol import Gradient, GradientTask
 from gradmesh.provisioning.kit import Kit
 from gradmesh.pytorch.background_worker import BackgroundWorker, record_layout
 from gradmesh.pytorch.loop_optimizer import LoopOptimizer
+from gradmesh.training.learner import RestartAdapter
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.gradients import GradientSum
 from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer
@@ -90,23 +91,23 @@ class RoundLoop:
         return Gradient(values, self._loss, task.step_index, self._weight)
 
     def _run_worker(self, kit: Kit, state_directory: Path) -> FloatVector | None:
+        # The appended block has `LoopOptimizer.edit_flag`.
+        initial_model = append_flag_block(self._flat_module.create_vector())
+
         def open_learner(*_: object) -> nullcontext[Learner]:
             record_layout(state_directory, kit)
-            return nullcontext((self, BufferAveragingOptimizer(self._flat_module, self._optimizer)))
+            optimizer = BufferAveragingOptimizer(self._flat_module, self._optimizer)
+            return nullcontext((self, RestartAdapter(optimizer, initial_model.copy)))
 
         result = run_learner(
             kit,
             state_directory,
-            self._create_initial_model,
+            initial_model.copy,
             open_learner,
             save_result=lambda _: None,
             create_driver=self._create_driver,
         )
         return result.model if result else None
-
-    def _create_initial_model(self) -> FloatVector:
-        """Append a value for `LoopOptimizer.edit_flag`, in a block of its own."""
-        return append_flag_block(self._flat_module.create_vector())
 
     def _create_driver(self, components: WorkerComponents) -> WorkerDriver:
         driver = _ThreadedDriver(components)

@@ -44,6 +44,7 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
             create_learner,
             create_attack_source=create_source,
             objective_weights=manifest.compute_objective_weights(),
+            has_rows=manifest.find_shards_with_rows(),
             faults=faults,
             seed=seed,
         )

@@ -85,11 +85,12 @@ class Scenario:
     create_observer: Callable[[int], Observer] = lambda _: Observer()
     amendments: Sequence[tuple[float, Amendment]] = ()
     objective_weights: dict[int, float] = field(default_factory=dict)
+    has_rows: dict[int, bool] = field(default_factory=dict)
 
     def create_membership(self, amendment_count: int = 0) -> Membership:
         """Return the membership after some amendments."""
         membership = Membership(self.sites, self.members, decode_amendment)
-        membership.objective_weights = self.objective_weights
+        membership.objective_weights, membership.has_rows = self.objective_weights, self.has_rows
         membership.apply_amendments(
             msgspec.msgpack.encode(amendment) for _, amendment in self.amendments[:amendment_count]
         )

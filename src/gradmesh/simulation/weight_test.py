@@ -76,10 +76,7 @@ def create_weight_test(
 
     def create_learner(index: int) -> tuple[GradientSource, RootOptimizer]:
         source = QuadraticSource(None if index in empty_workers else centers[index], best_position)
-        optimizer = create_root_optimizer(layout, config)
-        if settings.validation_rounds:
-            optimizer = RestartAdapter(optimizer, model.copy)
-        return source, optimizer
+        return source, RestartAdapter(create_root_optimizer(layout, config), model.copy)
 
     model = np.zeros(len(centers), np.float32)
     return Scenario(settings, sites, members, model, create_learner, **options)

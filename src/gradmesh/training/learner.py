@@ -70,13 +70,11 @@ def create_gradient_source(
 def create_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootOptimizer:
     """Create the root optimizer. `trainer.table_names` is optional."""
     optimizer = _create_step_optimizer(trainer, training_config)
-    if not training_config.early_stopping:
-        return optimizer
     return RestartAdapter(optimizer, partial(trainer.create_parameters, training_config.seed))
 
 
 class RestartAdapter(OptimizerWrapper):
-    """Makes `optimizer` a `RestartableOptimizer`, as every job with early stopping needs."""
+    """Makes `optimizer` a `RestartableOptimizer`."""
 
     def __init__(self, optimizer: RootOptimizer, create_model: Callable[[], FloatVector]) -> None:
         self.create_initial_model = create_model

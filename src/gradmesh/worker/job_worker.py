@@ -78,10 +78,14 @@ def run_worker(
         with closing(_open_shard(manifest, create, data_path, state_directory, event_log)) as shard:
             # A shard that does not fit the encoding must fail before the worker joins.
             shard.read_batch(step_index)
+            if (row_count := kit.get_row_count(index)) and not shard.row_count:
+                raise InputError(
+                    f"{data_path} has no rows, but worker {index} was provisioned with "
+                    f"{row_count:,}; mount or restore its shard, and start it again"
+                )
             save_shard_record(state_directory, shard_record)
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
-            row_count = kit.get_row_count(index)
             yield create_worker_learner(manifest, trainer, shard, row_count, state_directory)
 
     return run_learner(

@@ -2,7 +2,8 @@
 
 They share one budget, and each has a reserve that no other can spend. All tolerated attackers
 together can use less than 1.5 times the shared budget, which is the job's regular time, and all
-workers twice the shared budget. journal/applied-weights.md compares the alternatives.
+workers twice the shared budget. Long rollbacks can add the job's regular time once.
+journal/applied-weights.md compares the alternatives.
 """
 
 import numpy as np
@@ -41,6 +42,7 @@ class Budget:
         self.round_seconds = progress.regular_seconds / max(1, version.header.number)
         step_count = int(tally["total_count"].max()) - progress.repeated_rounds
         round_count = max(step_count, settings.rounds - progress.skipped_rounds)
+        self._free_rounds = max(0, round_count - progress.repeated_rounds)
         shared_limit = max(
             _SHARED_FRACTION * self.round_seconds * round_count,
             _MIN_SHARED_START_TIMEOUTS * settings.network.start_timeout_seconds,
@@ -64,6 +66,16 @@ class Budget:
     def count_affordable_rounds(self) -> NDArray[np.int64]:
         rounds = self.spare_seconds / max(self.round_seconds, 1e-9)
         return rounds.clip(0, self._settings.rounds).astype(np.int64)
+
+    def count_rollback_rounds(self) -> NDArray[np.int64]:
+        """A worker may have missed the whole job, so a rollback can exceed its budget by that."""
+        counts = self.count_affordable_rounds()
+        return np.where(counts > 0, counts + self._free_rounds, 0)
+
+    def count_charged_rounds(self, rollback_rounds: int, is_late: NDArray[np.bool_]) -> int:
+        """If it can, a long rollback leaves its workers half of their budget for later faults."""
+        half = -(-int(self.count_affordable_rounds()[is_late].min()) // 2)
+        return max(rollback_rounds - self._free_rounds, min(rollback_rounds, half))
 
     def find_stragglers(self, totals: dict[int, Total]) -> int:
         """The last part needs a fresh total from each member, and a repeat needs any total."""

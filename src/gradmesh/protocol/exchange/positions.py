@@ -1,11 +1,11 @@
 """How a job ends with equal weights: whether a closed round takes a step, and at which position.
 
-Each worker needs a number of final rounds in which the model forgets its absence, its departure
-or, if it leads, the loss of the optimizer's state. If fewer remain, the schedule goes back as far
-as that worker's budget allows.
+A rollback repairs a worker's absence or removal. Without one, a worker needs a number of final
+rounds that outweigh its absence, its departure or, if it leads, the loss of the optimizer's state.
+If fewer remain, the schedule goes back as far as that worker's budget allows.
 """
 
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,17 +14,26 @@ from numpy.typing import NDArray
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.budget import Budget
+from gradmesh.protocol.exchange.rollback import (
+    Rollback,
+    find_repairable_rows,
+    find_rollback,
+    plan_savepoint,
+)
 from gradmesh.protocol.exchange.rounds import ClosedRound
-from gradmesh.protocol.exchange.stopping import is_plateau, judge_version
-from gradmesh.protocol.exchange.tally import Presence, Tally, restore_tally
-from gradmesh.protocol.exchange.versions import Delta, Progress, RoundTimes
+from gradmesh.protocol.exchange.stopping import judge_version
+from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE, StepRates, sum_wrong_rates
+from gradmesh.protocol.exchange.versions import Delta, Progress, RoundTimes, SavepointAction
 from gradmesh.protocol.learning import RestartableOptimizer, RootOptimizer
 from gradmesh.protocol.membership.roster import create_mask, encode_mask
 from gradmesh.protocol.settings import ProtocolSettings
 
-# An early repeat is shorter, but the next fault spoils it. After this part of the job has been
-# repeated, all further faults share one repeat from the last part.
+# A rollback that another worker may need again is shorter if it is early. Beyond this part of the
+# job, all such workers share one rollback at the end.
 _EARLY_REPEAT_FRACTION = 0.05
+# The job relies on only this part of the remaining rates, because those of some parameters, or
+# those that a user's loop sets, may decay faster than the schedule.
+_EXPECTED_RATE_FRACTION = 0.5
 
 
 class Step(NamedTuple):
@@ -45,7 +54,10 @@ class RoundPlan(NamedTuple):
 
 
 def plan_round(
-    settings: ProtocolSettings, optimizer: RootOptimizer, closed: ClosedRound
+    settings: ProtocolSettings,
+    optimizer: RootOptimizer,
+    rate_table: schedule.RateTable,
+    closed: ClosedRound,
 ) -> RoundPlan:
     header = closed.parent.header
     if header.is_proposal:
@@ -53,9 +65,11 @@ def plan_round(
     progress, budget = header.progress, Budget(settings, closed.parent, closed.roster)
     if closed.term not in (header.term, header.next_term) and progress.position:
         progress = replace(progress, recovery_rounds=schedule.RECOVERY_ROUNDS)
-    planner = _Planner(settings, optimizer, closed, budget)
+    planner = _Planner(settings, optimizer, rate_table, closed, budget)
     plan = (
-        planner.plan_wait(progress) or planner.plan_restart(progress) or planner.plan_step(progress)
+        planner.plan_wait(progress)
+        or planner.plan_rollback(progress)
+        or planner.plan_step(progress)
     )
     times, charged_times = closed.times, plan.delta.times
     seconds = (
@@ -77,6 +91,7 @@ def may_hand_over(settings: ProtocolSettings, progress: Progress) -> bool:
 class _Planner(NamedTuple):
     settings: ProtocolSettings
     optimizer: RootOptimizer
+    rate_table: schedule.RateTable
     closed: ClosedRound
     budget: Budget
 
@@ -94,35 +109,8 @@ class _Planner(NamedTuple):
         progress = replace(progress, idle_count=progress.idle_count + 1)
         return RoundPlan(Delta(times=times), None, progress, closed.parent.header.max_age + 1)
 
-    def plan_restart(self, progress: Progress) -> RoundPlan | None:
-        """Start again if repairing the best model takes more rounds than it has had."""
-        settings, optimizer, closed, budget = self
-        best = closed.parent.best if progress.best_position else None
-        is_result = closed.parent.is_restored or is_plateau(settings, progress)
-        if not (best and is_result and isinstance(optimizer, RestartableOptimizer)):
-            return None
-        counts = self._count_needed_rounds(restore_tally(budget.tally, best.tally), 0)[0]
-        is_late = counts > max(0, progress.best_position - progress.repeated_rounds)
-        is_late &= budget.tally["presence"] != Presence.CONNECTED.value
-        if not is_late.any() or budget.shared_seconds <= 0:
-            return None
-        count = max(progress.best_position, progress.position - progress.skipped_rounds)
-        progress = replace(
-            progress,
-            position=0,
-            repeated_rounds=progress.repeated_rounds + count,
-            skipped_rounds=settings.rounds - count,
-            best_position=0,
-            restored_position=0,
-            idle_count=0,
-            is_repeating=False,
-        )
-        delta = Delta(times=self._charge_rounds(count, is_late))
-        step = Step(0, optimizer.create_initial_model())
-        return RoundPlan(delta, step, progress, budget.compute_max_age(0))
-
     def plan_step(self, progress: Progress) -> RoundPlan:
-        settings, _, closed, budget = self
+        settings, _, _, closed, budget = self
         delta, skipped_rounds = judge_version(settings, closed, budget)
         progress = replace(progress, position=progress.position + skipped_rounds, idle_count=0)
         if delta.keeps_parent:
@@ -132,6 +120,8 @@ class _Planner(NamedTuple):
         delta, step = replace(delta, times=closed.times), None
         counts = self._count_repeated_rounds(progress)
         if count := int(counts.max()):
+            # A calibration round also leaves the model equal to the best one.
+            is_result = closed.parent.is_restored and progress.position == settings.rounds
             times = self._charge_rounds(count, counts == count)
             delta = replace(delta, times=times, restores_best=False)
             progress = replace(
@@ -140,7 +130,7 @@ class _Planner(NamedTuple):
                 repeated_rounds=progress.repeated_rounds + count,
                 is_repeating=True,
             )
-            if closed.parent.is_restored and count <= 2 * schedule.count_last_part_rounds(settings):
+            if is_result and count <= 2 * schedule.count_last_part_rounds(settings):
                 # Such a repair cannot overfit, but noise could make it lose to the best version.
                 progress = replace(progress, best_position=0)
         if delta.restores_best and not progress.restored_position:
@@ -148,21 +138,70 @@ class _Planner(NamedTuple):
         if progress.position < settings.rounds:
             step, rounds = Step(progress.position), max(0, progress.recovery_rounds - 1)
             progress = replace(progress, position=step.position + 1, recovery_rounds=rounds)
+            rates = self._compute_rates(step.position)
+            action = plan_savepoint(closed, rates, keeps_parent=delta.keeps_parent)
+            delta = replace(delta, rates=rates, savepoint_action=action)
         # A quorum must have a version of this term first. A leader that then loses its disk learns
         # from that version that it must not propose again in the term.
         is_proposal = not (step or delta.restores_best) and closed.parent.id.term == closed.term
         max_age = budget.compute_max_age(progress.position)
         return RoundPlan(delta, step, progress, max_age, is_proposal)
 
-    def _count_repeated_rounds(self, progress: Progress) -> NDArray[np.int64]:
-        """Return how far the schedule goes back for each worker."""
-        settings, _, closed, budget = self
+    def plan_rollback(self, progress: Progress) -> RoundPlan | None:
+        _, optimizer, _, closed, budget = self
+        can_restart = hasattr(optimizer, "create_initial_model")
+        rollback = find_rollback(closed, budget, can_restart=can_restart)
+        if not (rollback and self._is_rollback_due(rollback, progress)):
+            return None
+        savepoint, count, is_late, _ = rollback
+        position = savepoint.position if savepoint else 0
+        progress = replace(
+            progress,
+            position=position,
+            repeated_rounds=progress.repeated_rounds + count,
+            best_position=progress.best_position if progress.best_position < position else 0,
+            restored_position=0,
+            recovery_rounds=schedule.RECOVERY_ROUNDS if savepoint else 0,
+            idle_count=0,
+            is_repeating=False,
+        )
+        times = self._charge_rounds(budget.count_charged_rounds(count, is_late), is_late)
+        if savepoint:
+            delta = Delta(times=times, savepoint_action=SavepointAction.ROLL_BACK)
+            return RoundPlan(delta, None, progress, max_age=0)
+        rates = StepRates(0, 0, is_first=True)
+        delta = Delta(times=times, rates=rates, savepoint_action=SavepointAction.RELEASE)
+        step = Step(0, cast(RestartableOptimizer, optimizer).create_initial_model())
+        return RoundPlan(delta, step, progress, max_age=0)
+
+    def _is_rollback_due(self, rollback: Rollback, progress: Progress) -> bool:
+        settings, (_, count, is_late, is_complete) = self.settings, rollback
         remaining_rounds = settings.rounds - progress.position
-        counts: NDArray[np.int64] = self._count_needed_rounds(budget.tally, remaining_rounds).max(0)
+        is_short = progress.repeated_rounds + count <= _EARLY_REPEAT_FRACTION * settings.rounds
+        is_immediate = is_complete or is_short
+        if settings.validation_rounds:
+            # Until the job has first ended, enough steps may follow to outweigh the absence.
+            return not remaining_rounds or (is_immediate and progress.repeated_rounds > 0)
+        if is_immediate or not schedule.is_last_part(settings, progress.position):
+            return is_immediate
+        return int(self._count_outweighing_rounds()[is_late].max()) >= remaining_rounds + count
+
+    def _compute_rates(self, position: int) -> StepRates:
+        """With early stopping, any version can be the result, so the job expects no later step."""
+        before, after = map(self.rate_table.sum_remaining_rates, (position, position + 1))
+        fraction = 0 if self.settings.validation_rounds else _EXPECTED_RATE_FRACTION
+        return StepRates(before - after, int(fraction * after))
+
+    def _count_repeated_rounds(self, progress: Progress) -> NDArray[np.int64]:
+        """Return how far the schedule goes back for each worker, without a rollback."""
+        settings, _, _, closed, budget = self
         if not schedule.is_last_part(settings, progress.position):
-            # A repeat waits for a stalled worker, which can still recover while the others train.
-            counts *= budget.tally["presence"] != Presence.CONNECTED.value
-            counts *= progress.repeated_rounds < _EARLY_REPEAT_FRACTION * settings.rounds
+            return np.zeros(1, np.int64)
+        remaining_rounds = settings.rounds - progress.position
+        counts = self._count_decay_rounds(remaining_rounds)
+        if not settings.validation_rounds:
+            counts = np.maximum(counts, self._count_outweighing_rounds())
+        counts *= budget.count_affordable_rounds() > 0
         if not remaining_rounds:
             # A long job's last rates are too small to reach the optimum without a departed worker.
             length = schedule.count_last_part_rounds(settings)
@@ -175,14 +214,20 @@ class _Planner(NamedTuple):
         counts *= not remaining_rounds or counts.max() <= settings.rounds
         return (counts - remaining_rounds).clip(0, budget.count_affordable_rounds())
 
-    def _count_needed_rounds(self, tally: Tally, remaining_rounds: int) -> NDArray[np.int64]:
-        """Return 0 for each error that decays in time. A repeat aims at half of the limit."""
-        settings, optimizer, closed, budget = self
-        ratios = closed.compute_error_ratios(tally, is_final=not remaining_rounds)
-        ratios *= budget.count_affordable_rounds() > 0
-        ratios = np.stack([ratios, 2 * ratios * (ratios > 1)], axis=-1)
-        counts = schedule.count_decay_rounds(settings, optimizer.get_rate_factor, ratios)
-        return np.where(counts[..., 0] > remaining_rounds, counts[..., 1], 0)
+    def _count_outweighing_rounds(self) -> NDArray[np.int64]:
+        """Return the final rounds that end each repairable deficit, and 0 for any other row."""
+        tally = self.budget.tally
+        wrong_rates, suffix_rates = sum_wrong_rates(tally, self.closed.roster.members)
+        rates = wrong_rates / WEIGHT_TOLERANCE - suffix_rates
+        rates *= find_repairable_rows(self.closed) & (rates > tally["expected_rate"].max())
+        return self.rate_table.count_final_rounds(rates / _EXPECTED_RATE_FRACTION)
+
+    def _count_decay_rounds(self, remaining_rounds: int) -> NDArray[np.int64]:
+        """Return 0 for a recent error that decays in time. A repeat aims at half of the limit."""
+        is_final = not remaining_rounds
+        ratios = self.closed.compute_error_ratios(self.budget.tally, is_final=is_final)[1]
+        counts = schedule.count_decay_rounds(np.stack([ratios, 2 * ratios * (ratios > 1)]))
+        return np.where(counts[0] > remaining_rounds, counts[1], 0)
 
     def _charge_rounds(self, count: int, is_late: NDArray[np.bool_]) -> RoundTimes:
         times, late_mask = self.closed.times, create_mask(np.flatnonzero(is_late).tolist())

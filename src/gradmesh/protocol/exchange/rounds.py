@@ -48,6 +48,14 @@ class ClosedRound:
     def row_count(self) -> int:
         return max(len(self.parent.state.tally), self.member_mask.bit_length())
 
+    def find_present_rows(self) -> NDArray[np.bool_]:
+        """A total without rows counts as absent if its worker should have some, or has had some."""
+        weights, has_rows = self.parent.state.tally["weight"], self.roster.membership.has_rows
+        is_present = np.zeros(self.row_count, bool)
+        for i, total in self.totals.items():
+            is_present[i] = total.weight or not (has_rows.get(i) or weights[i : i + 1].any())
+        return is_present
+
     def find_reached_round(self) -> int:
         """Return the highest round that an honest worker has synced."""
         liar_count = self.roster.attacker_count if self.roster.is_defended else 0

@@ -1,6 +1,7 @@
-"""The last part of a job's schedule, and how fast the model forgets a round."""
+"""The last part of a job's schedule, and the sums of its learning rates."""
 
-from collections.abc import Callable, Iterable
+from bisect import bisect_left
+from collections.abc import Callable
 from itertools import accumulate, repeat, takewhile
 
 import numpy as np
@@ -15,10 +16,36 @@ RECOVERY_ROUNDS = 16
 _LAST_PART_FRACTION = 0.05
 _MIN_LAST_PART_ROUNDS = 32
 _MAX_AGE_ROUNDS = 64
-# At the peak learning rate, a round's influence on the model falls by 1/e within the rounds that
-# momentum averages over, kept between these parts of the job: journal/applied-weights.md.
+# At the peak learning rate, the tally's weights average over as many rounds as momentum does,
+# kept between these parts of the job.
 _MEMORY_FRACTIONS = 0.01, 0.1
-_SEARCH_STEP_COUNT = 1000
+_PEAK_RATE = 2**24
+_MIN_INTERVAL_COUNT = 128
+
+
+class RateTable:
+    """The learning rates as integers, constant in intervals that shorten toward the job's end."""
+
+    def __init__(self, round_count: int, get_rate_factor: Callable[[int], float]) -> None:
+        self._round_count = round_count
+        # For each interval, from the last: the rounds from its start on, its rate, and their sum.
+        self._counts, self._rates, self._sums = [0], [1], [0]
+        while (count := self._counts[-1]) < round_count:
+            width = max(1, min(count // 8, round_count // _MIN_INTERVAL_COUNT, round_count - count))
+            factor = get_rate_factor(round_count - count - 1 - width // 2)
+            self._counts.append(count + width)
+            self._rates.append(max(1, int(_PEAK_RATE * min(1.0, factor))))
+            self._sums.append(self._sums[-1] + width * self._rates[-1])
+
+    def sum_remaining_rates(self, position: int) -> int:
+        count = self._round_count - position
+        index = bisect_left(self._counts, count)
+        return self._sums[index] - (self._counts[index] - count) * self._rates[index]
+
+    def count_final_rounds(self, rate_sums: NDArray[np.float64]) -> NDArray[np.int64]:
+        """Return how many final rounds have each sum, or one more than the job's if none has."""
+        counts = np.array([*self._counts, self._round_count + 1])
+        return counts[np.searchsorted(self._sums, rate_sums)]
 
 
 def is_last_part(settings: ProtocolSettings, position: int) -> bool:
@@ -27,7 +54,8 @@ def is_last_part(settings: ProtocolSettings, position: int) -> bool:
 
 def requires_all_totals(settings: ProtocolSettings, progress: Progress) -> bool:
     """A repeat that left a worker out would have to be repeated."""
-    return progress.repeated_rounds > 0 or is_last_part(settings, progress.position)
+    is_repeated = progress.repeated_rounds > 0 and progress.position < progress.round
+    return is_repeated or is_last_part(settings, progress.position)
 
 
 def compute_regular_max_age(settings: ProtocolSettings) -> int:
@@ -35,27 +63,14 @@ def compute_regular_max_age(settings: ProtocolSettings) -> int:
 
 
 def compute_discount(settings: ProtocolSettings, rate_factor: float) -> float:
-    """Return the fraction of the model's memory that one step at `rate_factor` replaces."""
+    """Return the fraction of the tally's weights that one step at `rate_factor` replaces."""
     min_rounds, max_rounds = (fraction * settings.rounds for fraction in _MEMORY_FRACTIONS)
     return min(1.0, rate_factor) / max(2, min_rounds, min(1 / RECENT_DISCOUNT, max_rounds))
 
 
-def count_decay_rounds(
-    settings: ProtocolSettings, get_rate_factor: Callable[[int], float], ratios: NDArray[np.float64]
-) -> NDArray[np.int64]:
-    """Return how many final rounds reduce each value of `compute_error_ratios` to 1.
-
-    The count exceeds the job's rounds if those are too few.
-    """
-    stride = -(-settings.rounds // _SEARCH_STEP_COUNT)
-    factors = map(get_rate_factor, range(settings.rounds - stride, -1, -stride))
-    discounts = (stride * compute_discount(settings, factor) for factor in factors)
-    recent_counts = _count_steps(repeat(RECENT_DISCOUNT), ratios[1])
-    return np.stack([stride * _count_steps(discounts, ratios[0]), recent_counts])
-
-
-def _count_steps(discounts: Iterable[float], ratios: NDArray[np.float64]) -> NDArray[np.int64]:
-    divisors = accumulate(discounts, lambda divisor, x: divisor / (1 - x), initial=1.0)
+def count_decay_rounds(ratios: NDArray[np.float64]) -> NDArray[np.int64]:
+    """Return how many rounds reduce each recent error of `compute_error_ratios` to 1."""
+    divisors = accumulate(repeat(1 - RECENT_DISCOUNT), lambda x, decay: x / decay, initial=1.0)
     max_ratio = float(ratios.max())
     return np.searchsorted([*takewhile(lambda divisor: divisor < max_ratio, divisors)], ratios)
 

@@ -40,11 +40,12 @@ from gradmesh.protocol.exchange.totals import (
 from gradmesh.protocol.exchange.versions import (
     Delta,
     Header,
+    SavepointAction,
     Version,
     apply_delta,
 )
 from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer, get_exact_indexes
-from gradmesh.protocol.membership.roster import create_mask
+from gradmesh.protocol.membership.roster import create_mask, encode_mask
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, compute_digest, sign_struct
 
@@ -61,7 +62,7 @@ class RootResult:
     optimizer_state: Buffer | None
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Stepper:
     """Apart from the state that `load_state` resets, its results depend only on its arguments."""
 
@@ -69,6 +70,11 @@ class Stepper:
     optimizer: RootOptimizer
     signer: Signer
     inverter: SmoothingInverter = dataclasses.field(default_factory=SmoothingInverter)
+    rate_table: schedule.RateTable = dataclasses.field(init=False)
+
+    def __post_init__(self) -> None:
+        # A user's scheduler can take seconds to reach the last round, which a leader does not have.
+        self.rate_table = schedule.RateTable(self.settings.rounds, self.optimizer.get_rate_factor)
 
     def load_state(self, state: Buffer | None) -> None:
         self.inverter.previous, optimizer_state = split_state(state)
@@ -102,8 +108,10 @@ class Stepper:
         parent, totals, root_input = closed.parent, closed.totals, None
         self.optimizer.load_summary(parent.header.optimizer_summary)
         self.optimizer.load_settings(closed.optimizer_settings)
-        plan = plan_round(self.settings, self.optimizer, closed)
+        plan = plan_round(self.settings, self.optimizer, self.rate_table, closed)
         delta = plan.delta
+        if delta.savepoint_action == SavepointAction.ROLL_BACK:
+            self.optimizer.load_state(None)
         if plan.step:
             delta, root_input = self._add_step(delta, closed, totals, *plan.step)
         header = self._create_header(closed, totals, plan, root_input)
@@ -140,8 +148,11 @@ class Stepper:
             mean = self._invert_smoothing(mean, totals)
         if not is_calibrating or target is not None:
             step, exact_step = self._compute_step(parent, mean, position, target)
+        has_rows = closed.roster.membership.has_rows
+        empty_mask = create_mask(index for index in has_rows if not has_rows[index])
         delta = replace(
             delta,
+            empty=encode_mask(empty_mask & closed.member_mask),
             calibration=calibration,
             contributions=_encode_contributions(closed, totals),
             discount=discount if target is None else 1.0,
@@ -220,6 +231,7 @@ def compute_state_digest(optimizer_state: Buffer | None) -> bytes:
 
 def _encode_contributions(closed: ClosedRound, totals: dict[int, Total]) -> bytes:
     rows = [(closed.connected_mask >> index & 1, 0, 0, 0.0, 0) for index in range(closed.row_count)]
+    is_present = closed.find_present_rows()
     for index, total in totals.items():
         # A repeated total begins before the data position, and must not advance it again.
         is_new = total.step_index == closed.parent.get_step_index(index)
@@ -229,7 +241,7 @@ def _encode_contributions(closed: ClosedRound, totals: dict[int, Total]) -> byte
             closed.entries[index].round, closed.parent.header.progress.committed_round
         )
         rows[index] = (
-            presence.value,
+            presence.value if is_present[index] else Presence.CONNECTED.value,
             step_count,
             round_number,
             total.loss,

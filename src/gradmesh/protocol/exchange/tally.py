@@ -2,15 +2,21 @@
 
 The tally is part of every version, so it always describes the model beside it, whichever leader
 or checkpoint that came from.
+
+A model may forget a step at once, or never. So a worker has its weight only if it has missed at
+most `WEIGHT_TOLERANCE` of the learning rate in every suffix of the model's steps. The columns
+that end in `_rate` are sums of the integer rates of `RateTable`, and decide that condition.
 """
 
 from collections.abc import Collection, Iterable
 from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.membership.roster import create_mask, list_indexes
+from gradmesh.protocol.settings import Count, Counter
 
 # A worker whose applied weight is further below the largest one is named as missing.
 WEIGHT_TOLERANCE = 0.02
@@ -52,15 +58,61 @@ TALLY_TYPE = np.dtype(
         ("absent_rounds", "<i4"),  # The steps since it last reported.
         ("overtime_seconds", "<f8"),  # What it has spent of its budget.
         ("silent_seconds", "<f4"),  # The time since it last reported, connected or disconnected.
+        ("reported_rate", "<i8"),  # Of all steps up to the latest for which it reported.
+        ("settled_rate", "<i8"),  # Of all steps up to the latest that left it without a deficit.
+        ("present_rate", "<i8"),  # Of the steps since then for which it reported.
+        ("expected_rate", "<i8"),  # Of the future steps on which the job relies. Equal in all rows.
     ]
 )
+# Stored versions can have only the columns before this offset, and their digests cover those.
+_RATES_OFFSET = TALLY_TYPE.itemsize - 4 * 8
 
 Tally = NDArray[np.void]
+
+
+class StepRates(NamedTuple):
+    """The input of `add_rate`. With `is_first`, the step leads to the initial model."""
+
+    rate: Counter
+    expected_rate: Count
+    is_first: bool = False
 
 
 def resize_tally(tally: Tally, row_count: int) -> Tally:
     """Return a copy with zero rows for added workers."""
     return np.frombuffer(bytearray(tally.data).ljust(row_count * tally.itemsize, b"\0"), TALLY_TYPE)
+
+
+def encode_tally(tally: Tally) -> tuple[bytes, bytes]:
+    """Return the other columns and the rate columns. The latter are empty if they are all 0."""
+    rows = np.frombuffer(tally.data, np.uint8).reshape(-1, TALLY_TYPE.itemsize)
+    rates = rows[:, _RATES_OFFSET:]
+    return rows[:, :_RATES_OFFSET].tobytes(), rates.tobytes() if rates.any() else b""
+
+
+def decode_tally(columns: bytes, rates: bytes) -> Tally:
+    """Invert `encode_tally`, or raise ValueError."""
+    rows = np.frombuffer(columns, np.uint8).reshape(-1, _RATES_OFFSET)
+    rows = np.pad(rows, ((0, 0), (0, TALLY_TYPE.itemsize - _RATES_OFFSET)))
+    if rates:
+        view = rows[:, _RATES_OFFSET:]
+        view[:] = np.frombuffer(rates, np.uint8).reshape(view.shape)
+    return np.frombuffer(rows.tobytes(), TALLY_TYPE)
+
+
+def add_rate(tally: Tally, has_reported: NDArray[np.bool_], rates: StepRates) -> Tally:
+    tally = resize_tally(tally, len(has_reported))
+    if rates.is_first:
+        tally["reported_rate"] = tally["settled_rate"] = tally["present_rate"] = 0
+    total_rate = tally["reported_rate"].max() + rates.rate
+    tally["reported_rate"][has_reported] = total_rate
+    tally["present_rate"][has_reported] += rates.rate
+    tally["expected_rate"] = rates.expected_rate
+    suffix_rates = total_rate - tally["settled_rate"]
+    is_settled = suffix_rates - tally["present_rate"] <= WEIGHT_TOLERANCE * suffix_rates
+    is_settled |= tally["is_empty"]
+    tally["settled_rate"][is_settled], tally["present_rate"][is_settled] = total_rate, 0
+    return tally
 
 
 def add_contributions(
@@ -90,6 +142,15 @@ def add_contributions(
     return tally
 
 
+def mark_empty_workers(tally: Tally, empty_mask: int) -> Tally:
+    """Excuse the absence of those in `empty_mask`, unless their shards have since gained rows."""
+    tally = resize_tally(tally, empty_mask.bit_length())
+    indexes = [index for index in list_indexes(empty_mask) if not tally["weight"][index]]
+    tally["is_empty"][indexes] = True
+    tally["absent_rounds"][indexes] = tally["recent_absence"][indexes] = 0
+    return tally
+
+
 def add_times(tally: Tally, seconds: float, overtime_seconds: float, late_mask: int) -> Tally:
     tally = resize_tally(tally, late_mask.bit_length())
     tally["silent_seconds"] += seconds
@@ -97,16 +158,21 @@ def add_times(tally: Tally, seconds: float, overtime_seconds: float, late_mask: 
     return tally
 
 
+def restore_weights(tally: Tally, earlier_tally: Tally) -> Tally:
+    """Return an earlier version's weights and absences, with the current data positions."""
+    tally, earlier_tally = tally.copy(), resize_tally(earlier_tally, len(tally))
+    names = ["weight", "withheld_weight", "recent_absence"]
+    names += ["reported_rate", "settled_rate", "present_rate", "expected_rate"]
+    tally[names] = earlier_tally[names]
+    return tally
+
+
 def restore_tally(tally: Tally, best_tally: Tally) -> Tally:
-    """Return the best version's weights and absences, with the current data positions."""
-    tally, best_tally = tally.copy(), resize_tally(best_tally, len(tally))
+    """Return the tally of a job that selects its best version."""
+    tally, best_tally = restore_weights(tally, best_tally), resize_tally(best_tally, len(tally))
     # Selecting a version without a worker's loss favors the others, as a step without it does.
     was_omitted = np.isnan(best_tally["validation_loss"]) & ~np.isnan(tally["validation_loss"])
-    tally["recent_absence"] = np.maximum(
-        best_tally["recent_absence"], RECENT_DISCOUNT * was_omitted
-    )
-    tally["weight"] = best_tally["weight"]
-    tally["withheld_weight"] = best_tally["withheld_weight"]
+    tally["recent_absence"] = np.maximum(tally["recent_absence"], RECENT_DISCOUNT * was_omitted)
     return tally
 
 
@@ -126,10 +192,35 @@ def compute_applied_weights(tally: Tally, member_indexes: Iterable[int]) -> dict
     tolerance of each other.
     """
     indexes = sorted(member_indexes)
-    rows = resize_tally(tally, indexes[-1] + 1)[indexes]
+    tally = resize_tally(tally, indexes[-1] + 1)
+    rows = tally[indexes]
     weights = np.minimum(rows["weight"] / (rows["weight"].max() or 1.0), 1 - rows["recent_absence"])
+    # Those averages forget a worker's absence after its return, but the model may not.
+    errors = compute_rate_errors(tally, indexes)[indexes] * (rows["absent_rounds"] == 0)
+    weights = np.minimum(weights, 1 - errors)
     columns = zip(indexes, weights.tolist(), rows["is_empty"].tolist(), strict=True)
     return {index: weight for index, weight, is_empty in columns if not is_empty}
+
+
+def sum_wrong_rates(
+    tally: Tally, member_indexes: Collection[int]
+) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Return the rate of each row's wrong steps, and that of the suffix that contains them.
+
+    A step is wrong for a member that it lacks, and for a removed worker that it may include.
+    """
+    is_member = np.zeros(len(tally), bool)
+    is_member[list(member_indexes)] = True
+    suffix_rates = tally["reported_rate"].max() - tally["settled_rate"] * is_member
+    wrong_rates = np.where(is_member, suffix_rates - tally["present_rate"], tally["reported_rate"])
+    return wrong_rates * ~tally["is_empty"], suffix_rates
+
+
+def compute_rate_errors(tally: Tally, member_indexes: Collection[int]) -> NDArray[np.float64]:
+    """Return the fraction of wrong steps that each row will have after the expected steps."""
+    wrong_rates, suffix_rates = sum_wrong_rates(tally, member_indexes)
+    suffix_rates += tally["expected_rate"].max()
+    return wrong_rates / suffix_rates.clip(1).astype(np.float64)
 
 
 def compute_weight_errors(tally: Tally, member_indexes: Collection[int]) -> NDArray[np.float64]:
@@ -143,5 +234,7 @@ def compute_weight_errors(tally: Tally, member_indexes: Collection[int]) -> NDAr
 
 def find_missing_workers(tally: Tally, member_indexes: Collection[int]) -> tuple[int, ...]:
     """Return the workers whose weight may be outside the tolerance."""
+    tally = resize_tally(tally, max(member_indexes) + 1)
     errors = compute_weight_errors(tally, member_indexes).max(axis=0)
+    errors = np.maximum(errors, compute_rate_errors(tally, member_indexes))
     return tuple(np.flatnonzero(errors > WEIGHT_TOLERANCE).tolist())

@@ -1,11 +1,13 @@
 """Versions: what travels down the pull tree.
 
 A version is a signed header and the state that its digest covers: the model, a tally with a row
-for each worker, and the best validated model so far. A worker that has the previous version gets
-a `Delta`, and derives the same bytes as the leader did. Any other worker gets a snapshot.
+for each worker, the best validated model so far, and a savepoint from before an absence. A worker
+that has the previous version gets a `Delta`, and derives the same bytes as the leader did. Any
+other worker gets a snapshot.
 """
 
 from dataclasses import dataclass, replace
+from enum import IntEnum
 from functools import cached_property
 from typing import Annotated, NamedTuple
 
@@ -19,11 +21,18 @@ from gradmesh.protocol.exchange.blocks import check_share, subtract_exact_values
 from gradmesh.protocol.exchange.tally import (
     CONTRIBUTION_TYPE,
     TALLY_TYPE,
+    Presence,
+    StepRates,
     Tally,
     add_contributions,
+    add_rate,
     add_times,
+    decode_tally,
+    encode_tally,
+    mark_empty_workers,
     resize_tally,
     restore_tally,
+    restore_weights,
 )
 from gradmesh.protocol.membership.members import MAX_WORKER_COUNT, Mask, WorkerIndex
 from gradmesh.protocol.membership.roster import decode_mask
@@ -140,6 +149,14 @@ class Header(Struct, frozen=True, array_like=True):
         return self.model_number <= number <= self.number
 
 
+class SavepointAction(IntEnum):
+    KEEP = 0
+    RELEASE = 1
+    SAVE_PARENT = 2
+    SAVE_BEST = 3  # The parent's best version, which is being replaced.
+    ROLL_BACK = 4
+
+
 class Delta(Struct, frozen=True, array_like=True):
     """The change from one version to the next. `times` applies first, and the rest in order.
 
@@ -153,6 +170,8 @@ class Delta(Struct, frozen=True, array_like=True):
         exact_step: The values of the step that are not in the share.
         clip_factors: Each worker's factor in the sum, as float32. Empty if none was clipped.
         calibration: The two shares of a new `Calibration`, concatenated.
+        rates: Those of the step, for the workers in `contributions`.
+        empty: The members that were provisioned without rows.
     """
 
     validation_losses: _Rows = b""
@@ -165,25 +184,31 @@ class Delta(Struct, frozen=True, array_like=True):
     clip_factors: bytes = b""
     times: RoundTimes = RoundTimes()
     calibration: Buffer | None = None
+    rates: StepRates | None = None
+    savepoint_action: SavepointAction = SavepointAction.KEEP
+    empty: Mask = b""
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
     model: Buffer
     tally: bytes
+    tally_rates: bytes = b""
 
 
 class EncodedVersion(Struct, frozen=True, array_like=True):
-    """Has either `delta`, or `calibration` and snapshots of the current and the best state."""
+    """Has either `delta` or the later fields. `snapshots` has the current and the best state."""
 
     header: Header
     delta: Delta | None = None
     snapshots: Annotated[tuple[Snapshot, ...], Meta(max_length=2)] = ()
     calibration: Buffer | None = None
+    savepoint: tuple[Counter, Snapshot] | None = None
 
     @property
     def vector_bytes(self) -> int:
         shares = (self.delta.step, self.delta.calibration) if self.delta else (self.calibration,)
-        return sum(len(part or b"") for part in (*shares, *(s.model for s in self.snapshots)))
+        snapshots = (*self.snapshots, self.savepoint[1]) if self.savepoint else self.snapshots
+        return sum(len(part or b"") for part in (*shares, *(s.model for s in snapshots)))
 
 
 class Calibration(NamedTuple):
@@ -210,6 +235,13 @@ class ModelState:
     tally: Tally
 
 
+class Savepoint(NamedTuple):
+    """An ancestor's state, to which the job can roll back when an absent worker returns."""
+
+    position: int
+    state: ModelState
+
+
 @dataclass(frozen=True, eq=False)
 class Version:
     """`delta` is None if this worker did not derive the version from the previous one."""
@@ -219,6 +251,7 @@ class Version:
     best: ModelState | None = None
     delta: Delta | None = None
     calibration: Calibration | None = None
+    savepoint: Savepoint | None = None
 
     @cached_property
     def id(self) -> VersionId:
@@ -231,8 +264,11 @@ class Version:
         return is_best and self.header.progress.best_position > 0
 
     def compute_digest(self) -> bytes:
-        states = filter(None, (self.state, self.best))
-        content = b"".join(state.model_digest + state.tally.tobytes() for state in states)
+        states = filter(None, (self.state, self.best, self.savepoint and self.savepoint.state))
+        content = b"".join(
+            part for s in states for part in (s.model_digest, *encode_tally(s.tally))
+        )
+        content += self.savepoint.position.to_bytes(4) if self.savepoint else b""
         return compute_digest(content + (self.calibration.digest if self.calibration else b""))
 
     def get_step_index(self, index: int) -> int:
@@ -266,9 +302,15 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
         best = state
     if delta.restores_best and best:
         state = replace(best, tally=restore_tally(state.tally, best.tally))
+    if delta.savepoint_action == SavepointAction.ROLL_BACK and parent.savepoint:
+        saved = parent.savepoint.state
+        state = replace(saved, tally=restore_weights(state.tally, saved.tally))
     if delta.contributions:
         rows = np.frombuffer(delta.contributions, CONTRIBUTION_TYPE)
         tally = add_contributions(state.tally, rows, delta.discount, delta.clip_factors)
+        tally = mark_empty_workers(tally, decode_mask(delta.empty))
+        if delta.rates:
+            tally = add_rate(tally, rows["presence"] >= Presence.EMPTY.value, delta.rates)
         state = replace(state, tally=tally)
     if delta.step is not None:
         check_share(delta.step, len(state.model), (16, 64))
@@ -277,7 +319,16 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
             subtract_exact_values(model, delta.exact_step)
         state = create_model_state(model, state.tally)
     calibration = _decode_calibration(delta.calibration, state) or parent.calibration
-    return Version(header, state, best, delta, calibration)
+    savepoint = _select_savepoint(parent, delta.savepoint_action)
+    return Version(header, state, best, delta, calibration, savepoint)
+
+
+def _select_savepoint(parent: Version, action: SavepointAction) -> Savepoint | None:
+    if action == SavepointAction.SAVE_PARENT:
+        return Savepoint(parent.header.progress.position, parent.state)
+    if action == SavepointAction.SAVE_BEST and parent.best:
+        return Savepoint(parent.header.progress.best_position, parent.best)
+    return parent.savepoint if action == SavepointAction.KEEP else None
 
 
 def encode_version(version: Version, receiver_id: VersionId | None) -> EncodedVersion:
@@ -285,10 +336,11 @@ def encode_version(version: Version, receiver_id: VersionId | None) -> EncodedVe
     # Initial models can differ in their last bits between machines, so no delta refers to one.
     if version.delta and version.header.parent == receiver_id != INITIAL_VERSION_ID:
         return EncodedVersion(version.header, version.delta)
-    states = filter(None, (version.state, version.best))
-    snapshots = (Snapshot(view_bytes(state.model), state.tally.tobytes()) for state in states)
+    snapshots = tuple(map(_encode_snapshot, filter(None, (version.state, version.best))))
     calibration = version.calibration.shares if version.calibration else None
-    return EncodedVersion(version.header, None, tuple(snapshots), calibration)
+    saved = version.savepoint
+    savepoint = (saved.position, _encode_snapshot(saved.state)) if saved else None
+    return EncodedVersion(version.header, None, snapshots, calibration, savepoint)
 
 
 def decode_version(encoded: EncodedVersion, current: Version) -> Version:
@@ -299,7 +351,11 @@ def decode_version(encoded: EncodedVersion, current: Version) -> Version:
     else:
         state, *others = (_decode_snapshot(s, current.state.model) for s in encoded.snapshots)
         calibration = _decode_calibration(encoded.calibration, state)
-        version = Version(header, state, others[0] if others else None, None, calibration)
+        best, savepoint = others[0] if others else None, None
+        if encoded.savepoint:
+            position, snapshot = encoded.savepoint
+            savepoint = Savepoint(position, _decode_snapshot(snapshot, state.model))
+        version = Version(header, state, best, None, calibration, savepoint)
     if version.compute_digest() != header.digest:
         raise ValueError(f"version {header.number} does not have the digest that its leader signed")
     return version
@@ -315,11 +371,15 @@ def _decode_calibration(shares: Buffer | None, state: ModelState) -> Calibration
     return calibration
 
 
+def _encode_snapshot(state: ModelState) -> Snapshot:
+    return Snapshot(view_bytes(state.model), *encode_tally(state.tally))
+
+
 def _decode_snapshot(snapshot: Snapshot, template: FloatVector) -> ModelState:
     # The copy aligns the model, and releases the message that it arrived in.
     model = allocate_like(template)
     view_bytes(model)[:] = snapshot.model
-    return create_model_state(model, np.frombuffer(snapshot.tally, TALLY_TYPE))
+    return create_model_state(model, decode_tally(snapshot.tally, snapshot.tally_rates))
 
 
 def create_model_state(model: FloatVector, tally: Tally) -> ModelState:

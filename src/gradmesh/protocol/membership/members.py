@@ -68,6 +68,8 @@ class Membership:
         self.allowances: dict[int, float] = {}
         # The weight of each worker in the objective. It is 1 for one that is not listed.
         self.objective_weights: dict[int, float] = {}
+        # Whether a worker has rows, if the manifest or its amendment says so.
+        self.has_rows: dict[int, bool] = {}
         self.signed_amendments: list[bytes] = []
         self._verify_amendment = verify_amendment
         self._history = [(tuple(self.members.values()), dict(self.allowances))]
@@ -112,7 +114,7 @@ class Membership:
         copy = Membership(self.sites.values(), members, self._verify_amendment)
         copy.allowances = dict(allowances)
         copy.signed_amendments = self.signed_amendments[:version]
-        copy.objective_weights = self.objective_weights
+        copy.objective_weights, copy.has_rows = self.objective_weights, self.has_rows
         return copy
 
     def get_allowance(self, index: int, job_allowances: Mapping[int, float]) -> float:

@@ -1,0 +1,103 @@
+"""Which earlier model a job retains, and when it rolls back to it.
+
+A worker has a deficit if the expected steps cannot bring its fraction of wrong steps within the
+tolerance. Steps from then on are provisional: they count only if the worker never returns.
+Discarding them is exact for any model, optimizer and rate: journal/undertrained-returned-worker.md.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradmesh.protocol.exchange.budget import Budget
+from gradmesh.protocol.exchange.rounds import ClosedRound
+from gradmesh.protocol.exchange.tally import (
+    WEIGHT_TOLERANCE,
+    StepRates,
+    Tally,
+    add_rate,
+    compute_rate_errors,
+    resize_tally,
+)
+from gradmesh.protocol.exchange.versions import Savepoint, SavepointAction
+
+
+class Rollback(NamedTuple):
+    """A rollback that repairs the deficits of the rows in `is_late`.
+
+    Attributes:
+        savepoint: None for the initial model.
+        round_count: The rounds that it discards.
+        is_complete: Whether no absent worker can need the same rollback again.
+    """
+
+    savepoint: Savepoint | None
+    round_count: int
+    is_late: NDArray[np.bool_]
+    is_complete: bool
+
+
+def find_repairable_rows(closed: ClosedRound) -> NDArray[np.bool_]:
+    """Select the members that have a gradient in this round, and the removed workers."""
+    is_repairable = np.ones(closed.row_count, bool)
+    is_repairable[list(closed.roster.members)] = False
+    is_repairable[[index for index, total in closed.totals.items() if total.weight]] = True
+    return is_repairable
+
+
+def find_rollback(closed: ClosedRound, budget: Budget, *, can_restart: bool) -> Rollback | None:
+    """Return the shortest one that repairs every worker that can afford its own."""
+    has_deficit = _find_deficits(closed, budget.tally)
+    if not (is_late := has_deficit & find_repairable_rows(closed)).any():
+        return None
+    savepoint, position = closed.parent.savepoint, closed.parent.header.progress.position
+    is_covered = _find_covered_rows(closed)
+    affordable_counts = budget.count_rollback_rounds()
+    # Early stopping skips positions, so the steps can be fewer.
+    step_count = int(budget.tally["total_count"].max())
+    count = max(1, min(position, step_count))
+    if can_restart and (is_selected := is_late & ~is_covered & (affordable_counts >= count)).any():
+        return Rollback(None, count, is_selected, is_complete=False)
+    if savepoint:
+        step_count -= int(savepoint.state.tally["total_count"].max())
+        count = max(1, min(position - savepoint.position, step_count))
+        if (is_selected := is_late & is_covered & (affordable_counts >= count)).any():
+            is_complete = not (has_deficit & is_covered & ~is_late).any()
+            return Rollback(savepoint, count, is_selected, is_complete)
+    return None
+
+
+def plan_savepoint(closed: ClosedRound, rates: StepRates, *, keeps_parent: bool) -> SavepointAction:
+    """Retain the version before a step that causes a deficit, for as long as it repairs one."""
+    parent, progress = closed.parent, closed.parent.header.progress
+    tally, savepoint = parent.state.tally, parent.savepoint
+    has_deficit = _find_deficits(closed, add_rate(tally, closed.find_present_rows(), rates))
+    is_new = has_deficit.any() and (has_deficit & ~_find_deficits(closed, tally)).any()
+    # The roots' initial models can differ in their last bits.
+    is_new &= progress.position > 0
+    best = parent.state if keeps_parent else parent.best if progress.best_position else None
+    if best:
+        has_deficit |= _find_deficits(closed, best.tally)
+    if not has_deficit.any():
+        return SavepointAction.RELEASE
+    if not (savepoint and (has_deficit & _find_covered_rows(closed)).any()):
+        return SavepointAction.SAVE_PARENT if is_new else SavepointAction.RELEASE
+    # The initial model can replace the old savepoint, which then costs less than the new one saves.
+    if is_new and savepoint.position < progress.position - savepoint.position:
+        return SavepointAction.SAVE_PARENT
+    if keeps_parent and 0 < progress.best_position < savepoint.position:
+        return SavepointAction.SAVE_BEST
+    return SavepointAction.KEEP
+
+
+def _find_deficits(closed: ClosedRound, tally: Tally) -> NDArray[np.bool_]:
+    errors = compute_rate_errors(resize_tally(tally, closed.row_count), closed.roster.members)
+    return errors > WEIGHT_TOLERANCE
+
+
+def _find_covered_rows(closed: ClosedRound) -> NDArray[np.bool_]:
+    """Select the rows that have no deficit at the savepoint."""
+    if savepoint := closed.parent.savepoint:
+        return ~_find_deficits(closed, savepoint.state.tally)
+    return np.zeros(closed.row_count, bool)

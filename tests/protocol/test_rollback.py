@@ -1,0 +1,122 @@
+"""A job with absences ends at the fault-free job's model, however slowly that model forgets."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.protocol import Amendment, Member
+from gradmesh.simulation.weight_test import create_topology
+from gradmesh.training.config import TrainingConfig
+from tests.protocol.cluster import (
+    TOPOLOGIES,
+    create_settings,
+    create_simulator,
+    get_final_header,
+    run_simulator,
+    run_to_position,
+    run_until,
+)
+
+# None of these converges, so the model shows every missed step.
+SLOW_OPTIMIZERS = {
+    "sgd": ("constant", 1.0),
+    "momentum": ("cosine", 2.0),
+    "adam": ("quadratic", 0.3),
+    "soap": ("linear", 0.2),
+    "adamw": ("quartic", 0.5),
+}
+
+
+def create_training(rounds, optimizer="sgd"):
+    schedule, rate_sum = SLOW_OPTIMIZERS[optimizer]
+    rate = rate_sum / rounds
+    return TrainingConfig(rounds=rounds, optimizer=optimizer, schedule=schedule, learning_rate=rate)
+
+
+def create_kill(index, start, end=None):
+    return {"kind": "kill", "workers": [index], "start": start} | ({"end": end} if end else {})
+
+
+def run_job(faults=(), rounds=300, optimizer="sgd", topology="flat", **options):
+    training = create_training(rounds, optimizer)
+    return run_simulator(topology, rounds, faults, training=training, **options)
+
+
+def get_model(simulator):
+    return simulator.get_final_models()[0]
+
+
+def assert_fault_free_result(faults, **options):
+    simulator = run_job(faults, **options)
+    models = get_model(simulator), get_model(run_job(**options))
+    np.testing.assert_allclose(*(model / model.max() for model in models), rtol=0.02)
+    losses = (np.square(model - np.eye(len(model))).sum(axis=1) for model in models)
+    np.testing.assert_allclose(*losses, rtol=0.02)
+    assert simulator.audit().verdict == "passed"
+    return get_final_header(simulator).progress
+
+
+@pytest.mark.parametrize("optimizer", SLOW_OPTIMIZERS)
+@pytest.mark.parametrize(("start", "end"), [(0.0, 0.5), (0.1, 0.98), (0.4, 0.45)])
+def test_a_returned_worker_has_its_fault_free_result(optimizer, start, end):
+    progress = assert_fault_free_result([create_kill(1, start, end)], optimizer=optimizer)
+    assert progress.repeated_rounds < 300 * (end - start) + 20
+
+
+@pytest.mark.parametrize("rounds", [30, 100])
+def test_a_defended_job_repairs_an_absence_from_most_of_it(rounds):
+    topology = create_topology([20])
+    assert_fault_free_result([create_kill(1, 0.0, 0.9)], rounds=rounds, topology=topology)
+
+
+def test_overlapping_absences_share_one_rollback():
+    progress = assert_fault_free_result([create_kill(1, 0.3, 0.5), create_kill(2, 0.4, 0.6)])
+    assert progress.repeated_rounds < 110
+
+
+def test_the_savepoint_survives_the_restart_of_every_worker():
+    restart = {"kind": "kill", "workers": [0, 2, 3, 4, 5], "start": 0.6, "end": 0.6}
+    progress = assert_fault_free_result([create_kill(1, 0.4, 0.7), restart])
+    assert progress.repeated_rounds < 110
+
+
+@pytest.mark.parametrize(("start", "end"), [(0.0, 0.9), (0.3, 0.4)])
+def test_early_stopping_selects_among_versions_with_all_workers(start, end):
+    settings = replace(create_settings(300), validation_rounds=10)
+    assert_fault_free_result([create_kill(1, start, end)], settings=settings, best_position=300)
+
+
+def test_a_worker_that_never_returns_does_not_prevent_the_repair_of_another():
+    departure = create_kill(2, 0.2)
+    simulator = run_job([departure, create_kill(1, 0.3, 0.6)])
+    model = np.delete(get_model(simulator), 2)
+    np.testing.assert_allclose(model, model.max(), rtol=0.02)
+    assert simulator.audit().missing_workers == (2,)
+
+
+def test_a_removed_worker_has_no_share_and_an_added_one_its_full_share():
+    _, members = TOPOLOGIES["flat"]
+    amendments = [
+        (0.4, Amendment(1, "add", Member(6, "site-0"))),
+        (0.6, Amendment(2, "remove", members[3])),
+    ]
+    simulator = run_job(amendments=amendments, added_worker_count=1)
+    model = get_model(simulator)
+    np.testing.assert_allclose(model / model.max(), [1, 1, 1, 0, 1, 1, 1], atol=0.02)
+    assert simulator.audit().verdict == "passed"
+    assert get_final_header(simulator).progress.repeated_rounds <= 300
+
+
+def test_an_absence_that_later_rounds_outweigh_repeats_nothing():
+    progress = assert_fault_free_result([create_kill(1, 0.1, 0.102)], rounds=1500)
+    assert progress.repeated_rounds == 0
+
+
+def test_a_calibration_at_a_validation_does_not_reset_the_model():
+    settings = replace(create_settings(2000), validation_rounds=20)
+    options = {"settings": settings, "training": create_training(2000), "best_position": 2000}
+    faults = [create_kill(3, 0.05, 0.075)]
+    simulator = create_simulator(create_topology([20]), faults=faults, **options)
+    run_to_position(simulator, 155)
+    run_until(simulator, lambda: not 150 < simulator.workers[0].get_position() < 170)
+    assert simulator.workers[0].get_position() == 170
