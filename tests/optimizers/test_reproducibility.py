@@ -15,12 +15,13 @@ from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.test_root import create_config
 
 # Workers with another digest cannot co-sign with these. Change it only together with a step rule.
-EXPECTED_DIGEST = "bfbb27588ac18572b1f8882e1ae29d1d"
+EXPECTED_DIGEST = "47fafa3277c90428b2a08451a5f7c6aa"
 SHAPES = [(), (5,), (131, 70), (1, 7), (4, 2, 3), (128, 33), (5000, 3), (9001,)]
 LAYOUT = ParameterLayout(TensorSpec(f"tensor{index}", shape) for index, shape in enumerate(SHAPES))
 SETTINGS = [
     {},
     {"rounds": 20},
+    {"rounds": 3000, "gradient_floor": 3e-3},
     {"rounds": 20, "optimizer": "adamw", "schedule": "cosine", "weight_decay": 0.1},
     {"rounds": 30, "optimizer": "adam", "schedule": "quartic"},
     {"rounds": 20, "optimizer": "momentum", "schedule": "quadratic"},

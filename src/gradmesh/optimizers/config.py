@@ -31,6 +31,8 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         momentum: The decay of the first moment, for every optimizer but "sgd".
         beta2: The decay of Adam's second moment.
         epsilon: Added to the root of Adam's second moment.
+        gradient_floor: The least root of the second moment of "soap", for a table with one value
+            a key. A worker replaces None with a default for the rows in a round.
         weight_decay: The decoupled decay of "adamw". It is not part of the objective.
         seed: Selects the initial model, the minibatch order and the routing.
         early_stopping: Whether the validation loss ends the job, with `rounds` as the limit. It
@@ -52,6 +54,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     momentum: _Fraction = 0.9
     beta2: _Fraction = 0.99
     epsilon: _PositiveFloat = 1e-7
+    gradient_floor: NonNegativeFloat | None = None
     weight_decay: NonNegativeFloat = 0.01
     seed: Annotated[int, Meta(ge=0)] = 0
     width_scaling: bool = False

@@ -1,5 +1,6 @@
 """The moving averages of momentum and of Adam, for one array of parameters."""
 
+import math
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -18,6 +19,8 @@ class StepSettings(NamedTuple):
         step_count: 1 in the first step after a start without state.
         phase: Rises with `step_count`, and differs between arrays. Periodic work depends on it,
             so that all steps take about the same time.
+        gradient_floor: The least value by which Adam divides its first moment. Without it, the
+            divisor is largest just after a rare positive row, which underweights that row.
     """
 
     step_count: int
@@ -26,6 +29,7 @@ class StepSettings(NamedTuple):
     first_decay: float
     second_decay: float
     epsilon: float
+    gradient_floor: float
 
 
 class UpdateRule(Protocol):
@@ -79,17 +83,22 @@ class Adam:
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
         step, (first, second) = np.zeros_like(gradient), self.arrays
         decays = settings.first_decay, settings.second_decay
-        apply_adam(step, (first, second), gradient, decays, settings.epsilon, -settings.rate)
+        floor = settings.gradient_floor
+        np.maximum(second, floor * floor, out=second)
+        # This restores the part of the floor that the kernel's decay of `second` removes.
+        epsilon = settings.epsilon + floor * (1 - math.sqrt(max(0.0, settings.second_decay)))
+        apply_adam(step, (first, second), gradient, decays, epsilon, -settings.rate)
         return step
 
 
 class ClippedAdam(Adam):
-    """Adam whose step is at most the rate.
+    """Adam whose steps without momentum, which end a job, are at most the rate.
 
     After `k` gradients that are exactly zero, as a converged value's rounded ones are, Adam's next
-    step is `sqrt(k)` times the rate.
+    step is `sqrt(k)` times the rate. Earlier steps are not clipped, because later ones can undo
+    them, and a clip underweights rare large gradients.
     """
 
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
         step = super().compute_step(gradient, settings)
-        return step.clip(-settings.rate, settings.rate, out=step)
+        return step if settings.first_decay else step.clip(-settings.rate, settings.rate, out=step)

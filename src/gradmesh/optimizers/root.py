@@ -29,7 +29,7 @@ from gradmesh.optimizers.moments import (
     flush_small_values,
 )
 from gradmesh.optimizers.schedule import compute_learning_rate, compute_schedule_factor
-from gradmesh.optimizers.soap import Soap, split_tiles
+from gradmesh.optimizers.soap import select_soap_rule, split_tiles
 from gradmesh.protocol import RootOptimizer
 
 # The moments, gradient and step of this many parameters fit in a core's cache.
@@ -40,6 +40,8 @@ _RESTART_WARMUP_STEPS = 4
 _SUMMARY_HORIZON_ROUNDS = 16
 # SOAP's momentum averages over at most this fraction of the remaining rounds.
 _MOMENTUM_HORIZON_FRACTION = 0.05
+# A table's input is 1, but a standardized one reaches 10, as that of a rare flag does.
+_DENSE_FLOOR_FACTOR = 10
 _VECTOR_RULES: dict[str, type[UpdateRule]] = {
     "momentum": Momentum,
     "adam": Adam,
@@ -61,8 +63,11 @@ def create_root_optimizer(
 
 def compute_width_factor(config: TrainingConfig, shapes: Iterable[tuple[int, ...]]) -> float:
     """Return the factor of `config.width_scaling` for a model with tensors of `shapes`."""
-    width = max(map(min, filter(None, map(_get_matrix_shape, shapes))), default=1)
-    return 1 / math.sqrt(width) if config.width_scaling else 1.0
+    return 1 / math.sqrt(_compute_width(shapes)) if config.width_scaling else 1.0
+
+
+def _compute_width(shapes: Iterable[tuple[int, ...]]) -> int:
+    return max(map(min, filter(None, map(_get_matrix_shape, shapes))), default=1)
 
 
 def _get_matrix_shape(shape: tuple[int, ...]) -> tuple[int, int] | None:
@@ -98,6 +103,8 @@ class _Optimizer:
         self._config = config
         shapes = [tensor.shape for tensor in layout.tensors if tensor.name not in table_names]
         self._width_factor = compute_width_factor(config, shapes)
+        matrix_shapes = filter(None, map(_get_matrix_shape, shapes))
+        self._matrix_rule = select_soap_rule(matrix_shapes, layout.parameter_count)
         self._table_factors = dict.fromkeys(table_names, math.sqrt(self._width_factor))
         # A table with one value a key moves the logit by its rate times the number of key columns.
         # So its default rate decays with the square of the schedule, and it settles in time.
@@ -106,6 +113,14 @@ class _Optimizer:
             for index, tensor in enumerate(layout.tensors)
             if tensor.name in table_names and not _get_matrix_shape(tensor.shape)
         }
+        # One row's gradient in a network falls with the square root of the width.
+        floor, width_root = config.gradient_floor or 0.0, math.sqrt(_compute_width(shapes))
+        self._gradient_floors = [
+            floor
+            * (1 if tensor.name in table_names else _DENSE_FLOOR_FACTOR)
+            / (1 if index in self._offset_tables else width_root)
+            for index, tensor in enumerate(layout.tensors)
+        ]
         self.load_state(None)
         self.load_summary(b"")
 
@@ -210,7 +225,8 @@ class _Optimizer:
             mean_squares[index] += sum_squares(view) / math.prod(tensors[index].shape)
             if config.width_scaling and index in self._offset_tables:
                 factor *= self.get_rate_factor(position)
-            settings = StepSettings(count, phase, factor * rate, first, second, config.epsilon)
+            epsilon, floor = config.epsilon, self._gradient_floors[index]
+            settings = StepSettings(count, phase, factor * rate, first, second, epsilon, floor)
             view[:] = rule.compute_step(view.astype(np.float32, copy=False), settings)
             flush_small_values(rule, phase)
         if config.rounds - position <= _SUMMARY_HORIZON_ROUNDS:
@@ -230,7 +246,7 @@ class _Optimizer:
                 factor = max(factor, min(1.0, math.sqrt(self._initial_squares[index])))
             if optimizer == "soap" and not is_table and (shape := _get_matrix_shape(tensor.shape)):
                 for tile in split_tiles(tensor.reshape(shape)):
-                    yield _Part(tile, Soap, factor, index)
+                    yield _Part(tile, self._matrix_rule, factor, index)
             else:
                 # The rare rows of a table need their large steps.
                 rule_type = Adam if is_table and optimizer == "soap" else _VECTOR_RULES[optimizer]

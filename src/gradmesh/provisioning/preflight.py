@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from gradmesh.config_file import read_toml
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import iterate_batches
@@ -19,7 +20,7 @@ from gradmesh.data.statistics import (
     merge_statistics,
 )
 from gradmesh.errors import InputError, prefix_errors
-from gradmesh.job import Job, load_job
+from gradmesh.job import Job, load_job, parse_job
 from gradmesh.protocol import Member, Roster, Site
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
@@ -34,6 +35,7 @@ from gradmesh.provisioning.topology import (
 )
 from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout
 from gradmesh.training.config import ModelConfig
+from gradmesh.training.defaults import resolve_local_steps
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_trainer
 from gradmesh.training.regularization import resolve_l2
 from gradmesh.training.trainer import Trainer
@@ -69,7 +71,7 @@ def check_job(
         may_fork: Read the shards in child processes, on all cores.
         allows_duplicates: The caller reports shards with equal rows itself, and trains nothing.
     """
-    job = load_job(job_path)
+    job = parse_job(job_path, document := read_toml(job_path))
     allow_factory_import(job.model.factory, job_path.parent)
     with prefix_errors(job_path):
         if job.model.kind == "external":
@@ -90,13 +92,18 @@ def check_job(
             raise InputError(message)
         trainer = _create_tested_trainer(job.model, encoding)
     layout = trainer.layout
-    job = replace(job, model=resolve_l2(job.model, job.training, trainer, encoding, len(paths)))
+    row_counts, given_keys = tuple(s.row_count for s in shards), document.get("training", {})
+    training = resolve_local_steps(
+        job.training, given_keys, encoding.positive_rate, row_counts, job.data.weighting
+    )
+    model = resolve_l2(job.model, training, trainer, encoding, len(paths))
+    job = replace(job, model=model, training=training)
     manifest = Manifest(
         job_id=secrets.token_hex(8),
         job=job,
         sites=sites,
         members=members,
-        row_counts=tuple(shard.row_count for shard in shards),
+        row_counts=row_counts,
         shard_fingerprints=tuple(shard.fingerprint for shard in shards),
         encoding=encoding,
         model_layout=layout.compute_fingerprint(),

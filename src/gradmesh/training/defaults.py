@@ -1,10 +1,10 @@
 """The [training] defaults.
 
-journal/root-optimizer.md and journal/early-stopping.md have the measurements behind them.
+root-optimizer.md, early-stopping.md and rare-positives.md in journal/ have the measurements.
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -14,6 +14,12 @@ from gradmesh.training.config import TrainingConfig
 _SOAP_RATE_AT_ONE_ROUND = 3.0
 # Averaging the models between two validations halves the distance that they move.
 _AVERAGING_RATE_FACTOR = 2
+# A round should have this many rows of the rarer label, within the two limits below.
+_RARE_LABEL_ROWS_PER_ROUND = 16
+_MAX_EPOCH_COUNT = 4
+_MAX_LOCAL_STEPS = 64
+# The floor is the second moment that this many rows with a gradient of 1 give within its horizon.
+_FLOOR_ROW_COUNT = 25
 
 
 def resolve_training_defaults(
@@ -27,6 +33,8 @@ def resolve_training_defaults(
     config = set_defaults(
         local_steps=config.min_local_steps,
         early_stopping="rounds" not in given_keys,
+        # A long job has a low rate. Its rare keys need the lower floor of a longer average.
+        beta2=min(max(0.99, 1 - 10 / config.rounds), 0.999),
     )
     max_rate = get_peak_learning_rate(config)
     config = set_defaults(
@@ -40,3 +48,40 @@ def resolve_training_defaults(
         width_scaling="learning_rate" not in given_keys,
         momentum=0.7,
     )
+
+
+def resolve_local_steps(
+    config: TrainingConfig,
+    given_keys: Collection[str],
+    positive_rate: float,
+    row_counts: Sequence[int],
+    weighting: str,
+) -> TrainingConfig:
+    """Raise the default `local_steps` if one label is rare and the shards have rows to spare."""
+    if "local_steps" in given_keys or "batch_size" in given_keys:
+        return config
+    step_row_count = config.batch_size * _count_effective_workers(row_counts, weighting)
+    local_steps = min(
+        _RARE_LABEL_ROWS_PER_ROUND / (min(positive_rate, 1 - positive_rate) * step_row_count),
+        _MAX_EPOCH_COUNT * max(row_counts) / (config.rounds * config.batch_size),
+        _MAX_LOCAL_STEPS,
+    )
+    return replace(config, local_steps=max(config.min_local_steps, math.ceil(local_steps)))
+
+
+def resolve_gradient_floor(
+    config: TrainingConfig, row_counts: Sequence[int], weighting: str
+) -> TrainingConfig:
+    """Each worker calls this, so that it also applies to a manifest without the key."""
+    if config.optimizer != "soap" or config.gradient_floor is not None:
+        return config
+    worker_count = _count_effective_workers(row_counts, weighting)
+    round_row_count = worker_count * config.min_local_steps * config.batch_size
+    mean_square = _FLOOR_ROW_COUNT * (1 - config.beta2)
+    return replace(config, gradient_floor=math.sqrt(mean_square) / round_row_count)
+
+
+def _count_effective_workers(row_counts: Sequence[int], weighting: str) -> float:
+    """Return the number of equally weighted workers whose mean gradient has the same variance."""
+    weights = [count if weighting == "rows" else min(count, 1) for count in row_counts]
+    return sum(weights) ** 2 / sum(weight * weight for weight in weights)

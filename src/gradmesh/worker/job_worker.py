@@ -18,6 +18,7 @@ from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_partial_profiles
 from gradmesh.provisioning.shard_identity import check_own_shard, save_shard_record
+from gradmesh.training.defaults import resolve_gradient_floor
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.learner import create_gradient_source, create_optimizer
 from gradmesh.training.trainer import Trainer
@@ -133,6 +134,7 @@ def create_worker_learner(
 ) -> Learner:
     weight, training = manifest.compute_objective_weight(row_count), manifest.job.training
     source = create_gradient_source(trainer, sampler, weight, training, state_directory)
+    training = resolve_gradient_floor(training, manifest.row_counts, manifest.job.data.weighting)
     return source, create_optimizer(trainer, training)
 
 

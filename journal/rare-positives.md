@@ -1,0 +1,44 @@
+# Rare risk flags had the wrong sign
+
+An independent test of default jobs found this. With 0.1% positives in 8 million rows, ten flags that each triple the
+fraud rate ended with a sum of scores of 24 to 80 for their 240 positives. Seven to ten of them lowered the score.
+There was no fault, and the audit passed.
+
+## Causes
+
+1. A flagged positive came every 325 rounds, and Adam's second moment forgot it in 100. So the positive was divided by
+   a large value, and the negatives after it by a small one. That moves the fixed point, and more rounds did not help.
+2. Each step of a vector was clipped at the rate, which cut only the steps that positives cause.
+3. One worker read 2 million rows in 2,000 rounds: six positives for each flag, where two are expected without it.
+4. Early stopping skipped most of those rounds (early-stopping-evidence.md).
+
+## What was tried
+
+Lockstep simulations, one run each. The first three columns are the flags' predicted positives over their true ones, with
+the number of inverted flags, for one worker at 1,024 rows a round. The last is the largest rise of the held-out loss in
+18 ordinary jobs: five public sets and the waves task, with logistic regression and two MLPs. `B` is the rows in a round.
+
+| Rule | Logistic | MLP | Logistic, as keys | Worst cost |
+|---|---|---|---|---|
+| Before | 0.21, 8 | 0.25, 7 | 0.49, 2 | |
+| No clip, `beta2` 0.999 | 0.63, 3 | 0.69, 1 | 0.79, 0 | 0.2% |
+| The divisor keeps the largest gradient, and decays with the distance moved | 0.44, 5 | 0.81, 0 | 0.49, 1 | 1.0% |
+| A floor of `10 / B` for vectors, `3 / B` for matrices and `0.3 / B` for tables | 0.89, 0 | 0.63, 2 | 0.73, 0 | 0.6% |
+| `3 / B`, and `0.3 / B` for tables, over the root of the width | 0.83, 0 | 0.63, 1 | 0.75, 0 | 0.3% |
+| The same, with 16 positives a round | 0.94, 0 | 0.98, 0 | 0.89, 0 | 0.3% |
+
+No rule that sees only gradients can act before a feature's first positive, and until then the negatives take full steps.
+The floor uses what the job knows in advance: the size of one row's gradient. Below it, Adam is momentum SGD, which has no such bias.
+
+Wrong guess: one floor suits every length of job. The rate falls with the root of the rounds, so at 8,000 rounds rare keys
+reached half of their positives. `beta2` now averages over a tenth of the job, up to 1,000 rounds, and the floor falls with it.
+
+## The fix
+
+The last row, with that `beta2`. The clip remains only in steps without momentum, where the weight test needs it. Workers derive the floor
+from the manifest, so a job that was provisioned earlier gets it too. Such a job keeps its `local_steps` and `beta2`.
+
+A large shard with a rare label and few workers now takes up to 32 times the minibatches in a round. The floor does not scale
+with a user's class weight, so it is a key of the job.
+
+`tests/training/test_rare_labels.py` shows the bug.

@@ -1,0 +1,93 @@
+"""Rare flags and keys of a rare label, against the closed-form optimum of disjoint groups."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from gradmesh.data.reader import read_all
+from gradmesh.data.row_cache import pack_rows, unpack_rows
+from gradmesh.optimizers import create_root_optimizer
+from gradmesh.provisioning.preflight import check_job
+from gradmesh.training.config import TrainingConfig
+from gradmesh.training.defaults import resolve_gradient_floor, resolve_local_steps
+from gradmesh.training.layout import ParameterLayout, TensorSpec
+from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner
+from tests.optimizers.test_root import create_config
+
+ROW_COUNT, GROUP_COUNT, GROUP_ROW_COUNT, GROUP_POSITIVE_COUNT = 1_000_000, 6, 1000, 4
+
+
+def write_job(directory, is_categorical, tables):
+    """Group 0 has 0.1% positives, and each other group four times that."""
+    groups, labels = np.zeros(ROW_COUNT, np.int8), np.zeros(ROW_COUNT, np.int8)
+    for index, start in enumerate(range(0, GROUP_COUNT * GROUP_ROW_COUNT, GROUP_ROW_COUNT)):
+        groups[start : start + GROUP_ROW_COUNT] = index + 1
+        labels[start : start + GROUP_POSITIVE_COUNT] = 1
+    labels[-ROW_COUNT // 1000 :] = 1
+    order = np.random.default_rng(0).permutation(ROW_COUNT)
+    groups, labels = groups[order], labels[order]
+    columns = {f"flag{index}": groups == index + 1 for index in range(GROUP_COUNT)}
+    if is_categorical:
+        columns = {"country": pa.array(list("abcdefg")).take(groups)}
+    pq.write_table(pa.table(columns | {"label": labels}), directory / "shard.parquet")
+    (directory / "job.toml").write_text(f'[data]\nshards = "shard.parquet"\n{tables}')
+    return groups
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_categorical"), [("logistic", False), ("logistic", True), ("mlp", False)]
+)
+def test_rare_groups_are_scored_near_their_positive_rate(tmp_path, kind, is_categorical):
+    tables = f'[model]\nkind = "{kind}"\nl2 = 1e-7\n[training]\nrounds = 8000\nlocal_steps = 2'
+    groups = write_job(tmp_path, is_categorical, tables)
+    manifest = check_job(tmp_path / "job.toml").manifest
+    trainer = create_checked_trainer(manifest)
+    _, optimizer = create_worker_learner(manifest, trainer, None, ROW_COUNT)
+    rows = pack_rows(read_all(tmp_path / "shard.parquet", manifest.encoding))
+    model, numeric_count = trainer.create_parameters(0), manifest.encoding.numeric_count
+    for position in range(8000):
+        batch = unpack_rows(rows, numeric_count, (1024 * position + np.arange(1024)) % ROW_COUNT)
+        model -= optimizer.compute_step(model, trainer.compute_gradient(model, batch)[1], position)
+    scores = trainer.predict(model, unpack_rows(rows, numeric_count, np.flatnonzero(groups)))
+    predicted_counts = np.bincount(groups[groups > 0] - 1, scores)
+    assert predicted_counts.min() > 0.001 * GROUP_ROW_COUNT
+    assert predicted_counts.mean() == pytest.approx(GROUP_POSITIVE_COUNT, rel=0.25)
+
+
+@pytest.mark.parametrize(("shape", "value"), [((1,), 10), ((4, 4), 1), ((1, 1), 1)])
+def test_rare_gradients_cancel_frequent_ones_of_the_same_sum(shape, value):
+    config = create_config(rounds=9000, schedule="constant")
+    config = resolve_gradient_floor(config, [ROW_COUNT], "workers")
+    layout = ParameterLayout([TensorSpec("tensor", shape)])
+    optimizer = create_root_optimizer(layout, config, ["tensor"] if shape == (1, 1) else [])
+    model, steps = np.zeros(layout.parameter_count, np.float32), []
+    for position in range(2000):
+        residual = 1 / 500 - (position % 500 == 250)
+        steps.append(optimizer.compute_step(model, model + value * residual / 1024, position).sum())
+    assert abs(sum(steps[1000:])) < 0.02 * np.abs(steps[1000:]).sum()
+
+
+@pytest.mark.parametrize(
+    ("positive_rate", "row_counts", "weighting", "given_keys", "expected"),
+    [
+        (0.001, [10**8], "workers", [], 32),
+        (0.999, [10**8, 0], "workers", [], 32),
+        (0.001, [10**8] + [1000] * 3, "workers", [], 8),
+        (0.001, [10**8] + [1000] * 3, "rows", [], 32),
+        (0.001, [10**8] * 900, "workers", [], 2),
+        (0.001, [10**5], "workers", [], 2),
+        (1e-6, [10**9], "workers", [], 64),
+        (0.03, [10**8], "workers", [], 2),
+        (0.001, [10**8], "workers", ["batch_size"], 2),
+        (0.001, [10**8], "workers", ["local_steps"], 2),
+    ],
+)
+def test_default_local_steps(positive_rate, row_counts, weighting, given_keys, expected):
+    config = resolve_local_steps(TrainingConfig(), given_keys, positive_rate, row_counts, weighting)
+    assert config.min_local_steps == expected
+
+
+def test_manifest_stores_the_local_steps_for_its_positive_rate(tmp_path):
+    write_job(tmp_path, True, "")
+    assert check_job(tmp_path / "job.toml").manifest.job.training.local_steps == 4
