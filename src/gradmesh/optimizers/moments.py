@@ -83,8 +83,8 @@ class Adam:
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
         step, (first, second) = np.zeros_like(gradient), self.arrays
         decays = settings.first_decay, settings.second_decay
-        floor = settings.gradient_floor
-        np.maximum(second, floor * floor, out=second)
+        if floor := settings.gradient_floor:
+            np.maximum(second, floor * floor, out=second)
         # This restores the part of the floor that the kernel's decay of `second` removes.
         epsilon = settings.epsilon + floor * (1 - math.sqrt(max(0.0, settings.second_decay)))
         apply_adam(step, (first, second), gradient, decays, epsilon, -settings.rate)

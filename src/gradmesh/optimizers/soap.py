@@ -1,6 +1,6 @@
 """SOAP (arXiv:2409.11321): Adam in the eigenbases of a matrix's two gradient covariances."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 
@@ -81,7 +81,7 @@ def select_soap_rule(shapes: Iterable[tuple[int, int]], parameter_count: int) ->
     return Soap if value_count <= max_value_count else CompactSoap
 
 
-def _transform_axes(tile: FloatVector, matrices: dict[int, FloatVector]) -> FloatVector:
+def _transform_axes(tile: FloatVector, matrices: Mapping[int, FloatVector]) -> FloatVector:
     """Apply each of `matrices` along its axis of `tile`."""
     for axis, matrix in matrices.items():
         tile = multiply_matrices(tile, matrix.T) if axis else multiply_matrices(matrix, tile)

@@ -29,8 +29,14 @@ from gradmesh.protocol.membership.members import Mask, WorkerIndex
 from gradmesh.protocol.settings import Count, Unsigned
 from gradmesh.protocol.status import WaitReason
 
-# Two float64 snapshots, or an optimizer's state of up to eight float32 vectors, beside a push.
-_MAX_BYTES_PER_PARAMETER = 48
+# Eight float32 vectors, and the defence's previous mean.
+_MAX_STATE_BYTES_PER_PARAMETER = 36
+# A preconditioner can be far larger than a small model.
+_SPARE_STATE_BYTES = 2**26
+# The length of a frame has 32 bits.
+_MAX_STATE_BYTES = 7 * 2**29
+# The snapshots of a version and two pushes of 64 bits can be in one message with a state.
+_MAX_VECTOR_BYTES_PER_PARAMETER = 32
 _MAX_CONTROL_BYTES = 2**23
 
 Path = tuple[WorkerIndex, ...] | None
@@ -122,5 +128,12 @@ def encode_message(message: Message) -> bytes | Chunks:
     return encode_payload(message, is_large=byte_count >= MIN_CHUNK_BYTES)
 
 
+def compute_max_state_bytes(parameter_count: int) -> int:
+    """Return the size of the largest optimizer state that a leader can hand over."""
+    byte_count = _MAX_STATE_BYTES_PER_PARAMETER * parameter_count + _SPARE_STATE_BYTES
+    return min(byte_count, _MAX_STATE_BYTES)
+
+
 def compute_max_message_bytes(parameter_count: int) -> int:
-    return _MAX_BYTES_PER_PARAMETER * parameter_count + _MAX_CONTROL_BYTES
+    vector_bytes = _MAX_VECTOR_BYTES_PER_PARAMETER * parameter_count
+    return compute_max_state_bytes(parameter_count) + vector_bytes + _MAX_CONTROL_BYTES

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.arrays import Buffer, FloatVector
-from gradmesh.errors import DivergenceError
+from gradmesh.errors import DivergenceError, InputError
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
 from gradmesh.protocol.defense.calibration import encode_calibration, is_calibration_due
 from gradmesh.protocol.defense.smoothing import SmoothingInverter, compute_horizon, split_state
@@ -46,6 +46,7 @@ from gradmesh.protocol.exchange.versions import (
 )
 from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer, get_exact_indexes
 from gradmesh.protocol.membership.roster import create_mask, encode_mask
+from gradmesh.protocol.messages import compute_max_state_bytes
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, compute_digest, sign_struct
 
@@ -91,14 +92,12 @@ class Stepper:
 
     def compute_result(self, closed: ClosedRound, inherited_state: Buffer | None) -> RootResult:
         """A term's first round loads `inherited_state`, if the previous roots have signed it."""
-        header, optimizer = closed.parent.header, self.optimizer
+        header = closed.parent.header
         if header.term != closed.term:
             is_signed = compute_state_digest(inherited_state) == header.state_digest
             self.load_state(inherited_state if is_signed else None)
         version, root_input = self.create_version(closed)
-        state = (
-            self.inverter.join_state(optimizer.export_state()) if version.header.next_term else None
-        )
+        state = self._export_state(len(version.state.model)) if version.header.next_term else None
         digests = {"digest": version.compute_digest(), "state_digest": compute_state_digest(state)}
         header = sign_struct(self.signer, replace(version.header, **digests))
         return RootResult(dataclasses.replace(version, header=header), root_input, state)
@@ -116,6 +115,16 @@ class Stepper:
             delta, root_input = self._add_step(delta, closed, totals, *plan.step)
         header = self._create_header(closed, totals, plan, root_input)
         return apply_delta(parent, header, delta), root_input
+
+    def _export_state(self, parameter_count: int) -> Buffer | None:
+        state = self.inverter.join_state(self.optimizer.export_state())
+        if state and len(state) > (max_bytes := compute_max_state_bytes(parameter_count)):
+            raise InputError(
+                f"the optimizer's state has {len(state)} bytes, and a leader can hand over at most "
+                f"{max_bytes} for {parameter_count} parameters; use an optimizer with a smaller "
+                "state, such as one with blocked preconditioners"
+            )
+        return state
 
     def _add_step(
         self,
