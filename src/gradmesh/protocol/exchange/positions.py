@@ -169,7 +169,7 @@ class _Planner(NamedTuple):
         if savepoint:
             delta = Delta(times=times, savepoint_action=SavepointAction.ROLL_BACK)
             return RoundPlan(delta, None, progress, max_age=0)
-        rates = StepRates(0, 0, is_first=True)
+        rates = StepRates(0, 0, prior_rate=0)
         delta = Delta(times=times, rates=rates, savepoint_action=SavepointAction.RELEASE)
         step = Step(0, cast(RestartableOptimizer, optimizer).create_initial_model())
         return RoundPlan(delta, step, progress, max_age=0)
@@ -190,7 +190,10 @@ class _Planner(NamedTuple):
         """With early stopping, any version can be the result, so the job expects no later step."""
         before, after = map(self.rate_table.sum_remaining_rates, (position, position + 1))
         fraction = 0 if self.settings.validation_rounds else _EXPECTED_RATE_FRACTION
-        return StepRates(before - after, int(fraction * after))
+        # A tally that an earlier release stored has no rates.
+        has_rates = self.budget.tally["reported_rate"].any()
+        prior_rate = None if has_rates else self.rate_table.sum_remaining_rates(0) - before
+        return StepRates(before - after, int(fraction * after), prior_rate)
 
     def _count_repeated_rounds(self, progress: Progress) -> NDArray[np.int64]:
         """Return how far the schedule goes back for each worker, without a rollback."""

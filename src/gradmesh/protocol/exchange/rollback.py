@@ -73,9 +73,8 @@ def plan_savepoint(closed: ClosedRound, rates: StepRates, *, keeps_parent: bool)
     parent, progress = closed.parent, closed.parent.header.progress
     tally, savepoint = parent.state.tally, parent.savepoint
     has_deficit = _find_deficits(closed, add_rate(tally, closed.find_present_rows(), rates))
-    is_new = has_deficit.any() and (has_deficit & ~_find_deficits(closed, tally)).any()
-    # The roots' initial models can differ in their last bits.
-    is_new &= progress.position > 0
+    # Without rates in its tally, the parent cannot show that it has no deficit.
+    is_new = rates.prior_rate is None and (has_deficit & ~_find_deficits(closed, tally)).any()
     best = parent.state if keeps_parent else parent.best if progress.best_position else None
     if best:
         has_deficit |= _find_deficits(closed, best.tally)

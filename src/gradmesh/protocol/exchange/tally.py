@@ -71,11 +71,11 @@ Tally = NDArray[np.void]
 
 
 class StepRates(NamedTuple):
-    """The input of `add_rate`. With `is_first`, the step leads to the initial model."""
+    """With `prior_rate`, the rate columns start anew, after steps whose rates have that sum."""
 
     rate: Counter
     expected_rate: Count
-    is_first: bool = False
+    prior_rate: Count | None = None
 
 
 def resize_tally(tally: Tally, row_count: int) -> Tally:
@@ -102,8 +102,12 @@ def decode_tally(columns: bytes, rates: bytes) -> Tally:
 
 def add_rate(tally: Tally, has_reported: NDArray[np.bool_], rates: StepRates) -> Tally:
     tally = resize_tally(tally, len(has_reported))
-    if rates.is_first:
-        tally["reported_rate"] = tally["settled_rate"] = tally["present_rate"] = 0
+    if rates.prior_rate is not None:
+        # Only `weight` describes those steps. If it is wrong, all of them count as wrong.
+        weights = tally["weight"] / (tally["weight"].max() or 1.0)
+        tally["reported_rate"] = rates.prior_rate * (weights > WEIGHT_TOLERANCE)
+        tally["settled_rate"] = rates.prior_rate * (weights >= 1 - WEIGHT_TOLERANCE)
+        tally["present_rate"] = 0
     total_rate = tally["reported_rate"].max() + rates.rate
     tally["reported_rate"][has_reported] = total_rate
     tally["present_rate"][has_reported] += rates.rate
