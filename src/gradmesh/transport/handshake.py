@@ -5,9 +5,9 @@ so that both sides can report both values. No payload is sent or delivered befor
 """
 
 import asyncio
-import socket
 import ssl
 from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
 
@@ -21,6 +21,7 @@ from gradmesh.transport.certificates import (
 )
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.errors import LinkError, RefusedError
+from gradmesh.transport.resolver import resolve_host
 
 Address = tuple[str, int]
 
@@ -66,6 +67,29 @@ def check_hello(local: Hello, remote: Hello, *, is_control: bool = False) -> Non
 
 
 async def connect_socket(connection: Connection, address: Address, timeout: float) -> None:
+    """The lookup has `timeout` seconds, and the host's IP addresses share another `timeout`."""
+    host, port = address
+    try:
+        async with asyncio.timeout(timeout):
+            ip_addresses = await resolve_host(host)
+    except TimeoutError:
+        raise LinkError(
+            f"The host name {host!r} does not resolve within {timeout:g} s. Check this machine's "
+            "name servers."
+        ) from None
+    except (OSError, UnicodeError):
+        raise LinkError(
+            f"The host name {host!r} does not resolve. Correct it in the job file, or add "
+            "it to this machine's DNS or /etc/hosts."
+        ) from None
+    timeout /= len(ip_addresses)
+    for ip_address in ip_addresses[:-1]:
+        with suppress(LinkError):
+            return await _connect_ip_address(connection, (ip_address, port), timeout)
+    return await _connect_ip_address(connection, (ip_addresses[-1], port), timeout)
+
+
+async def _connect_ip_address(connection: Connection, address: Address, timeout: float) -> None:
     try:
         async with asyncio.timeout(timeout):
             await asyncio.get_running_loop().create_connection(lambda: connection, *address)
@@ -73,11 +97,6 @@ async def connect_socket(connection: Connection, address: Address, timeout: floa
         raise LinkError(
             f"No answer within {timeout:g} s: the port is blocked, or the machine is off. Open TCP "
             f"port {address[1]} to this machine in the firewalls of both sites."
-        ) from None
-    except (socket.gaierror, UnicodeError):
-        raise LinkError(
-            f"The host name {address[0]!r} does not resolve. Correct it in the job file, or add "
-            "it to this machine's DNS or /etc/hosts."
         ) from None
     except ConnectionRefusedError:
         raise LinkError(
