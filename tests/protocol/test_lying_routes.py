@@ -85,8 +85,8 @@ def count_elections(simulator):
 
 def test_workers_leave_an_aggregator_that_omits_them():
     simulator = create_job(core_types={AGGREGATOR: OmittingCore})
-    omissions = count_omissions(simulator, 25)
-    assert len(omissions) == 5 and max(omissions.values()) <= 4
+    assert not count_omissions(simulator, 25)
+    assert not simulator.workers[AGGREGATOR].core.control.router.children
 
 
 def test_the_last_part_names_whom_it_awaits_so_that_no_version_omits_them():

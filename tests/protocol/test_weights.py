@@ -61,9 +61,9 @@ def test_a_straggler_sends_fewer_rows_and_does_not_slow_the_others():
     assert durations[1] < 1.1 * durations[0]
 
 
-def test_a_worker_whose_totals_expire_gets_its_weight_in_a_repeat():
+def test_a_worker_whose_totals_expire_is_awaited():
     simulator = run_simulator("flat", 300, [{"kind": "slow", "workers": [1], "speed": 0.01}])
-    assert get_final_header(simulator).progress.repeated_rounds > 0
+    assert get_final_header(simulator).progress.repeated_rounds == 0
     assert_equal_weights(simulator)
 
 

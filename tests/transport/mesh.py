@@ -22,6 +22,7 @@ class RecordingWorker:
         self.is_echoing = True
         self.revoked_indexes = set()
         self.address_lookups = []
+        self.partial_messages = []
         self.requests = asyncio.Queue()
         self.replies = asyncio.Queue()
         self.failures = asyncio.Queue()
@@ -37,6 +38,9 @@ class RecordingWorker:
 
     def handle_reply(self, peer, payload):
         self.replies.put_nowait((peer, payload))
+
+    def handle_partial_message(self, peer, is_dialed):
+        self.partial_messages.append((peer, is_dialed))
 
     def handle_disconnection(self, peer):
         self.disconnected_peer = peer

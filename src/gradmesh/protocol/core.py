@@ -168,6 +168,11 @@ class WorkerCore:
         if self.root and state is not None and control.handover.accept_state(link):
             self.root.optimizer_state = state
 
+    def handle_partial_message(self, peer: int, is_dialed: bool, now: float) -> None:
+        """Bytes of an incomplete message have arrived. This event needs no `poll`."""
+        links = self.control.links
+        links.receive_partial_message(links.get_link(peer, is_dialed=is_dialed), now)
+
     def handle_link_failure(self, peer: int, is_dialed: bool) -> None:
         """Route around a connection that has failed, without waiting for a timeout."""
         self.control.handle_link_failure(peer, is_dialed)
@@ -223,6 +228,7 @@ class WorkerCore:
         round_start = self._node.inbox.started_at
         self._add_action(contributor.start_gradient(version, self._round_seconds, round_start, now))
         control.leader_timer.set_computing(contributor.is_computing, now)
+        control.delays.has_slow_gradient = contributor.has_slow_gradient(now)
         key, total = (self._term, version.id, self.admission.nonce), contributor.get_total(version)
         is_new = key != self._report_key or total is not self._reported_total
         if is_new and contributor.is_ready(version):
@@ -238,7 +244,9 @@ class WorkerCore:
             peer = parent.peer if parent else None
             self._add_action(self._node.aggregator.poll(peer, subtree_mask, now))
         elif not control.handover.predecessor:
-            self._actions += self.root.poll(version, subtree_mask, control.handover.next_term, now)
+            next_term, limits = control.handover.next_term, control.get_wait_limits()
+            self._actions += self.root.poll(version, subtree_mask, next_term, limits, now)
+            control.announce_wait(self.root.is_round_extended)
             if self.root.collector.has_failed:
                 control.resign()
 

@@ -56,6 +56,9 @@ class LinkState(Struct, frozen=True, array_like=True):
         is_handing_over: Whether it offers an optimizer's state, or, as the leader, awaits one.
         excluded: The workers that the receiver must leave out of its sums.
         awaited: The workers for which the leader keeps an overdue round open.
+        lagging: `DelayMonitor.lagging_mask`, if the receiver is the sender's push parent.
+        is_busy: `DelayMonitor.is_subtree_busy` for that parent, and `is_tree_busy` for a dialer.
+        is_waiting: Whether the leader keeps the round open for a late worker.
     """
 
     term: Count
@@ -72,6 +75,9 @@ class LinkState(Struct, frozen=True, array_like=True):
     is_handing_over: bool = False
     excluded: Mask = b""
     awaited: Mask = b""
+    lagging: Mask = b""
+    is_busy: bool = False
+    is_waiting: bool = False
 
 
 class Message(Struct, array_like=True, omit_defaults=True):

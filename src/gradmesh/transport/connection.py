@@ -47,6 +47,7 @@ class Connection(asyncio.Protocol):
         self._parser = FrameParser()
         self._transport: asyncio.Transport | None = None
         self._handle_frame: Callable[[Buffer], None] | None = None
+        self._handle_partial_frame: Callable[[], None] | None = None
         self._state_changed = asyncio.Event()
         self._error: LinkError | None = None
         self._queue: deque[bytes] = deque()
@@ -75,9 +76,17 @@ class Connection(asyncio.Protocol):
             await self._wait_for_change()
         return bytes(payload)
 
-    async def serve(self, handle_frame: Callable[[Buffer], None], idle_seconds: float) -> None:
-        """Send and deliver frames. Return when idle, and raise `LinkError` when closed."""
-        self._handle_frame = handle_frame
+    async def serve(
+        self,
+        handle_frame: Callable[[Buffer], None],
+        idle_seconds: float,
+        handle_partial_frame: Callable[[], None] | None = None,
+    ) -> None:
+        """Send and deliver frames. Return when idle, and raise `LinkError` when closed.
+
+        `handle_partial_frame` is called whenever bytes arrive and leave a frame incomplete.
+        """
+        self._handle_frame, self._handle_partial_frame = handle_frame, handle_partial_frame
         self._parser.max_frame_bytes = self.max_frame_bytes
         self.last_active_time = time.monotonic()
         self._send_queue()
@@ -111,7 +120,7 @@ class Connection(asyncio.Protocol):
         if self._error is not None:
             return
         self._error = error or LinkError("The connection was closed locally.")
-        self._handle_frame = None
+        self._handle_frame = self._handle_partial_frame = None
         self._queue.clear()
         self._bulk_queue.clear()
         self._bulk_pieces = None
@@ -174,6 +183,8 @@ class Connection(asyncio.Protocol):
         try:
             while self._error is None and (payload := self._parser.read_frame()) is not None:
                 handle_frame(payload)
+            if self._handle_partial_frame and self._parser.has_partial_frame:
+                self._handle_partial_frame()
         except LinkError as error:
             self.close(error.with_traceback(None))
         except Exception as error:

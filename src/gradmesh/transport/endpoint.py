@@ -35,6 +35,9 @@ class Handler(Protocol):
 
     def handle_reply(self, peer: int, payload: Buffer) -> None: ...
 
+    def handle_partial_message(self, peer: int, is_dialed: bool) -> None:
+        """More bytes of a request have arrived, or of a reply if `is_dialed`."""
+
     def handle_link_failure(self, peer: int, reason: str) -> None:
         """A dial failed, a dialed connection broke, or a connection from `peer` was refused."""
 
@@ -175,7 +178,8 @@ class Endpoint:
                 await self._handshake.greet_listener(connection, address, peer, is_control=False)
             is_established = True
             handle_reply = partial(self._handler.handle_reply, peer)
-            await connection.serve(handle_reply, limits.idle_seconds)
+            handle_partial_reply = partial(self._handler.handle_partial_message, peer, True)
+            await connection.serve(handle_reply, limits.idle_seconds, handle_partial_reply)
             return
         except LinkError as error:
             is_refusal = isinstance(error, RefusedError)
@@ -219,9 +223,12 @@ class Endpoint:
     async def _serve_requests(self, connection: Connection, peer: int) -> None:
         self._transient.transfer(connection, self._inbound, peer)
         handle_request = partial(self._handler.handle_request, peer)
+        handle_partial_request = partial(self._handler.handle_partial_message, peer, False)
         try:
             # The dialer must reach its idle timeout first, or it would report a link failure.
-            await connection.serve(handle_request, 2 * self._limits.idle_seconds)
+            await connection.serve(
+                handle_request, 2 * self._limits.idle_seconds, handle_partial_request
+            )
         except LinkError:
             self._handler.handle_disconnection(peer)
             raise

@@ -58,6 +58,10 @@ class FrameParser:
         self._bulk = memoryview(b"")
         self._bulk_offset = 0
 
+    @property
+    def has_partial_frame(self) -> bool:
+        return self._prefix is not None or bool(self._bulk)
+
     def feed(self, data: bytes) -> None:
         self._chunks.append(memoryview(data))
 

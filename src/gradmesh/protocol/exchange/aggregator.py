@@ -19,9 +19,14 @@ from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, sign_struct
 
 # A push stays in the sum for this many rounds after its own, unless a newer one replaces it.
-# So a distant site keeps its weight when a defended job does not wait for it.
-_HOLD_ROUNDS = 8
+# So the leader need not wait for a distant site in every round.
+HOLD_ROUNDS = 8
 _FIRST_GRACE_FACTOR = 3
+
+
+def is_recent_version(version_id: VersionId, current: Version) -> bool:
+    """Return whether a push for `version_id` may count in the round of `current`."""
+    return version_id.number >= current.header.model_number - HOLD_ROUNDS
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,10 +80,15 @@ class Inbox:
         previous, self._held = self._held, {}
         for sender, held in previous.items():
             self._hold_push(sender, held)
+        self._release_owners()
+
+    def _release_owners(self) -> None:
+        """A sender that no longer has a worker must not keep it out of the other sums."""
         owners = {
             index: owner
             for index, owner in self.exclusions.owners.items()
-            if owner in self._held and self._is_recent(self._held[owner].get_version_id(index))
+            if owner in self._held
+            and is_recent_version(self._held[owner].get_version_id(index), self.version)
         }
         self.exclusions = self.exclusions._replace(owners=owners)
 
@@ -94,6 +104,7 @@ class Inbox:
 
     def remove_child(self, child: int) -> None:
         self._held.pop(child, None)
+        self._release_owners()
         self.pacer.forget_sender(child)
         self.change_count += 1
 
@@ -112,6 +123,8 @@ class Inbox:
         held = _HeldPush(push, mask, masks, newest_id, fallback)
         self._assign_duplicates(sender, held)
         self._hold_push(sender, held)
+        if self.exclusions.owners:
+            self._release_owners()
         self.newest_id = max(self.newest_id, newest_id)
         self.change_count += 1
 
@@ -135,7 +148,7 @@ class Inbox:
         return held.masks.get(self.version.id, 0).bit_count(), held.newest_id
 
     def _assign_duplicates(self, sender: int, held: _HeldPush) -> None:
-        """An owner stays for the round, so each worker can cause only one repeated sum in it."""
+        """An owner stays while it has the worker, so a duplicate causes only one repeated sum."""
         owners = dict(self.exclusions.owners)
         for other_sender, other in self._held.items():
             for index in list_indexes(held.mask & other.mask):
@@ -145,13 +158,10 @@ class Inbox:
                 )
         self.exclusions = self.exclusions._replace(owners=owners)
 
-    def _is_recent(self, version_id: VersionId) -> bool:
-        return version_id.number >= self.version.header.model_number - _HOLD_ROUNDS
-
     def _hold_push(self, sender: int, held: _HeldPush) -> None:
         """Drop a push that is too old, or has a superseded total, or an earlier calibration."""
         version, entries = self.version, held.push.entries
-        if self._is_recent(held.newest_id) and all(
+        if is_recent_version(held.newest_id, version) and all(
             entry.total.is_adjacent_to(version.get_step_index(entry.index))
             and (
                 version.header.has_model_of(entry.version.number) or not entry.total.is_calibration

@@ -39,6 +39,7 @@ _MAX_ATTEMPTS = 20
 # A worker may compute for this much of a typical round longer than most workers do.
 _SLACK_ROUNDS = 0.25
 _STALL_ROUNDS = 4
+_MAX_SLOWDOWN = 3
 _DURATION_SAMPLE_COUNT = 5
 
 
@@ -68,6 +69,7 @@ class Contributor:
         self._task_version_id: VersionId | None = None
         self._step_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._is_slow = False
+        self._task_deadline = 0.0
         # An imported tally has the data position of only one worker.
         self.first_step_index = 0
         self.is_defended = False
@@ -75,6 +77,10 @@ class Contributor:
     @property
     def is_computing(self) -> bool:
         return self._task_version_id is not None
+
+    def has_slow_gradient(self, now: float) -> bool:
+        """Return whether it computes for longer than a round, but not unusually long for itself."""
+        return self._is_slow and self.is_computing and now < self._task_deadline
 
     def get_total(self, version: Version) -> EncodedTotal | None:
         """Return the latest total, if the round of `version` may include it."""
@@ -111,7 +117,7 @@ class Contributor:
         is_stalled = now > round_start + _STALL_ROUNDS * round_seconds
         # After a calibration round all totals are late, but a round closes only with fresh ones.
         needs_fresh_total = is_stalled or self._has_calibrated
-        is_unapplied = self._latest and self._latest.total.step_index == step_index
+        is_unapplied = self._latest and self._latest.total.next_step_index != step_index
         if late and is_unapplied and late.share and not needs_fresh_total:
             return None
         step_count = self._plan_step_count(version.header.compute_seconds, round_seconds)
@@ -119,6 +125,7 @@ class Contributor:
         needs_validation = is_validation_due(self._settings, position)
         task = GradientTask(version.state.model, step_index, step_count, position, needs_validation)
         self._task_version_id = version.id
+        self._task_deadline = now + _MAX_SLOWDOWN * max(self._step_durations, default=0.0)
         run = partial(self._compute_totals, task, version.id.number, self._is_calibrating(version))
         finish = partial(self._finish_gradient, version.id, step_count, now)
         return Compute("gradients", run, finish)

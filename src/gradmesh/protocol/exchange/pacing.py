@@ -1,8 +1,8 @@
 """How long a node of the push tree waits for the pushes of a round.
 
-It waits for as long as its slowest child typically takes, so that a distant site is not left
-behind. An attacker could raise that without limit. A defended job therefore also stops waiting a
-fraction of a round after half of the subtree has reported. A later push counts in the next rounds.
+It waits for as long as its slowest child typically takes, but only for a limited time after half
+of the subtree has reported. That is a fraction of a round in a defended job, where a child may be
+late on purpose. A later push counts in the next rounds.
 """
 
 import math
@@ -18,6 +18,8 @@ GRACE_FACTOR = 1.5
 _SLACK_ROUNDS = 0.3
 # A term's first round has no earlier pushes that could replace late ones.
 _FIRST_SLACK_ROUNDS = 4.0
+# Without the defence, the limit is this multiple of the time that half of the subtree has taken.
+_TRUSTED_SLACK_FACTOR = 8
 _DELAY_SAMPLE_COUNT = 9
 _MAX_TIMED_ROUNDS = 64
 
@@ -84,7 +86,7 @@ class Pacer:
 
     def compute_latest_end(self) -> float:
         """Return the bound on the grace period. Slow workers and empty shards report at once."""
-        if not self._is_bounded:
-            return math.inf
         computed_at = self.started_at + self._version.header.compute_seconds
-        return max(computed_at, self.find_median_arrival()) + self._slack_seconds
+        reported_at = max(computed_at, self.find_median_arrival())
+        trusted_seconds = 0.0 if self._is_bounded else reported_at - self.started_at
+        return reported_at + max(self._slack_seconds, _TRUSTED_SLACK_FACTOR * trusted_seconds)

@@ -16,7 +16,7 @@ from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
 from gradmesh.protocol.exchange.stepping import RootResult, Stepper
 from gradmesh.protocol.exchange.totals import Entry
 from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.exchange.waiting import RoundTimer, has_fresh_totals
+from gradmesh.protocol.exchange.waiting import RoundTimer, WaitLimits, has_fresh_totals
 from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
 from gradmesh.protocol.membership.links import LinkTable
 from gradmesh.protocol.membership.roster import (
@@ -73,8 +73,12 @@ class Root:
 
     @property
     def awaited_mask(self) -> int:
-        is_waiting = self.wait_reason == "stragglers"
-        return self._timer.awaited_mask if self._timer and is_waiting else 0
+        timer = self._timer if self.wait_reason == "stragglers" else None
+        return timer.awaited_mask | timer.overdue_mask if timer else 0
+
+    @property
+    def is_round_extended(self) -> bool:
+        return bool(self._timer and self._timer.is_extended and self.wait_reason == "stragglers")
 
     @property
     def is_duplicate(self) -> bool:
@@ -88,7 +92,12 @@ class Root:
         )
 
     def poll(
-        self, version: Version, connected_mask: int, next_term: int | None, now: float
+        self,
+        version: Version,
+        connected_mask: int,
+        next_term: int | None,
+        limits: WaitLimits,
+        now: float,
     ) -> list[Action]:
         """`next_term` is a term whose leader is ready to take over, if there is one."""
         self.deadline = math.inf
@@ -117,7 +126,7 @@ class Root:
             return actions
         if self._timer is None or self._timer.version is not version:
             self._timer = RoundTimer(self._settings, self._inbox, self._roster, now)
-        deadline = self._timer.compute_deadline(entries, connected_mask, now)
+        deadline = self._timer.compute_deadline(entries, connected_mask, limits, now)
         if not self._has_passed(deadline, "stragglers", now):
             return actions
         pushes = sign_own_push(pushes, self._inbox.index, self._stepper.signer)

@@ -1,5 +1,7 @@
 """How long the leader waits for the last workers of a round that has a quorum."""
 
+from typing import NamedTuple
+
 from gradmesh.protocol.exchange.aggregator import Inbox
 from gradmesh.protocol.exchange.budget import Budget
 from gradmesh.protocol.exchange.pacing import GRACE_FACTOR
@@ -18,13 +20,27 @@ from gradmesh.protocol.membership.roster import (
 from gradmesh.protocol.settings import ProtocolSettings
 
 _REPAIR_ROUNDS = 20
+# A late worker counts as hung after this many times the liveness timeout and a typical gradient.
+# A new connection takes five round trips, each of which may take half of that timeout.
+_LATE_TIMEOUTS = 3
+
+
+class WaitLimits(NamedTuple):
+    """The leader's `DelayMonitor` values, and its `LeaderTimer.remaining_wait_seconds`."""
+
+    lagging_mask: int
+    reconnecting_mask: int
+    busy_at: float
+    remaining_seconds: float
 
 
 class RoundTimer:
     """Times the round of `version`, from the moment `ready_at` at which it could close.
 
     Attributes:
-        awaited_mask: The workers for which it stays open beyond its grace period.
+        is_extended: Whether it stays open for a late worker that is presumably healthy.
+        overdue_mask: Those workers, in the last link timeout of that wait. A parent may omit them.
+        awaited_mask: The workers for which it stays open after that, at the cost of their budget.
     """
 
     def __init__(
@@ -32,6 +48,7 @@ class RoundTimer:
     ) -> None:
         self.version = version = inbox.version
         self._inbox = inbox
+        self._member_mask = roster.mask
         self._timeout_seconds = settings.network.link_timeout_seconds
         self._budget = Budget(settings, version, roster)
         self._funded_mask = self._budget.select_members(self._budget.seconds > 0)
@@ -42,9 +59,13 @@ class RoundTimer:
         late_end = ready_at + (GRACE_FACTOR - 1) * min(ready_at - inbox.started_at, max_seconds)
         end = max(inbox.started_at + inbox.pacer.grace_seconds, late_end)
         self._ready_at, self._grace_end = ready_at, end
-        self.awaited_mask = 0
+        self._late_timeout_seconds = _LATE_TIMEOUTS * max_seconds
+        self.is_extended = False
+        self.awaited_mask = self.overdue_mask = 0
 
-    def compute_deadline(self, entries: dict[int, Entry], connected_mask: int, now: float) -> float:
+    def compute_deadline(
+        self, entries: dict[int, Entry], connected_mask: int, limits: WaitLimits, now: float
+    ) -> float:
         """Return the time until which the round stays open. A longer wait takes idle versions."""
         version, budget = self.version, self._budget
         if version.header.is_proposal:
@@ -53,6 +74,15 @@ class RoundTimer:
         self._grace_end = min(self._grace_end, latest_end)
         expected_mask = (connected_mask | self._previous_mask) & self._funded_mask
         totals = {index: entry.total for index, entry in entries.items() if entry.total}
+        late_mask = self._find_running_workers(connected_mask, limits)
+        late_mask &= ~create_mask(totals) | budget.find_stragglers(totals)
+        late_end = max(self._ready_at, limits.busy_at) + self._late_timeout_seconds
+        late_end = min(late_end, now + limits.remaining_seconds)
+        self.is_extended = bool(late_mask) and self._grace_end <= now < late_end
+        is_overdue = self.is_extended and now >= late_end - self._timeout_seconds
+        self.overdue_mask = late_mask if is_overdue else 0
+        if late_mask and now < late_end:
+            return late_end if self.is_extended else self._grace_end
         restarting_mask = budget.find_restarting_workers(connected_mask) & self._funded_mask
         if awaited_mask := budget.find_stragglers(totals) & (expected_mask | restarting_mask):
             self.awaited_mask = awaited_mask
@@ -67,6 +97,13 @@ class RoundTimer:
             self.awaited_mask = 1 << indexes[budget.seconds[indexes].argmax()]
         reported_mask = create_mask(i for i in entries if entries[i].version == version.id)
         return self._grace_end if expected_mask & ~reported_mask else now
+
+    def _find_running_workers(self, connected_mask: int, limits: WaitLimits) -> int:
+        """Return the workers whose totals are likely to arrive. An idle version ends that wait."""
+        if self.version.header.progress.idle_count:
+            return 0
+        mask = self._previous_mask & (connected_mask | limits.reconnecting_mask)
+        return (mask | limits.lagging_mask) & self._member_mask
 
     def measure_times(self, now: float) -> RoundTimes:
         """A delay of the whole job counts neither as its regular time nor against any worker."""

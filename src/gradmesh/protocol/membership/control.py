@@ -4,14 +4,17 @@ It runs only in a tick and when a peer's state has changed, so a normal round do
 """
 
 import math
+from collections.abc import Iterable
 
 from gradmesh.protocol.exchange.exclusions import Exclusions
 from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.root import Root
 from gradmesh.protocol.exchange.tally import Presence, get_listed_mask, get_presence_mask
+from gradmesh.protocol.exchange.waiting import WaitLimits
 from gradmesh.protocol.membership import sources
 from gradmesh.protocol.membership.certificates import FinalCertificate, Verifier
 from gradmesh.protocol.membership.completion import Completion
+from gradmesh.protocol.membership.delays import DelayMonitor
 from gradmesh.protocol.membership.deliveries import DeliveryMonitor
 from gradmesh.protocol.membership.handover import Handover
 from gradmesh.protocol.membership.leader_timer import LeaderTimer
@@ -62,6 +65,7 @@ class ControlPlane:
             index, verifier, state.certificate, settings.network.link_timeout_seconds
         )
         self.router = Router(index, self.links)
+        self.delays = DelayMonitor(index, self.links, self.router)
         self.handover = Handover(index, self.election, self.links)
         finished_mask = decode_mask(state.finished)
         self.completion = Completion(index, settings.network, verifier.signer, finished_mask)
@@ -69,6 +73,7 @@ class ControlPlane:
         self.is_leading = False
         self.wait_reason: WaitReason | None = None
         self._exclusions = Exclusions()
+        self._leader_site_mask = 0
         self._kept_links: list[Link] = []
         self._reroute_rounds = settings.network.reroute_rounds
         self._inherited_id = relay.version.id
@@ -93,6 +98,9 @@ class ControlPlane:
     def start_term(self, now: float, *, may_lead: bool) -> None:
         election, version = self.election, self._relay.version
         self._update_presence()
+        self.delays.start_term(self._find_failed_workers())
+        leader_site = election.roster.members[election.leader].site
+        self._leader_site_mask = create_mask(election.roster.site_orders[leader_site])
         self.router.start_term(election.term, election.roster, self._present_mask)
         self.handover.start_term(now)
         self.leader_timer.start_term(now, is_defended=election.roster.is_defended)
@@ -114,6 +122,7 @@ class ControlPlane:
             has_news |= self._compare_versions(link, message, now)
         elif has_news:
             self.completion.add_finished_workers(link.state.finished)
+        has_news |= not is_dialed and self.delays.observe_request(message, self._relay.version, now)
         has_news |= bool(message.complaints or message.notices)
         has_news |= message.optimizer_state is not None
         self._has_changed |= has_news or may_recover
@@ -127,12 +136,13 @@ class ControlPlane:
     def handle_version(self, round_seconds: float, now: float) -> None:
         version, election, self.version_at = self._relay.version, self.election, now
         self._has_changed |= bool(self.wait_reason or self._source.link)
-        self._has_changed |= self.deliveries.awaited_mask != 0
+        self._has_changed |= self.deliveries.awaited_mask != 0 or self.delays.lagging_mask != 0
         if version.id.term < election.term:
             self._inherited_id, self._has_changed = version.id, True
             self._update_presence()
             self._omissions.inherited_mask = self._present_mask
             return
+        self.delays.handle_version(now)
         if not version.header.next_term:
             self.handover.state = None
         if version.id.term == election.term:
@@ -151,6 +161,15 @@ class ControlPlane:
         if exclusions != self._exclusions:
             self._exclusions, self._has_changed = exclusions, True
 
+    def announce_wait(self, is_waiting: bool) -> None:
+        """Tell all workers whether this leader keeps the round open for a late worker."""
+        if is_waiting != self.delays.is_leader_waiting:
+            self.delays.is_leader_waiting, self._has_changed = is_waiting, True
+
+    def get_wait_limits(self) -> WaitLimits:
+        delays, seconds = self.delays, self.leader_timer.remaining_wait_seconds
+        return WaitLimits(delays.lagging_mask, delays.reconnecting_mask, delays.busy_at, seconds)
+
     def accept_final(self, final: FinalCertificate) -> None:
         self.completion.final, self._has_changed = final, True
 
@@ -166,11 +185,13 @@ class ControlPlane:
         if is_tick:
             self._tick_at = now + self._tick_seconds
             links.expire_links(now)
+            links.answer_partial_messages(now)
             self._update_presence()
             self._probe_peers(now)
         awaited_mask = root.awaited_mask if root else None
         is_check = self.deliveries.poll(self._relay.version, awaited_mask, now)
         router.update_routes(now, is_leading=self.is_leading)
+        self._update_delays(now)
         # The next term's handshakes must not delay the first round, which waits for everybody.
         is_term_open = self._relay.version.id.term == self.election.term
         if (is_tick and is_term_open) or not router.has_parents:
@@ -194,13 +215,14 @@ class ControlPlane:
         router, completion = self.router, self.completion
         paths = ((), ()) if self.is_leading else (router.push.path, router.pull.path)
         push_path, pull_path = (None, None) if link.is_dialed else paths
+        delays, is_parent = self.delays, link is router.push.parent
         return LinkState(
             term=self.election.term,
             inherited=self._inherited_id,
             complainers=encode_mask(self.election.complaint_mask),
             has_final=completion.final is not None,
             finished=encode_mask(completion.finished_mask),
-            subtree=encode_mask(router.subtree_mask) if link is router.push.parent else b"",
+            subtree=encode_mask(router.subtree_mask) if is_parent else b"",
             push_path=push_path,
             pull_path=pull_path,
             wait_reason=None if link.is_dialed else self.wait_reason,
@@ -211,12 +233,31 @@ class ControlPlane:
             is_pulling=link is router.pull.parent or link is self._source.link,
             is_handing_over=self.handover.is_active(link),
             awaited=b"" if link.is_dialed else encode_mask(self.deliveries.awaited_mask),
+            lagging=encode_mask(delays.lagging_mask) if is_parent else b"",
+            is_busy=is_parent and delays.is_subtree_busy if link.is_dialed else delays.is_tree_busy,
+            is_waiting=not link.is_dialed and delays.is_leader_waiting,
         )
 
     def find_reachable_workers(self) -> int:
         """Return the workers that this one has heard from recently, directly or in this term."""
         neighbor_mask = create_mask(link.peer for link in self.links.recent_links)
         return neighbor_mask | self.router.subtree_mask | self.election.complaint_mask
+
+    def _find_failed_workers(self) -> int:
+        """Return the workers whose failure may have caused the complaints of the previous term."""
+        if not (self.election.certificate.complaints and self._leader_site_mask):
+            return 0
+        if not self.router.has_parents:
+            return self._leader_site_mask
+        # The leader was reachable from here. Unless it was slow, an unknown parent has failed.
+        return 0 if self.leader_timer.is_late else ~0
+
+    def _update_delays(self, now: float) -> None:
+        delays = self.delays
+        delays.update_delays(self._present_mask, now, is_leading=self.is_leading)
+        self.leader_timer.set_delay_causes(
+            now, is_waiting=delays.is_leader_waiting, is_busy=delays.is_tree_busy
+        )
 
     def _update_presence(self) -> None:
         tally = self._relay.version.state.tally
@@ -278,12 +319,17 @@ class ControlPlane:
 
     def _compare_versions(self, link: Link, message: Message, now: float) -> bool:
         """Return whether the peer is ahead. A source that delivers first becomes the parent."""
-        own_id, is_overdue = self._relay.received_id, self.deliveries.is_overdue
+        own_id = self._relay.received_id
         if link is self.router.pull.parent:
             return False
         if link is self._source.link and message.version and message.version.header.id > own_id:
             self.router.pull.adopt_parent(link, now)
-        return bool(sources.list_current_sources([link], own_id, is_overdue=is_overdue))
+        return bool(self._list_current_sources([link]))
+
+    def _list_current_sources(self, links: Iterable[Link]) -> list[Link]:
+        is_busy = self.delays.is_tree_busy or bool(self.links.receiving_links)
+        own_id, is_overdue = self._relay.received_id, self.deliveries.is_overdue
+        return sources.list_current_sources(links, own_id, is_overdue=is_overdue, is_busy=is_busy)
 
     def _update_source(self, root: Root | None, now: float, *, is_retry: bool) -> None:
         links, parent, relay = self.links.recent_links, self.router.pull.parent, self._relay
@@ -298,6 +344,5 @@ class ControlPlane:
             offers = sources.list_inherited_sources(links, own_id, self.election.term)
             offers += [parent] if parent and parent.version_id > own_id else []
             if self.election.roster.is_defended and not root:
-                is_overdue = self.deliveries.is_overdue
-                offers += sources.list_current_sources(links, own_id, is_overdue=is_overdue)
+                offers += self._list_current_sources(links)
         self._source.select_link(offers, parent, is_retry=is_retry)

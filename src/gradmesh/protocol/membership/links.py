@@ -43,15 +43,19 @@ class Link:
     def forget_peer(self) -> None:
         """The connection has ended, and its messages may have been lost."""
         self._nonce: int | None = None
+        self._newest_sequence = self.ordered_sequence = 0
+        self.vector_sequences: deque[int] = deque()
+        self._transfers: dict[str, tuple[Hashable, int]] = {}
+        self.forget_state()
+
+    def forget_state(self) -> None:
+        """The peer is silent, but the connection may still deliver the messages in its queue."""
         self.state = UNKNOWN_STATE
         self.sent_state: LinkState | None = None
         self.version_id = INITIAL_VERSION_ID
         self.input_request: InputRequest | None = None
         self.receipt: Receipt | None = None
         self.push_receipt = self.held_push_sequence = 0
-        self._newest_sequence = self.ordered_sequence = 0
-        self.vector_sequences: deque[int] = deque()
-        self._transfers: dict[str, tuple[Hashable, int]] = {}
 
     def receive_message(self, message: Message, now: float) -> bool:
         """Take the fields other than the attachments. Return whether the peer's state changed."""
@@ -96,6 +100,7 @@ class LinkTable:
         timeout_seconds: The silence after which a link counts as broken.
         open_links: As of the last `update_open_links`.
         due_links: The links that may have something to send.
+        receiving_links: Those on which a part of a message has arrived recently, with the time.
     """
 
     def __init__(self, timeout_seconds: float) -> None:
@@ -105,6 +110,7 @@ class LinkTable:
         self.recent_links: dict[Link, None] = {}
         self.open_links: dict[Link, None] = {}
         self.due_links: dict[Link, None] = {}
+        self.receiving_links: dict[Link, float] = {}
 
     def get_link(self, peer: int, *, is_dialed: bool = True) -> Link:
         if (link := self._links.get((peer, is_dialed))) is None:
@@ -120,11 +126,24 @@ class LinkTable:
         link.needs_probe = True
         self.due_links[link] = None
 
+    def receive_partial_message(self, link: Link, now: float) -> None:
+        """The peer's probes and answers may be queued behind that message, so it counts as one."""
+        link.heard_at = self.receiving_links[link] = now
+        link.asked_at = max(link.asked_at, now)
+
+    def answer_partial_messages(self, now: float) -> None:
+        """Tell each peer whose message is arriving that its link works."""
+        for link, received_at in list(self.receiving_links.items()):
+            if now < received_at + self.timeout_seconds:
+                link.needs_answer, self.due_links[link] = True, None
+            else:
+                del self.receiving_links[link]
+
     def expire_links(self, now: float) -> None:
         """Stop relying on the state of each peer that has been silent for the timeout."""
         for link in [k for k in self.recent_links if now >= k.heard_at + self.timeout_seconds]:
             del self.recent_links[link]
-            link.forget_peer()
+            link.forget_state()
 
     def close_link(self, link: Link) -> None:
         """A connection that had worked is dialed again. A dead process refuses that at once."""

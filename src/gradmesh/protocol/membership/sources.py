@@ -6,6 +6,7 @@ What a neighbor says that it has is only a hint. One that does not deliver makes
 from collections import Counter
 from collections.abc import Iterable
 
+from gradmesh.protocol.exchange.aggregator import HOLD_ROUNDS
 from gradmesh.protocol.exchange.versions import VersionId
 from gradmesh.protocol.membership.links import Link
 from gradmesh.protocol.membership.roster import decode_mask
@@ -23,11 +24,14 @@ def list_inherited_sources(links: Iterable[Link], own_id: VersionId, term: int) 
 
 
 def list_current_sources(
-    links: Iterable[Link], own_id: VersionId, *, is_overdue: bool
+    links: Iterable[Link], own_id: VersionId, *, is_overdue: bool, is_busy: bool
 ) -> list[Link]:
     """A version of the current term travels only toward the worker that has dialed."""
     newer = (link for link in links if link.is_dialed and link.version_id > own_id)
     min_number = 0 if is_overdue else own_id.number + _MIN_LAG_ROUNDS
+    if is_busy:
+        # A second transfer would share the parent's narrow link, and the leader waits before this.
+        min_number = own_id.number + HOLD_ROUNDS + _MIN_LAG_ROUNDS
     return [link for link in newer if link.version_id.number >= min_number]
 
 

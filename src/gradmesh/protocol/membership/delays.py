@@ -1,0 +1,95 @@
+"""Distinguishes a slow worker from a hung one, so that the leader waits only for the former.
+
+The evidence travels up the push tree, and the leader's reason for a long round travels down.
+"""
+
+import math
+
+from gradmesh.protocol.exchange.aggregator import is_recent_version
+from gradmesh.protocol.exchange.tally import Presence, get_listed_mask, get_presence_mask
+from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.membership.links import Link, LinkTable
+from gradmesh.protocol.membership.roster import create_mask, decode_mask, list_indexes
+from gradmesh.protocol.membership.routes import Router
+from gradmesh.protocol.messages import Message
+
+# An observation outlasts a new connection's handshake, but not the leader's wait for a hung worker.
+_OBSERVATION_LINK_TIMEOUTS = 4
+
+
+class DelayMonitor:
+    """One worker's view of the delays in its subtree, and at the leader.
+
+    Attributes:
+        lagging_mask: Workers that are presumably running, but are late or changing their parent.
+        reconnecting_mask: Those that may still be dialing their parents, in a term's first round.
+        is_subtree_busy: Whether a transfer or a slow gradient is in progress in the subtree.
+        busy_at: The latest time at which one was.
+        is_tree_busy: The leader's `is_subtree_busy`.
+        is_leader_waiting: Whether the leader keeps the round open for a late worker.
+        has_slow_gradient: This worker's `Contributor.has_slow_gradient`.
+    """
+
+    def __init__(self, index: int, links: LinkTable, router: Router) -> None:
+        self._index = index
+        self._links = links
+        self._router = router
+        self._observation_times: dict[int, float] = {}
+        self._child_masks: dict[Link, int] = {}
+        self.lagging_mask = self.reconnecting_mask = self._failed_mask = 0
+        self.busy_at = -math.inf
+        self.is_subtree_busy = self.is_tree_busy = False
+        self.is_leader_waiting = self.has_slow_gradient = False
+
+    def start_term(self, failed_mask: int) -> None:
+        """`failed_mask` has the workers whose failure may have ended the previous term."""
+        self._failed_mask |= failed_mask
+        self._child_masks, self.reconnecting_mask = {}, ~self._failed_mask
+
+    def observe_request(self, message: Message, version: Version, now: float) -> bool:
+        """Return whether `message` shows that further workers lag behind `version`."""
+        mask, push, tally = 0, message.push, version.state.tally
+        is_outdated = message.state.term < version.id.term
+        if is_outdated and message.state.subtree:
+            # A term can be shorter than their round-trip time, so that they never get to push.
+            mask = decode_mask(message.state.subtree) & ~get_presence_mask(
+                tally, Presence.CONNECTED
+            )
+        if push and (is_outdated or not is_recent_version(push.entries[0].version, version)):
+            mask |= create_mask(entry.index for entry in push.entries if entry.total)
+        if mask := mask and mask & ~get_listed_mask(tally):
+            self._observe_workers(mask, now)
+        return bool(mask & ~self.lagging_mask)
+
+    def handle_version(self, now: float) -> None:
+        """Observations expire only between rounds, so that none ends the leader's wait."""
+        self.reconnecting_mask = self._failed_mask = 0
+        min_time = now - _OBSERVATION_LINK_TIMEOUTS * self._links.timeout_seconds
+        self._observation_times = {i: t for i, t in self._observation_times.items() if t > min_time}
+
+    def update_delays(self, listed_mask: int, now: float, *, is_leading: bool) -> None:
+        links, parent = self._links, self._router.push.parent
+        children = [
+            k for k in links.recent_links if not k.is_dialed and k.peer in self._router.children
+        ]
+        for link in self._child_masks.keys() - children:
+            # Only a child whose link has failed may be dead. The others look for a new parent.
+            failed_mask = (link not in links.recent_links) << link.peer
+            self._observe_workers(self._child_masks[link] & listed_mask & ~failed_mask, now)
+        self._child_masks = {link: decode_mask(link.state.subtree) for link in children}
+        self.lagging_mask = create_mask(self._observation_times)
+        self.lagging_mask |= self.has_slow_gradient << self._index & ~listed_mask
+        self.is_subtree_busy = self.has_slow_gradient or bool(links.receiving_links)
+        for link in children:
+            self.lagging_mask |= decode_mask(link.state.lagging)
+            self.is_subtree_busy |= link.state.is_busy
+        if self.is_subtree_busy:
+            self.busy_at = now
+        if is_leading:
+            self.is_tree_busy = self.is_subtree_busy
+        else:
+            self.is_tree_busy = bool(parent and parent.state.is_busy)
+            self.is_leader_waiting = bool(parent and parent.state.is_waiting)
+
+    def _observe_workers(self, mask: int, now: float) -> None:
+        self._observation_times.update(dict.fromkeys(list_indexes(mask), now))
