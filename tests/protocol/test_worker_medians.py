@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from benchmarks.attacks.placement import parse_faults
 from gradmesh.protocol import InfluenceConfig, Push
+from gradmesh.protocol.defense.medians import MAX_MEDIAN, WorkerMedians
 from gradmesh.protocol.exchange.summing import compute_cumulative_factors, compute_sum
-from gradmesh.protocol.exchange.totals import MAX_MEDIAN, WorkerMedians
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import QuadraticSource, create_topology, create_weight_test
@@ -25,6 +25,7 @@ LAYOUTS = {
     "chain": ([2, 27, 1], {0: [0], 1: [1, 2], 2: [0]}, ()),
     "neutral_zone": ([2, 27, 1], {0: [0], 1: [0, 1], 2: [0]}, (0, 1)),
     "faulty_site": ([2, 36, 2], {0: [0], 1: [0, 1], 2: [0, 2]}, (0, 1)),
+    "faulty_majority": ([2, 35, 3], {0: [0], 1: [0, 1], 2: [0, 2]}, (0, 1)),
 }
 
 
@@ -43,7 +44,7 @@ def run_weight_test(layout, attack=""):
     return simulator.get_final_models()[0], simulator.audit(), faulty_workers
 
 
-@pytest.mark.parametrize(("layout", "scale"), list(zip(LAYOUTS, [1, 10, 100, 10], strict=True)))
+@pytest.mark.parametrize(("layout", "scale"), list(zip(LAYOUTS, [1, 10, 100, 10, 10], strict=True)))
 def test_a_faulty_worker_counts_for_the_limit_in_every_layout(layout, scale):
     model, audit, faulty_workers = run_weight_test(layout, f"label_flip scale={scale}")
     gradients = np.delete(model - np.eye(len(model)), [*faulty_workers, *LAYOUTS[layout][2]], 0)
@@ -54,7 +55,11 @@ def test_a_faulty_worker_counts_for_the_limit_in_every_layout(layout, scale):
 
 
 @pytest.mark.parametrize(
-    ("layout", "attack"), [("one_way", ""), ("neutral_zone", "gradient_scale scale=0")]
+    ("layout", "attack"),
+    [
+        ("one_way", ""),
+        *((name, "gradient_scale scale=0") for name in ("neutral_zone", "faulty_majority")),
+    ],
 )
 def test_no_honest_worker_is_clipped(layout, attack):
     _, audit, _ = run_weight_test(layout, attack)
@@ -96,7 +101,7 @@ def test_a_spot_check_finds_false_medians():
 @pytest.mark.parametrize("band_count", [0, 5, 6])
 @pytest.mark.parametrize("value", [0.0, MAX_MEDIAN])
 def test_false_medians_do_not_make_an_honest_sum_invalid(band_count, value):
-    medians = WorkerMedians((value,) * band_count, value, value)
+    medians = WorkerMedians((value,) * band_count, value, value, value)
     summed = sum_pushes(create_push(0, 0), replace(sum_workers(range(1, 30)), medians=medians))
     encoded = msgspec.msgpack.encode(summed.medians)
     assert msgspec.msgpack.decode(encoded, type=WorkerMedians) == summed.medians

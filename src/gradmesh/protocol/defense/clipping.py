@@ -5,7 +5,8 @@ label rate differs from the job's gets more: most of it along the direction that
 explains, which is that of the zero-label gradient. journal/clipping.md has the gain of each part.
 
 The length of a sum does not show that of its workers' gradients: they cancel at the optimum, and
-add up when they resist an attacker. So each sum reports the medians of its workers.
+add up when they resist an attacker. So each sum reports the medians of its workers, and each
+version those of all workers, for the parents that have too few inputs.
 """
 
 import math
@@ -18,9 +19,9 @@ import numpy as np
 
 from gradmesh.arrays import Buffer
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
-from gradmesh.protocol.defense.medians import Doubles, compute_medians
+from gradmesh.protocol.defense.calibration import is_calibration_due
+from gradmesh.protocol.defense.medians import MAX_MEDIAN, Doubles, WorkerMedians, compute_medians
 from gradmesh.protocol.defense.metric import Products, compute_products, count_bands
-from gradmesh.protocol.exchange.totals import MAX_MEDIAN, WorkerMedians
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership.roster import Roster
 from gradmesh.protocol.settings import ProtocolSettings
@@ -70,7 +71,6 @@ class _Expectations(NamedTuple):
     Attributes:
         surpluses: The sum of their positive label deviations. `deficits` has the negative ones.
         spreads: The length of the sum of their label deviations, if each has its own direction.
-        min_scales: Their smallest `gradient_scale`.
     """
 
     weights: Doubles
@@ -79,7 +79,6 @@ class _Expectations(NamedTuple):
     surpluses: Doubles
     deficits: Doubles
     spreads: Doubles
-    min_scales: Doubles
 
 
 class _Measurements(NamedTuple):
@@ -94,7 +93,6 @@ class _Measurements(NamedTuple):
     parallel: Doubles
     orthogonal: Doubles
     growths: Doubles
-    losses: list[float]
     unit: float
     products: Products
     reports: list[WorkerMedians | None]
@@ -113,15 +111,21 @@ def compute_clip(
     rows = [_compute_expectation(roster, group, job_allowances) for group in groups]
     expected = _Expectations(*np.array(rows).T)
     votes = _count_votes(inputs, roster.attacker_count)
-    measured = _measure_inputs(inputs, expected.weights, votes, version, settings)
+    # Attackers can control the medians of few workers. Zero-label gradients have other lengths.
+    has_honest_majority = votes.sum() > 2 * roster.attacker_count
+    uses_own_medians = has_honest_majority or is_calibration_due(settings, version)
+    job_medians = None if uses_own_medians else version.medians
+    measured = _measure_inputs(inputs, expected.weights, votes, job_medians, version, settings)
     relative_scales = expected.scales / expected.scales.min()
     limits, rate = settings.influence.limit * relative_scales, settings.positive_rate
-    norm_scores, norm = _score_norms(measured, expected, votes, limits, rate)
-    growth_scores, growth = _score_growths(measured, expected, votes, limits, rate)
-    factors = 1 / np.maximum(np.fmax(norm_scores, growth_scores) / expected.allowances, 1)
-    medians = [norm / measured.products.median_norm, growth, *measured.products.median_energies]
-    fraction, growth, *energies = np.fmin(medians, MAX_MEDIAN).tolist()
-    return ClipResult(factors.tolist(), WorkerMedians(tuple(energies), fraction, growth))
+    medians = _compute_worker_medians(inputs, measured, expected, votes)
+    reports = [job_medians or report for report in measured.reports]
+    radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
+    scores = np.fmax(
+        _score_norms(measured, expected, radii, rate, (job_medians or medians).loss),
+        _score_growths(measured, expected, job_medians or medians, limits, rate),
+    )
+    return ClipResult((1 / np.maximum(scores / expected.allowances, 1)).tolist(), medians)
 
 
 def _count_votes(inputs: Sequence[ClipInput], attacker_count: int) -> Doubles:
@@ -135,25 +139,42 @@ def _count_votes(inputs: Sequence[ClipInput], attacker_count: int) -> Doubles:
     return np.array([min(count, max_count) for count in counts], float)
 
 
-def _score_norms(
-    measured: _Measurements, expected: _Expectations, votes: Doubles, limits: Doubles, rate: float
-) -> tuple[Doubles, float]:
-    """Return each input's length as a multiple of its limit, and a worker's median length."""
-    weights, scales, _, surpluses, deficits, spreads, min_scales = expected
-    parallel, orthogonal, unit = np.abs(measured.parallel), measured.orthogonal, measured.unit
-    deviations = (measured.parallel < 0) * surpluses + (measured.parallel > 0) * deficits
-    explained = _PARALLEL_FACTOR * unit * deviations
-    unexplained = _add_squares(orthogonal, np.maximum(parallel - explained, 0))
-    predictions = _convert_norms(unexplained, weights)
-    worker_norms = unexplained / weights
-    # `limits` is relative to the input with the smallest scale, and a median to such a worker.
-    sizes, scale = np.maximum(weights, 1), scales.min() / min_scales.min()
+def _split_norms(measured: _Measurements, expected: _Expectations) -> tuple[Doubles, Doubles]:
+    """Return the label deviation in each input's direction, and the length that exceeds it."""
+    parallel = measured.parallel
+    deviations = (parallel < 0) * expected.surpluses + (parallel > 0) * expected.deficits
+    excesses = np.abs(parallel) - _PARALLEL_FACTOR * measured.unit * deviations
+    return deviations, _add_squares(measured.orthogonal, np.maximum(excesses, 0))
+
+
+def _compute_worker_medians(
+    inputs: Sequence[ClipInput], measured: _Measurements, expected: _Expectations, votes: Doubles
+) -> WorkerMedians:
+    products, (_, unexplained) = measured.products, _split_norms(measured, expected)
+    norms = unexplained / (expected.weights * expected.scales.min())
+    growths = np.abs(measured.growths) / expected.weights
     for index, report in enumerate(measured.reports):
         if report:
-            norm = report.unexplained_fraction * measured.products.worker_norms[index]
-            bounds = scale * norm * np.sqrt(sizes), scale * norm * sizes
-            worker_norms[index], predictions[:, index] = norm, predictions[:, index].clip(*bounds)
-    radii = limits * _select_predictions(predictions, votes) + _TINY
+            norms[index], growths[index] = _compute_worker_norm(products, report), report.growth
+    losses = [item.loss if item.loss > 0 else math.inf for item in inputs]
+    norm, growth, loss = compute_medians(np.array([norms, growths, losses]), votes)
+    fraction = norm / (products.compute_norm(products.median_energies) + _TINY)
+    values = np.fmin([fraction, growth, loss, *products.median_energies], MAX_MEDIAN).tolist()
+    return WorkerMedians(tuple(values[3:]), *values[:3])
+
+
+def _compute_worker_norm(products: Products, medians: WorkerMedians) -> float:
+    return medians.unexplained_fraction * products.compute_norm(medians.energies)
+
+
+def _score_norms(
+    measured: _Measurements, expected: _Expectations, radii: Doubles, rate: float, loss: float
+) -> Doubles:
+    """Return each input's length as a multiple of the largest permitted one in its direction."""
+    weights, scales, spreads = expected.weights, expected.scales, expected.spreads
+    parallel, orthogonal, unit = np.abs(measured.parallel), measured.orthogonal, measured.unit
+    deviations, _ = _split_norms(measured, expected)
+    explained = _PARALLEL_FACTOR * unit * deviations
     # An honest shard's orthogonal part comes with a parallel one, which an attacker would omit.
     alignments = parallel * spreads * (deviations > 0)
     alignments /= orthogonal * np.maximum(deviations, spreads / scales) + _TINY
@@ -162,25 +183,23 @@ def _score_norms(
     explained = np.maximum(explained, _PARALLEL_FLOOR_FACTOR * unit * min_deviations)
     floors = np.maximum(_MIN_ALIGNMENT * spreads, min_deviations)
     extra = _ORTHOGONAL_FACTOR * unit * np.maximum(spreads * np.minimum(alignments, 1), floors)
-    scores = _add_squares(
+    return _add_squares(
         parallel / _add_squares(radii, explained), orthogonal / _add_squares(radii, extra)
     )
-    return scores, compute_medians(worker_norms[None], votes)[0]
 
 
-# A worker may claim any loss.
-@np.errstate(over="ignore")
 def _score_growths(
-    measured: _Measurements, expected: _Expectations, votes: Doubles, limits: Doubles, rate: float
-) -> tuple[Doubles, float]:
-    """Return each input's growth as a multiple of its limit, and a worker's median growth."""
-    growths, weights = measured.growths, expected.weights
-    pairs = zip(measured.reports, np.abs(growths) / weights, strict=True)
-    worker_growths = [report.growth if report else growth for report, growth in pairs]
-    growth, loss = compute_medians(np.array([worker_growths, measured.losses]), votes)
+    measured: _Measurements,
+    expected: _Expectations,
+    medians: WorkerMedians,
+    limits: Doubles,
+    rate: float,
+) -> Doubles:
+    """Return how much each input enlarges the model, as a multiple of what is permitted."""
+    weights, growth, loss = expected.weights, medians.growth, medians.loss
     loss_weights = np.maximum(weights, 1) * expected.scales + expected.spreads / (rate or 1.0)
     max_growths: Doubles = limits * growth * weights + _GROWTH_FACTOR * loss * loss_weights
-    return growths / (max_growths + _TINY), growth
+    return measured.growths / (max_growths + _TINY)
 
 
 def _add_squares(first: Doubles, second: Doubles) -> Doubles:
@@ -192,6 +211,7 @@ def _measure_inputs(
     inputs: Sequence[ClipInput],
     weights: Doubles,
     votes: Doubles,
+    job_medians: WorkerMedians | None,
     version: Version,
     settings: ProtocolSettings,
 ) -> _Measurements:
@@ -210,6 +230,7 @@ def _measure_inputs(
         len(version.state.model),
         version.calibration.model_share if version.calibration else None,
         [report.energies if report else () for report in reports],
+        job_medians.energies if job_medians else (),
     )
     energies, cross_products, model_products, *_ = products
     norm = math.sqrt(energies[-1]) if reference else 0.0
@@ -217,28 +238,31 @@ def _measure_inputs(
     orthogonal = np.sqrt(np.maximum(energies[:count] * units * units - parallel * parallel, 0))
     growths = units * model_products[:count] / -(FIXED_POINT_SCALE * FIXED_POINT_SCALE)
     unit = norm / (settings.positive_rate or 1.0)
-    losses = [item.loss if item.loss > 0 else math.inf for item in inputs]
-    return _Measurements(parallel, orthogonal, growths, losses, unit, products, reports)
+    return _Measurements(parallel, orthogonal, growths, unit, products, reports)
 
 
-def _convert_norms(norms: Doubles, weights: Doubles) -> Doubles:
-    """Return a matrix whose row `i` has the norm of each input, converted to `weights[i]`.
+def _predict_norms(
+    measured: _Measurements,
+    expected: _Expectations,
+    votes: Doubles,
+    reports: Sequence[WorkerMedians | None],
+) -> Doubles:
+    """Return the unexplained norm that the inputs typically have, converted to each one's weight.
 
     A norm grows at most in proportion to the weight, and at least with its square root. The
-    conversion takes the upper bound.
+    conversion takes the upper bound, so inputs of a similar size predict best. Attackers can be
+    most of those, if they all choose one parent, so the median over all workers limits theirs.
     """
-    ratios = np.maximum(weights, 1)[:, None] / weights
+    weights, (_, norms) = expected.weights, _split_norms(measured, expected)
+    sizes = np.maximum(weights, 1)
+    ratios = sizes[:, None] / weights
     # At the optimum all gradients cancel, so a sum of most workers is as short as that of the rest.
     remainders = np.maximum(1 - weights / math.fsum(weights.tolist()), _TINY)
-    return norms * np.maximum(ratios, np.sqrt(np.minimum(ratios / remainders, 1)))
-
-
-def _select_predictions(predictions: Doubles, votes: Doubles) -> Doubles:
-    """Return the typical value of each row.
-
-    Inputs of a similar size predict best. Attackers can be most of those, if they all choose one
-    parent, so the median over all workers limits theirs.
-    """
+    predictions = norms * np.maximum(ratios, np.sqrt(np.minimum(ratios / remainders, 1)))
+    for column, report in zip(predictions.T, reports, strict=True):
+        if report:
+            norm = expected.scales.min() * _compute_worker_norm(measured.products, report)
+            column.clip(norm * np.sqrt(sizes), norm * sizes, out=column)
     similar = compute_medians(predictions, np.minimum(votes, votes[:, None]))
     overall = compute_medians(predictions, votes)
     return similar.clip(_MIN_OVERALL_FRACTION * overall, overall)
@@ -265,7 +289,6 @@ def _compute_expectation(
         math.fsum(map(max, ranges)),
         -math.fsum(map(min, ranges)),
         max([*sums, math.sqrt(math.fsum(length * length for length in lengths))]),
-        min(scales, default=1.0),
     )
 
 

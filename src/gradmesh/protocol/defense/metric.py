@@ -41,20 +41,17 @@ class _Layout(NamedTuple):
 
 
 class Products(NamedTuple):
-    """All but `median_energies`, which has one value for each band, have one for each share.
-
-    Attributes:
-        cross_products: With the last share.
-        worker_norms: The norm of a typical worker in the share.
-        median_norm: The norm of a vector that has `median_energies`.
-    """
+    """Each share's products with itself, the last share and the model, and each band's scale."""
 
     squared_norms: Doubles
     cross_products: Doubles
     model_products: list[float]
-    worker_norms: Doubles
     median_energies: Doubles
-    median_norm: float
+    band_weights: Doubles
+
+    def compute_norm(self, energies: Sequence[float] | Doubles) -> float:
+        """Return the norm of a vector that has `energies` in the bands."""
+        return math.sqrt(math.fsum((self.band_weights * energies).tolist()))
 
 
 def count_bands(tensors: tuple[TensorProfile, ...], parameter_count: int) -> int:
@@ -69,6 +66,7 @@ def compute_products(
     parameter_count: int,
     model_share: Buffer | None,
     reported_energies: Sequence[Sequence[float]] = (),
+    job_energies: Sequence[float] = (),
 ) -> Products:
     """Return each share's squared norm, its product with the last, and with the model.
 
@@ -76,6 +74,7 @@ def compute_products(
         scales: Converts each share's energy to that of one worker, for the medians.
         votes: The weight of each share in the medians.
         reported_energies: Replaces the converted energies of each share for which it has any.
+        job_energies: Defines the norm instead of `median_energies`, unless it is empty.
     """
     layout = _create_layout(tensors, parameter_count)
     products, model_products = compute_band_products(
@@ -90,22 +89,14 @@ def compute_products(
         if reported:
             worker_energies[:, index] = reported
     median_energies = compute_medians(worker_energies, votes)
-    medians = median_energies.reshape(layout.dimensions.shape) + _TINY
+    medians = np.reshape(job_energies or median_energies, layout.dimensions.shape) + _TINY
     energies = medians.cumsum(axis=1)[:, -1:]
     damped = energies + _TENSOR_DAMPING * sorted(energies.ravel().tolist())[len(energies) // 2]
     fractions = medians / energies + _BAND_DAMPING * layout.dimensions
     weights = layout.dimensions / (fractions * damped * len(energies))
     weights += 1 / math.fsum(energies.ravel().tolist())
-    rows = np.stack([*products, worker_energies]) * weights.reshape(-1, 1)
-    squared_norms, cross_products, squared_worker_norms = rows.cumsum(axis=1)[:, -1]
-    return Products(
-        squared_norms,
-        cross_products,
-        model_products,
-        np.sqrt(squared_worker_norms),
-        median_energies,
-        math.sqrt(math.fsum((weights * medians).ravel().tolist())),
-    )
+    squared_norms, cross_products = (products * weights.reshape(-1, 1)).cumsum(axis=1)[:, -1]
+    return Products(squared_norms, cross_products, model_products, median_energies, weights.ravel())
 
 
 def _merge_vectors(products: Doubles, matrix_count: int) -> Doubles:

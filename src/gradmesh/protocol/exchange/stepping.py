@@ -136,7 +136,7 @@ class Stepper:
     ) -> tuple[Delta, RootInput]:
         """With `target`, the step leads there, and all earlier contributions lose their weight."""
         parent = closed.parent
-        mean, root_input = compute_mean_gradient(
+        mean, root_input, medians = compute_mean_gradient(
             closed.pushes, parent, closed.roster, self.settings
         )
         discount = schedule.compute_discount(
@@ -157,6 +157,9 @@ class Stepper:
             mean = self._invert_smoothing(mean, totals)
         if not is_calibrating or target is not None:
             step, exact_step = self._compute_step(parent, mean, position, target)
+        is_rolling_back = delta.savepoint_action == SavepointAction.ROLL_BACK
+        if is_calibrating or is_rolling_back or target is not None:
+            medians = None
         has_rows = closed.roster.membership.has_rows
         empty_mask = create_mask(index for index in has_rows if not has_rows[index])
         delta = replace(
@@ -168,6 +171,7 @@ class Stepper:
             step=step,
             exact_step=exact_step,
             clip_factors=encode_clip_factors(root_input, closed.row_count),
+            medians=medians,
         )
         return delta, root_input
 

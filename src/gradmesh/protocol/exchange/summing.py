@@ -21,6 +21,7 @@ from gradmesh.kernels.shares import add_scaled_share, add_share, convert_balance
 from gradmesh.kernels.sketches import compute_checksum, compute_sketch
 from gradmesh.protocol.defense.calibration import is_calibration_due
 from gradmesh.protocol.defense.clipping import ClipInput, compute_clip
+from gradmesh.protocol.defense.medians import WorkerMedians
 from gradmesh.protocol.exchange.blocks import compute_dither, compute_padded_size, compute_sum_bits
 from gradmesh.protocol.exchange.totals import (
     CLIP_DENOMINATOR,
@@ -28,7 +29,6 @@ from gradmesh.protocol.exchange.totals import (
     Clip,
     Push,
     RootInput,
-    WorkerMedians,
 )
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership.roster import Roster
@@ -154,17 +154,18 @@ def compute_sum(
 
 def compute_mean_gradient(
     pushes: Sequence[Push], parent: Version, roster: Roster, settings: ProtocolSettings
-) -> tuple[FloatVector, RootInput]:
+) -> tuple[FloatVector, RootInput, WorkerMedians | None]:
     """The divisor includes what was withheld, so that a clip raises no other worker's weight."""
     entries = tuple({entry.index: entry for push in pushes for entry in push.entries}.values())
-    numerators, _ = compute_numerators(pushes, parent, roster, settings)
+    numerators, medians = compute_numerators(pushes, parent, roster, settings)
     tracker, _, rounding_checksum = sum_shares(pushes, numerators, len(parent.state.model))
     sketch, clips = compute_sketch(tracker), list_clips(pushes, numerators)
     gradient = convert_balance(tracker, parent.state.model)
     gradient /= math.fsum(entry.total.weight for entry in entries if entry.total)
     verified = pushes if roster.is_defended else ()
     checksums = tuple((sum_signed_checksums(p) - p.rounding_checksum) & MASK_64 for p in verified)
-    return gradient, RootInput(parent.id, entries, sketch, rounding_checksum, clips, checksums)
+    root_input = RootInput(parent.id, entries, sketch, rounding_checksum, clips, checksums)
+    return gradient, root_input, medians
 
 
 def is_conserved(summed: Push | RootInput, checksum: int) -> bool:

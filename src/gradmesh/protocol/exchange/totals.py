@@ -11,6 +11,7 @@ from msgspec import Meta, Struct, msgpack
 
 from gradmesh.arrays import Buffer
 from gradmesh.kernels.sketches import Sketch
+from gradmesh.protocol.defense.medians import WorkerMedians
 from gradmesh.protocol.exchange.versions import VersionId
 from gradmesh.protocol.membership.members import WorkerIndex
 from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
@@ -20,10 +21,6 @@ from gradmesh.protocol.signatures import SIGNATURE_SIZE, compute_digest
 MAX_ENCODED_BITS = 53
 # An odd number has an inverse modulo 2**64, so a checksum can be scaled exactly as its vector is.
 CLIP_DENOMINATOR = 2**16 + 1
-# Exceeds the squared length of any share, in fixed-point units.
-MAX_MEDIAN = 1e60
-
-_Median = Annotated[float, Meta(ge=0, le=MAX_MEDIAN)]
 
 
 class Total(Struct, frozen=True, array_like=True):
@@ -89,20 +86,6 @@ class Clip(Struct, frozen=True, array_like=True):
     start: Counter
     stop: Counter
     numerator: Annotated[int, Meta(ge=0, lt=CLIP_DENOMINATOR)]
-
-
-class WorkerMedians(Struct, frozen=True, array_like=True):
-    """Describes a typical worker of weight 1 in a sum, for the clip at the aggregator's parent.
-
-    Attributes:
-        energies: Its squared length in each band of the clip's norm.
-        unexplained_fraction: The part of its norm that its label rate does not explain.
-        growth: The magnitude of its product with the model.
-    """
-
-    energies: tuple[_Median, ...]
-    unexplained_fraction: _Median
-    growth: _Median
 
 
 class Push(Struct, frozen=True, array_like=True):

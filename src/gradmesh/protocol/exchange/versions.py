@@ -12,11 +12,12 @@ from functools import cached_property
 from typing import Annotated, NamedTuple
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, msgpack
 from msgspec.structs import astuple
 
 from gradmesh.arrays import Buffer, FloatVector, view_bytes
 from gradmesh.buffers import allocate_like
+from gradmesh.protocol.defense.medians import WorkerMedians
 from gradmesh.protocol.exchange.blocks import check_share, subtract_exact_values, subtract_share
 from gradmesh.protocol.exchange.tally import (
     CONTRIBUTION_TYPE,
@@ -172,6 +173,7 @@ class Delta(Struct, frozen=True, array_like=True):
         calibration: The two shares of a new `Calibration`, concatenated.
         rates: Those of the step, for the workers in `contributions`.
         empty: The members that were provisioned without rows.
+        medians: Those of all gradients in the step, if they predict the next round's.
     """
 
     validation_losses: _Rows = b""
@@ -187,6 +189,7 @@ class Delta(Struct, frozen=True, array_like=True):
     rates: StepRates | None = None
     savepoint_action: SavepointAction = SavepointAction.KEEP
     empty: Mask = b""
+    medians: WorkerMedians | None = None
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
@@ -203,6 +206,7 @@ class EncodedVersion(Struct, frozen=True, array_like=True):
     snapshots: Annotated[tuple[Snapshot, ...], Meta(max_length=2)] = ()
     calibration: Buffer | None = None
     savepoint: tuple[Counter, Snapshot] | None = None
+    medians: WorkerMedians | None = None
 
     @property
     def vector_bytes(self) -> int:
@@ -252,6 +256,7 @@ class Version:
     delta: Delta | None = None
     calibration: Calibration | None = None
     savepoint: Savepoint | None = None
+    medians: WorkerMedians | None = None
 
     @cached_property
     def id(self) -> VersionId:
@@ -269,6 +274,7 @@ class Version:
             part for s in states for part in (s.model_digest, *encode_tally(s.tally))
         )
         content += self.savepoint.position.to_bytes(4) if self.savepoint else b""
+        content += msgpack.encode(self.medians) if self.medians else b""
         return compute_digest(content + (self.calibration.digest if self.calibration else b""))
 
     def get_step_index(self, index: int) -> int:
@@ -320,7 +326,8 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
         state = create_model_state(model, state.tally)
     calibration = _decode_calibration(delta.calibration, state) or parent.calibration
     savepoint = _select_savepoint(parent, delta.savepoint_action)
-    return Version(header, state, best, delta, calibration, savepoint)
+    medians = parent.medians if state.model is parent.state.model else delta.medians
+    return Version(header, state, best, delta, calibration, savepoint, medians)
 
 
 def _select_savepoint(parent: Version, action: SavepointAction) -> Savepoint | None:
@@ -340,7 +347,7 @@ def encode_version(version: Version, receiver_id: VersionId | None) -> EncodedVe
     calibration = version.calibration.shares if version.calibration else None
     saved = version.savepoint
     savepoint = (saved.position, _encode_snapshot(saved.state)) if saved else None
-    return EncodedVersion(version.header, None, snapshots, calibration, savepoint)
+    return EncodedVersion(version.header, None, snapshots, calibration, savepoint, version.medians)
 
 
 def decode_version(encoded: EncodedVersion, current: Version) -> Version:
@@ -355,7 +362,7 @@ def decode_version(encoded: EncodedVersion, current: Version) -> Version:
         if encoded.savepoint:
             position, snapshot = encoded.savepoint
             savepoint = Savepoint(position, _decode_snapshot(snapshot, state.model))
-        version = Version(header, state, best, None, calibration, savepoint)
+        version = Version(header, state, best, None, calibration, savepoint, encoded.medians)
     if version.compute_digest() != header.digest:
         raise ValueError(f"version {header.number} does not have the digest that its leader signed")
     return version
