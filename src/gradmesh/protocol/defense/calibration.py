@@ -11,8 +11,9 @@ from collections.abc import Collection
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.arrays import FloatVector
-from gradmesh.protocol.exchange.blocks import encode_vector
+from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.kernels.matrices import sum_squares
+from gradmesh.protocol.exchange.blocks import encode_vector, subtract_share
 from gradmesh.protocol.exchange.totals import Total
 from gradmesh.protocol.exchange.versions import CALIBRATION_BITS, Version
 from gradmesh.protocol.settings import ProtocolSettings
@@ -20,6 +21,8 @@ from gradmesh.protocol.settings import ProtocolSettings
 # A new model changes fastest. Each is even, so none ends a validation window.
 _EARLY_POSITIONS = (4, 12)
 _INTERVAL_ROUNDS = 32
+# The largest distance between the model and the copy that defines growth, relative to its norm.
+_MAX_MODEL_DISTANCE = 0.25
 
 
 def is_calibration_due(settings: ProtocolSettings, version: Version) -> bool:
@@ -40,8 +43,27 @@ def encode_calibration(
     calibrating_weight = math.fsum(total.weight for total in totals if total.is_calibration)
     if 2 * calibrating_weight < weight:
         return None
-    # Buffers do not count as growth, and may be infinite.
+    share = encode_vector(mean, CALIBRATION_BITS, 0.0, weight / calibrating_weight)
+    return _join_shares(share, _copy_parameters(model, exact_indexes))
+
+
+def refresh_calibration(version: Version, exact_indexes: NDArray[np.intp]) -> bytes | None:
+    """Return a `Delta.calibration` with the model of `version`, if its own copy is outdated."""
+    if version.calibration is None:
+        return None
+    parameters = _copy_parameters(version.state.model, exact_indexes)
+    difference = subtract_share(parameters, version.calibration.model_share)
+    if sum_squares(difference) <= _MAX_MODEL_DISTANCE**2 * sum_squares(parameters):
+        return None
+    return _join_shares(version.calibration.share, parameters)
+
+
+def _copy_parameters(model: FloatVector, exact_indexes: NDArray[np.intp]) -> FloatVector:
+    """Buffers do not count as growth, and may be infinite."""
     parameters = model.copy()
     parameters[exact_indexes] = 0
-    share = encode_vector(mean, CALIBRATION_BITS, 0.0, weight / calibrating_weight)
+    return parameters
+
+
+def _join_shares(share: Buffer, parameters: FloatVector) -> bytes:
     return b"".join([share, encode_vector(parameters, CALIBRATION_BITS, 0.0)])

@@ -12,6 +12,7 @@ version those of all workers, for the parents that have too few inputs.
 import math
 import statistics
 from collections.abc import Mapping, Sequence
+from decimal import Context, Decimal
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -32,6 +33,9 @@ _PARALLEL_FACTOR = 1.5
 _ORTHOGONAL_FACTOR = 0.9
 # Every shard gets the floor, so a larger one would let any attacker exceed `influence.limit`.
 _PARALLEL_FLOOR_FACTOR = 1.25
+# Only mispredicted rows have a gradient. So the floor falls in proportion to the loss, once that is
+# below this fraction of the loss of a constant prediction.
+_FULL_FLOOR_LOSS_FRACTION = 0.5
 _MIN_OVERALL_FRACTION = 0.5
 _MIN_ALIGNMENT = 0.5
 # Larger weights lengthen all gradients, and with them every radius. So a push may enlarge the model
@@ -179,13 +183,19 @@ def _score_norms(
     alignments = parallel * spreads * (deviations > 0)
     alignments /= orthogonal * np.maximum(deviations, spreads / scales) + _TINY
     # A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
-    min_deviations = _MIN_ALIGNMENT * rate * scales * np.sqrt(weights)
+    min_deviations = _compute_min_deviation(rate, loss) * scales * np.sqrt(weights)
     explained = np.maximum(explained, _PARALLEL_FLOOR_FACTOR * unit * min_deviations)
     floors = np.maximum(_MIN_ALIGNMENT * spreads, min_deviations)
     extra = _ORTHOGONAL_FACTOR * unit * np.maximum(spreads * np.minimum(alignments, 1), floors)
     return _add_squares(
         parallel / _add_squares(radii, explained), orthogonal / _add_squares(radii, extra)
     )
+
+
+def _compute_min_deviation(rate: float, loss: float) -> float:
+    """Return the floor of a shard's label deviation. `math.log` depends on the C library."""
+    entropy = -math.fsum(p * float(Context(20).ln(Decimal(p))) for p in (rate, 1 - rate) if p)
+    return _MIN_ALIGNMENT * rate * min(1, loss / (_FULL_FLOOR_LOSS_FRACTION * entropy + _TINY))
 
 
 def _score_growths(

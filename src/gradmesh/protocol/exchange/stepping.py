@@ -11,7 +11,11 @@ from msgspec.structs import replace
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.errors import DivergenceError, InputError
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
-from gradmesh.protocol.defense.calibration import encode_calibration, is_calibration_due
+from gradmesh.protocol.defense.calibration import (
+    encode_calibration,
+    is_calibration_due,
+    refresh_calibration,
+)
 from gradmesh.protocol.defense.smoothing import SmoothingInverter, compute_horizon, split_state
 from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.blocks import (
@@ -155,10 +159,10 @@ class Stepper:
             )
         elif closed.roster.is_defended:
             mean = self._invert_smoothing(mean, totals)
+            calibration = refresh_calibration(parent, get_exact_indexes(self.optimizer))
         if not is_calibrating or target is not None:
             step, exact_step = self._compute_step(parent, mean, position, target)
-        is_rolling_back = delta.savepoint_action == SavepointAction.ROLL_BACK
-        if is_calibrating or is_rolling_back or target is not None:
+        if is_calibrating or target is not None:
             medians = None
         has_rows = closed.roster.membership.has_rows
         empty_mask = create_mask(index for index in has_rows if not has_rows[index])
