@@ -161,7 +161,8 @@ def test_buffers_of_any_magnitude_reach_the_mean_of_the_workers(
 def test_repeated_change_cannot_make_a_variance_negative():
     trainer = TorchTrainer(ModelConfig(), lambda: BufferModule(input_scales=0.01))
     model, optimizer = trainer.create_parameters(0), trainer.create_optimizer(CONFIG)
-    gradient = compute_gradient(trainer, model).values
+    # The change is relative to the variance, so it overshoots only if it is also scaled.
+    gradient = 20 * compute_gradient(trainer, model).values
     for position in range(CONFIG.rounds):
         model = model - optimizer.compute_step(model, gradient.copy(), position)
     assert trainer.layout.split_vector(model)["norm.running_var"].min() == 0

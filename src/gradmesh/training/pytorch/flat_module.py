@@ -1,6 +1,7 @@
 """The parameters and floating-point buffers of a module, as one flat vector."""
 
 from collections.abc import Sequence
+from functools import reduce
 from itertools import pairwise
 
 import numpy as np
@@ -31,8 +32,9 @@ class FlatModule:
         )
         self.sizes = [tensor.numel() for tensor in tensors.values()]
         # A module may assign a new tensor to a buffer, so tensors are looked up by attribute.
-        paths = (name.rpartition(".") for name in tensors)
-        self._attributes = [(module.get_submodule(owner), name) for owner, _, name in paths]
+        # Scripted modules lack `get_submodule`.
+        paths = (name.split(".") for name in tensors)
+        self._attributes = [(reduce(getattr, owners, module), name) for *owners, name in paths]
 
     def get_tensors(self) -> list[Tensor]:
         """Return the module's tensors in layout order."""

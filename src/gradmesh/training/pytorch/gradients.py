@@ -57,7 +57,7 @@ class GradientSum:
         self._host_sum.copy_(self._sum.div_(self.minibatch_count))
         before, views = map(self._flat_module.layout.split_vector, (self.model, self._values))
         for name, buffer in self._flat_module.get_float_buffers().items():
-            views[name][...] = encode_buffer_change(name, before[name], buffer.numpy(force=True))
+            views[name][...] = encode_buffer_change(name, before, buffer.numpy(force=True))
         return self._values
 
 

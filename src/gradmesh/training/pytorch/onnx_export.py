@@ -1,7 +1,7 @@
 """The ONNX graph of `TorchTrainer.predict`, traced by PyTorch's exporter."""
 
 import torch
-from onnx import ModelProto
+from onnx import ModelProto, TensorProto
 from torch import Tensor, nn
 
 from gradmesh.data.encoding import FeatureEncoding
@@ -58,5 +58,12 @@ def trace_module(module: nn.Module, encoding: FeatureEncoding) -> ModelProto:
             f"the ONNX graph of {type(module).__name__} would accept only {_EXAMPLE_ROW_COUNT} "
             "rows; in its forward method, write tensor.shape[0] instead of len(tensor), and do not "
             "loop over rows"
+        )
+    if any(
+        item.type.tensor_type.elem_type == TensorProto.BFLOAT16 for item in model.graph.value_info
+    ):
+        raise InputError(
+            f"{type(module).__name__} computes in bfloat16, which ONNX Runtime cannot load on a "
+            "CPU; pass enabled=self.training to torch.autocast, or export to .safetensors"
         )
     return model

@@ -2,9 +2,10 @@
 
 import copy
 from collections.abc import Mapping
-from typing import Any
+from types import MethodType
+from typing import Any, cast
 
-from torch import Tensor
+from torch import Tensor, is_tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
@@ -19,30 +20,50 @@ def copy_optimizer(optimizer: Optimizer, replacements: Mapping[Tensor, Tensor]) 
     memo = {id(parameter): replacement for parameter, replacement in replacements.items()}
     result = object.__new__(type(optimizer))
     vars(result).update(copy.deepcopy(attributes, memo))
+    # A fused step needs the strides of the replacements, which are contiguous.
+    for state in filter(None, map(result.state.get, replacements.values())):
+        state.update({key: item.contiguous() for key, item in state.items() if is_tensor(item)})
     return result
 
 
 def copy_scheduler(scheduler: LRScheduler, optimizer: Optimizer) -> LRScheduler:
     """Return a scheduler of `optimizer`, with the state of `scheduler`."""
+    original = scheduler.optimizer
+    pairs = [
+        (original, optimizer),
+        (original.param_groups, optimizer.param_groups),
+        *zip(original.param_groups, optimizer.param_groups, strict=True),
+    ]
+    copies: dict[int, Any] = {id(value): replacement for value, replacement in pairs}
+
     # A deep copy would include the owner of a bound method that computes the rate.
-    result = copy.copy(scheduler)
-    result.optimizer = optimizer
-    for name, value in vars(scheduler).items():
-        if isinstance(value, list | tuple):
-            vars(result)[name] = [
-                copy_scheduler(item, optimizer) if isinstance(item, LRScheduler) else item
-                for item in value
-            ]
-    return result
+    def copy_value(value: Any) -> Any:
+        if id(value) in copies:
+            return copies[id(value)]
+        if type(value) in (list, tuple):
+            return type(value)(map(copy_value, value))
+        if type(value) is dict:
+            return {key: copy_value(item) for key, item in value.items()}
+        if isinstance(value, MethodType):
+            return MethodType(value.__func__, copies.get(id(value.__self__), value.__self__))
+        if getattr(value, "optimizer", None) is not original:
+            return value
+        result = copies[id(value)] = copy.copy(value)
+        vars(result).update(copy_value(vars(value)))
+        return result
+
+    return cast(LRScheduler, copy_value(scheduler))
 
 
 def copy_groups(optimizer: Optimizer) -> list[Group]:
     """Return `optimizer.param_groups` as a copy that later edits do not change."""
-    return [
-        {key: value.clone() if isinstance(value, Tensor) else value for key, value in group.items()}
-        | {"params": list(group["params"])}
-        for group in optimizer.param_groups
-    ]
+    groups = optimizer.param_groups
+    return [copy_group(group) | {"params": list(group["params"])} for group in groups]
+
+
+def copy_group(group: Group) -> Group:
+    """A scheduler changes a learning rate of type `Tensor` in place."""
+    return {key: item.clone() if isinstance(item, Tensor) else item for key, item in group.items()}
 
 
 def find_group_changes(before: Group, after: Group) -> Group:

@@ -21,6 +21,7 @@ from gradmesh.optimizers.wrapper import OptimizerWrapper
 from gradmesh.protocol import RootOptimizer
 from gradmesh.training.pytorch.buffer_averaging import compute_buffer_step
 from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.optimizer_attributes import AttributeCodec
 from gradmesh.training.pytorch.optimizer_copies import (
     Group,
     copy_groups,
@@ -47,8 +48,7 @@ class BufferAveragingOptimizer(OptimizerWrapper):
     def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
         values, changes = map(self._layout.split_vector, (model, gradient))
         buffer_steps = {
-            name: compute_buffer_step(name, values[name], changes[name])
-            for name in self._buffer_names
+            name: compute_buffer_step(name, values, changes[name]) for name in self._buffer_names
         }
         step = self._optimizer.compute_step(model, gradient, position)
         views = self._layout.split_vector(step)
@@ -94,6 +94,7 @@ class TorchRootOptimizer:
         self.settings = LoopSettings([()] * len(optimizers), trainable)
         # The copies have memory only during a step.
         self._copies = {tensor: nn.Parameter(_create_placeholder(tensor)) for tensor in tensors}
+        self._codec = AttributeCodec(list(self._copies.values()))
         templates = {optimizer: copy_optimizer(optimizer, self._copies) for optimizer in optimizers}
         self._templates = list(templates.values())
         self._schedule = ClockSchedule(
@@ -104,6 +105,7 @@ class TorchRootOptimizer:
         self.load_state(None)
 
     def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
+        self._schedule.set_round(position)
         flat_module, settings = self._flat_module, self._select_settings()
         result = allocate_like(model)
         result[:] = model
@@ -115,7 +117,6 @@ class TorchRootOptimizer:
                 parameter.grad = mean if tensor in settings.used_parameters or mean.any() else None
         if self._max_gradient_norm is not None:
             nn.utils.clip_grad_norm_(self._copies.values(), self._max_gradient_norm)
-        self._schedule.set_round(position)
         for index, edits in enumerate(settings.group_edits):
             self._step_optimizer(index, edits)
         steps = flat_module.split_tensor(torch.from_numpy(result).copy_(values))
@@ -128,10 +129,8 @@ class TorchRootOptimizer:
         return result
 
     def export_state(self) -> Buffer:
-        states = [
-            [optimizer.state.get(parameter, {}) for parameter in self._copies.values()]
-            for optimizer in self._optimizers
-        ]
+        self._group_all_parameters()
+        states = list(map(self._codec.export_attributes, self._optimizers))
         content = {"states": states, "group_states": list(self._group_states.items())}
         return encode_state(self._optimizers, content)
 
@@ -143,11 +142,9 @@ class TorchRootOptimizer:
             return
         content = decode_state(self._optimizers, state)
         self._group_states.update((tuple(key), items) for key, items in content["group_states"])
-        for optimizer, states in zip(self._optimizers, content["states"], strict=True):
-            # The sender may have groups that this worker's loop has not added yet.
-            optimizer.param_groups[:] = [optimizer.defaults | {"params": list(parameters)}]
-            indexed_states = {index: items for index, items in enumerate(states) if items}
-            optimizer.load_state_dict(optimizer.state_dict() | {"state": indexed_states})
+        self._group_all_parameters()
+        for optimizer, attributes in zip(self._optimizers, content["states"], strict=True):
+            self._codec.load_attributes(optimizer, attributes)
 
     def is_reproducible(self) -> bool:
         return False
@@ -169,6 +166,12 @@ class TorchRootOptimizer:
 
     def _select_settings(self) -> LoopSettings:
         return self.settings
+
+    def _group_all_parameters(self) -> None:
+        """The state may be of groups that this worker's loop has not added yet."""
+        for optimizer in self._optimizers:
+            parameters = list(self._copies.values())
+            optimizer.param_groups[:] = [optimizer.defaults | {"params": parameters}]
 
     def _step_optimizer(self, index: int, edits: Sequence[Group]) -> None:
         optimizer, groups = self._optimizers[index], list[Group]()

@@ -192,7 +192,8 @@ def _compute_logits(flat_module: FlatModule, batch: Batch) -> Tensor:
     categorical = torch.tensor(batch.categorical, dtype=torch.int64, device=flat_module.device)
     logits: Tensor = flat_module.module(numeric, categorical)
     row_count = len(numeric)
-    if logits.shape not in ((row_count,), (row_count, 1)):
+    # `squeeze()` makes a scalar of one row.
+    if (logits.shape or (1,)) not in ((row_count,), (row_count, 1)):
         raise InputError(
             f"{type(flat_module.module).__name__}.forward returned shape {tuple(logits.shape)}, "
             f"expected ({row_count},) or ({row_count}, 1); return one logit for each row"

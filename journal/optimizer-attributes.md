@@ -1,0 +1,12 @@
+# A handover dropped part of the optimizer's state
+
+An independent test of the PyTorch clients used MADGRAD's `state["k"]`, and the result was 61% off. The
+handover read only the entries of `state` whose key is a parameter.
+
+`state_dict` would fix that case, but it omits counters in attributes and wrapped optimizers, and loading it
+turns integer tensors into floats. The handover now has every attribute that consists of tensors, numbers and
+containers, with their types, and what a subclass adds to `state_dict`. The state is never stored, so only the
+protocol changes. Other objects in attributes still restart from their initial value in each term.
+
+Fused Adagrad had a related fault: its initial state kept the strides of `channels_last` parameters, while
+the leader's parameters are contiguous. `tests/pytorch/test_handover_state.py` has both.

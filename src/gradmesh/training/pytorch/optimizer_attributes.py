@@ -1,0 +1,88 @@
+"""Everything that an optimizer's step can change, as JSON values and tensors.
+
+`state_dict` alone omits attributes and wrapped optimizers, and `load_state_dict` converts integer
+tensors to floats. Neither matters in one process, but a job hands the state over in every term.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+from contextlib import suppress
+from types import NoneType
+from typing import Any
+
+from torch import Size, Tensor
+from torch.optim import Optimizer
+
+from gradmesh.errors import InputError
+
+_SEQUENCE_TYPES = {"list": list, "tuple": tuple, "deque": deque, "size": Size}
+_STANDARD_KEYS = ("state", "param_groups")
+
+
+class AttributeCodec:
+    """`parameters` are the tensors that optimizers may refer to, in the same order on each root."""
+
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
+        self._parameters = parameters
+        self._indexes = {id(parameter): index for index, parameter in enumerate(parameters)}
+
+    def export_attributes(self, optimizer: Optimizer) -> dict[str, Any]:
+        """Its groups must hold all parameters that have a state."""
+        attributes, wrapped, extras = {}, {}, {}
+        for name, value in vars(optimizer).items():
+            if isinstance(value, Optimizer):
+                wrapped[name] = self.export_attributes(value)
+            elif name == "state":
+                attributes[name] = self._pack_value(value)
+            elif value is not optimizer.param_groups and name != "defaults":
+                # Such as hooks and functions, which every root has from its own program.
+                with suppress(InputError):
+                    attributes[name] = self._pack_value(value)
+        if not wrapped:
+            items = optimizer.state_dict().items()
+            extras = {key: value for key, value in items if key not in _STANDARD_KEYS}
+        return {"attributes": attributes, "wrapped": wrapped, "extras": self._pack_value(extras)}
+
+    def load_attributes(self, optimizer: Optimizer, content: dict[str, Any]) -> None:
+        if extras := self._unpack_value(content["extras"]):
+            optimizer.load_state_dict(optimizer.state_dict() | extras)
+        for name, wrapped_content in content["wrapped"].items():
+            self.load_attributes(vars(optimizer)[name], wrapped_content)
+        for name, packed in content["attributes"].items():
+            value, current = self._unpack_value(packed), vars(optimizer).get(name)
+            if isinstance(current, dict) and isinstance(value, dict):
+                # This keeps a default factory, and a dictionary that two optimizers share.
+                current.clear()
+                current.update(value)
+            else:
+                vars(optimizer)[name] = value
+
+    def _pack_value(self, value: Any) -> Any:
+        """A list in the result is the name of a type, followed by its content."""
+        if id(value) in self._indexes:
+            return ["parameter", self._indexes[id(value)]]
+        if type(value) in (NoneType, bool, int, str) or isinstance(value, float | Tensor):
+            return value
+        if isinstance(value, dict):
+            return ["dict", [list(map(self._pack_value, item)) for item in value.items()]]
+        for name, sequence_type in _SEQUENCE_TYPES.items():
+            if type(value) is sequence_type:
+                return [name, list(map(self._pack_value, value)), getattr(value, "maxlen", None)]
+        raise InputError(
+            f"the optimizer's state has a value of type {type(value).__name__}; "
+            "use an optimizer whose state consists of tensors, numbers, lists and dicts"
+        )
+
+    def _unpack_value(self, packed: Any) -> Any:
+        match packed:
+            case ["parameter", index]:
+                return self._parameters[index]
+            case Tensor():
+                return packed.to(self._parameters[0].device)
+            case ["dict", items]:
+                return {self._unpack_value(key): self._unpack_value(item) for key, item in items}
+            case ["deque", items, max_length]:
+                return deque(map(self._unpack_value, items), max_length)
+            case [name, items, _]:
+                return _SEQUENCE_TYPES[name](map(self._unpack_value, items))
+        return packed
