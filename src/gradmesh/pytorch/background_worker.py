@@ -91,7 +91,8 @@ def record_layout(state_directory: Path, kit: Kit) -> None:
     path, layout = state_directory / _LAYOUT_FILE_NAME, kit.manifest.model_layout
     if not path.exists():
         write_atomically(path, layout.encode())
-    elif (recorded := path.read_text()) != layout:
+    # Release 0.4.0 and earlier ones recorded only the first part.
+    elif not layout.startswith(recorded := path.read_text()):
         raise InputError(
             f"{path}: the state has the model layout {recorded}, but the module has {layout}; "
             "create the same module, after the same torch.manual_seed"

@@ -1,12 +1,12 @@
 """Carries what the user's loop does to its optimizers over to the leader's step.
 
 Every worker runs the same program, so each root takes the hyperparameters from its own loop. The
-loops are not in lockstep, so a co-signer follows the leader's rate if that is near its own.
+loops are not in lockstep, so a co-signer follows the leader's rate if that is near its own. Every
+version's summary records in which rounds the edits were made, for loops that have skipped those.
 """
 
 import threading
 from collections.abc import Sequence
-from itertools import zip_longest
 
 import msgspec
 from torch import Tensor
@@ -16,10 +16,10 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.pytorch.loop_schedule import ADDITION, ItemKey, LoopSchedule, Origin
 from gradmesh.training.pytorch.flat_module import FlatModule
-from gradmesh.training.pytorch.optimizer_copies import Group, copy_groups, find_group_changes
+from gradmesh.training.pytorch.optimizer_copies import Group, copy_groups
 from gradmesh.training.pytorch.root_optimizer import LoopSettings, TorchRootOptimizer
-from gradmesh.training.pytorch.schedule import ClockSchedule
 
 # The last value of the gradient of a worker whose loop edits its optimizers. It is too small to
 # affect a norm.
@@ -27,16 +27,27 @@ _EDIT_FLAG = 2.0**-20
 # One loop may have divided its rate by 10 before another has, or be further in its warm-up.
 _MAX_RATE_RATIO = 16
 _MAX_PEAK_RATIO = 2
+# These bound the size of a summary.
+_MAX_ORIGIN_COUNT, _MAX_NAME_LENGTH = 1024, 32
 
 
 class _Proposal(msgspec.Struct, frozen=True, array_like=True):
-    """`rates` has those that the loop has set, by the index of the optimizer and of the group."""
+    """The state of the leader's loop, which is in round `position`.
 
-    used_indexes: frozenset[int]
-    rates: dict[tuple[int, int], float]
+    Attributes:
+        rates: Those that the loop has set, by the index of the optimizer and of the group.
+        inactive_groups: Those that the loop added in a later round than `position`.
+    """
+
+    position: int = 0
+    used_indexes: frozenset[int] = frozenset()
+    rates: dict[tuple[int, int], float] = {}
+    inactive_groups: frozenset[tuple[int, int]] = frozenset()
+    origins: dict[ItemKey, Origin | None] = {}
 
 
 _decode_proposal = create_checked_decoder(msgspec.msgpack.Decoder(_Proposal))
+_decode_origins = create_checked_decoder(msgspec.msgpack.Decoder(dict[ItemKey, Origin]))
 
 
 class LoopOptimizer(TorchRootOptimizer):
@@ -57,29 +68,45 @@ class LoopOptimizer(TorchRootOptimizer):
         super().__init__(flat_module, optimizers, schedulers, max_gradient_norm, scheduler_rounds)
         self.edit_flag = 0.0
         self._loop_optimizers = optimizers
-        self._loop_schedule = ClockSchedule(schedulers, scheduler_rounds)
-        self._known_groups = list(map(copy_groups, optimizers))
+        self._loop_schedule = LoopSchedule(optimizers, schedulers, scheduler_rounds)
+        self._edited_keys: set[ItemKey] = set()
+        self._group_counts = [len(optimizer.param_groups) for optimizer in optimizers]
+        # Replaced as a whole, because the thread of the step reads it.
+        self._loop_state: tuple[list[list[Group]], _Proposal] = [], _Proposal()
+        self._summary = b""
         self._tensors = list(flat_module.get_tensors())
         self._proposal: _Proposal | None = None
         self._peak_rates: dict[tuple[int, int], float] = {}
+        self._update_peak_rates()
         self._has_settings = threading.Event()
         self._is_loader_empty = self._is_abandoned = False
 
     def start_round(self, position: int) -> None:
-        """Move the user's schedulers, but not back if that would undo the loop's edits."""
-        if any(map(any, self.settings.group_edits)):
-            position = max(position, self._loop_schedule.round)
-        self._loop_schedule.set_round(position)
-        self._known_groups = list(map(copy_groups, self._loop_optimizers))
+        self._loop_schedule.start_round(position)
+        self._update_peak_rates()
 
-    def record_step(self, used_parameters: set[Tensor], is_loader_empty: bool) -> None:
-        current_groups = list(map(copy_groups, self._loop_optimizers))
-        edits = map(self._add_edits, self.settings.group_edits, self._known_groups, current_groups)
-        for groups in (self._known_groups, current_groups):
-            for key, rate in _collect_rates(groups).items():
-                self._peak_rates[key] = max(rate, self._peak_rates.get(key, 0))
-        self.settings = LoopSettings(list(edits), frozenset(used_parameters))
-        self._known_groups, self._is_loader_empty = current_groups, is_loader_empty
+    def record_setup(self, summary: bytes) -> None:
+        """Record the edits before the loop, which a worker with an empty loader makes too."""
+        if not self._has_settings.is_set():
+            self._record_edits(summary)
+
+    def record_step(
+        self, used_parameters: set[Tensor], is_loader_empty: bool, summary: bytes = b""
+    ) -> None:
+        """`summary` is that of the latest version."""
+        if self._record_edits(summary):
+            self.edit_flag = _EDIT_FLAG
+        schedule = self._loop_schedule
+        edits = list(map(self._collect_edits, range(len(self._loop_optimizers))))
+        keys = ((index, i) for index, groups in enumerate(edits) for i in range(len(groups)))
+        proposal = _Proposal(
+            schedule.round,
+            frozenset(i for i, tensor in enumerate(self._tensors) if tensor in used_parameters),
+            _collect_rates(edits),
+            frozenset(key for key in keys if not schedule.is_group_active(*key)),
+            dict(schedule.origins),
+        )
+        self._loop_state, self._is_loader_empty = (edits, proposal), is_loader_empty
         self._has_settings.set()
 
     def close(self) -> None:
@@ -100,42 +127,76 @@ class LoopOptimizer(TorchRootOptimizer):
         return super().compute_step(model, gradient, position)
 
     def propose_settings(self) -> bytes:
-        if not self._has_settings.is_set():
-            return b""
-        settings = self.settings
-        used = (i for i, tensor in enumerate(self._tensors) if tensor in settings.used_parameters)
-        proposal = _Proposal(frozenset(used), _collect_rates(settings.group_edits))
-        return msgspec.msgpack.encode(proposal)
+        return msgspec.msgpack.encode(self._loop_state[1]) if self._has_settings.is_set() else b""
+
+    def load_summary(self, summary: bytes) -> None:
+        self._summary = summary
+
+    def export_summary(self) -> bytes:
+        """Return the first round of each added group, and the latest edit of each item."""
+        origins = _decode_summary(self._summary)
+        for key, origin in (self._proposal or _Proposal()).origins.items():
+            known = origins.pop(key, origin)
+            if origin and known and len(key[2]) <= _MAX_NAME_LENGTH:
+                select_origin = min if key[2] == ADDITION else max
+                origins[key] = select_origin(known, origin, key=lambda item: item.round)
+        keys = sorted(origins, key=lambda key: (key[2] not in (ADDITION, "lr"), key))
+        kept = {key: origins[key] for key in keys[:_MAX_ORIGIN_COUNT]}
+        return msgspec.msgpack.encode(kept) if kept else b""
 
     def load_settings(self, proposal: bytes) -> None:
         self._proposal = _decode_proposal(proposal) if proposal else None
 
     def _select_settings(self) -> LoopSettings:
-        if (proposal := self._proposal) is None:
-            return self.settings
-        edits = [list(map(Group, groups)) for groups in self.settings.group_edits]
-        for key, rate in _collect_rates(edits).items():
-            highest = min(_MAX_RATE_RATIO * rate, _MAX_PEAK_RATIO * self._peak_rates[key])
-            if rate / _MAX_RATE_RATIO <= (proposed := proposal.rates.get(key, rate)) <= highest:
-                edits[key[0]][key[1]]["lr"] = proposed
+        own_edits, own = self._loop_state
+        proposal = self._proposal or own
+        edits = [list(map(Group, groups)) for groups in own_edits]
+        proposed_rates = self._scale_rates(proposal)
+        for key, rate in self._scale_rates(own).items():
+            peak_rate = max(rate, self._peak_rates[key])
+            highest = min(_MAX_RATE_RATIO * rate, _MAX_PEAK_RATIO * peak_rate)
+            proposed = proposed_rates.get(key, rate)
+            is_near = rate / _MAX_RATE_RATIO <= proposed <= highest
+            edits[key[0]][key[1]]["lr"] = proposed if is_near else rate
+        for index, group_index in proposal.inactive_groups:
+            if (index, group_index, ADDITION) in own.origins:
+                edits[index][group_index]["params"] = []
         used = (tensor for i, tensor in enumerate(self._tensors) if i in proposal.used_indexes)
         return LoopSettings(edits, frozenset(tensor for tensor in used if tensor.requires_grad))
 
-    def _add_edits(
-        self, edits: Sequence[Group], known_groups: list[Group], groups: list[Group]
-    ) -> list[Group]:
+    def _scale_rates(self, proposal: _Proposal) -> dict[tuple[int, int], float]:
+        """A slow loop is in another round than the step, so apply the schedule's change since."""
+        ratios = {
+            index: self._schedule.get_rate_ratio(template, proposal.position, self._schedule.round)
+            for index, template in enumerate(self._templates)
+        }
+        return {key: rate * ratios.get(key[0], 1) for key, rate in proposal.rates.items()}
+
+    def _record_edits(self, summary: bytes) -> bool:
+        keys = self._loop_schedule.record_edits(_decode_summary(summary))
+        if any(name == "params" for *_, name in keys):
+            self._flat_module.check_optimizers(self._loop_optimizers)
+        self._edited_keys |= keys
+        self._update_peak_rates()
+        return bool(keys)
+
+    def _update_peak_rates(self) -> None:
+        groups = [optimizer.param_groups for optimizer in self._loop_optimizers]
+        for key, rate in _collect_rates(groups).items():
+            self._peak_rates[key] = max(rate, self._peak_rates.get(key, 0))
+
+    def _collect_edits(self, index: int) -> list[Group]:
         """Return the current value of each item that the loop has ever set."""
-        result = []
-        for edited, known, group in zip_longest(edits, known_groups, groups, fillvalue=Group()):
-            changes = find_group_changes(known, group)
-            if "params" in changes:
-                self._flat_module.check_optimizers(self._loop_optimizers)
-            if changes and self._has_settings.is_set():
-                self.edit_flag = _EDIT_FLAG
-            result.append(
-                {key: group[key] for key in edited | changes} if group else {"params": []}
-            )
-        return result
+        edits = [
+            {name: group[name] for name in group if (index, group_index, name) in self._edited_keys}
+            for group_index, group in enumerate(copy_groups(self._loop_optimizers[index]))
+        ]
+        self._group_counts[index] = max(self._group_counts[index], len(edits))
+        return edits + [{"params": []}] * (self._group_counts[index] - len(edits))
+
+
+def _decode_summary(summary: bytes) -> dict[ItemKey, Origin]:
+    return _decode_origins(summary) if summary else {}
 
 
 def _collect_rates(optimizer_groups: Sequence[Sequence[Group]]) -> dict[tuple[int, int], float]:

@@ -1,6 +1,7 @@
 """An optimizer wrapper for programs that have their own training loop and data loader."""
 
 import dataclasses
+import warnings
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self
@@ -19,9 +20,11 @@ from gradmesh.provisioning.profiles import describe_tensors
 from gradmesh.pytorch.batches import count_epoch_positions, start_epoch
 from gradmesh.pytorch.round_loop import RoundLoop
 from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.worker.events import describe_result
 from gradmesh.worker.lifecycle import get_worker_index
 
 _SIGN_SAMPLE_SIZE = 256
+_PROJECTION_CHUNK_SIZE = 1 << 20
 
 
 class MeshOptimizer:
@@ -45,6 +48,10 @@ class MeshOptimizer:
         step_index: The data position: the number of batches that this worker has consumed, also
             before a restart. It goes back if the job did not apply their gradient. Without
             `iterate_batches`, each `step` counts as one batch.
+        applied_weights: Each worker's weight in the final model, where 1 is its full weight.
+        missing_workers: Those whose data the final model lacks.
+        clipped_workers: The fraction of its weight that each clipped worker has retained. Like
+            the two before, it is empty until `is_finished`.
     """
 
     def __init__(
@@ -68,6 +75,9 @@ class MeshOptimizer:
         # The position after the current batch, while `iterate_batches` is suspended.
         self._batch_end_index: int | None = None
         self.is_finished = self._is_running = False
+        self.applied_weights: dict[int, float] = {}
+        self.missing_workers: tuple[int, ...] = ()
+        self.clipped_workers: dict[int, float] = {}
         self._training = job.training
         self._optimizers = optimizer if isinstance(optimizer, Sequence) else [optimizer]
         schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
@@ -131,6 +141,7 @@ class MeshOptimizer:
         The loop may skip batches, or accumulate several for one `step`. The shuffling of each
         epoch is seeded, so a restarted worker receives the batches of an uninterrupted one.
         """
+        self._loop.record_setup()
         while not self.is_finished:
             if (position_count := count_epoch_positions(loader)) == 0:
                 self._add_step(is_loader_empty=True)
@@ -171,16 +182,35 @@ class MeshOptimizer:
         interval = self._training.scheduler_rounds
         if (start := self._loop.start_round()) is None:
             self.round, self.is_finished = self._training.rounds // interval, True
+            self._report_result()
             return
         position, self.step_index = start
         self.round, self._is_running = position // interval, True
         if self._batch_end_index is not None:
             self._batch_end_index = self.step_index
 
+    def _report_result(self) -> None:
+        result = self._loop.result
+        assert result is not None
+        self.applied_weights, self.missing_workers = result.applied_weights, result.missing_workers
+        self.clipped_workers = dict(result.clipped_workers)
+        if (log := describe_result(result)).is_warning:
+            warnings.warn(log.message, RuntimeWarning, stacklevel=1)
+
 
 def _compute_model_fingerprint(flat_module: FlatModule) -> str:
-    """Cover the initial values by their signs, which rounding on other hardware preserves."""
-    digest = xxhash.xxh3_64()
+    """Cover the initial values in ways that rounding on other hardware preserves."""
+    signs, projections = xxhash.xxh3_64(), xxhash.xxh3_64()
+    # Unlike those of `default_rng`, its numbers are the same in every NumPy release.
+    generator = np.random.RandomState(0)
     for tensor in flat_module.get_tensors():
-        digest.update(np.packbits((tensor.flatten()[:_SIGN_SAMPLE_SIZE] > 0).cpu().numpy()).data)
-    return f"{flat_module.layout.compute_fingerprint()} with initial values {digest.hexdigest()}"
+        values, projection = tensor.numpy(force=True).ravel(), 0.0
+        signs.update(np.packbits(values[:_SIGN_SAMPLE_SIZE] > 0).data)
+        for start in range(0, len(values), _PROJECTION_CHUNK_SIZE):
+            chunk = np.nan_to_num(values[start : start + _PROJECTION_CHUNK_SIZE], True, 0, 1, -1)
+            projection += chunk @ generator.uniform(-1, 1, len(chunk))
+        projections.update(f"{projection:.2e}".encode())
+    return (
+        f"{flat_module.layout.compute_fingerprint()} with initial values "
+        f"{signs.hexdigest()}{projections.hexdigest()}"
+    )

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import nullcontext
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -14,19 +15,16 @@ from gradmesh.errors import InputError
 from gradmesh.protocol import Gradient, GradientTask
 from gradmesh.provisioning.kit import Kit
 from gradmesh.pytorch.background_worker import BackgroundWorker, record_layout
+from gradmesh.pytorch.loop_driver import LoopDriver
 from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from gradmesh.training.learner import RestartAdapter
-from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
 from gradmesh.training.pytorch.gradients import GradientSum
 from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import WorkerDriver
 from gradmesh.worker.process import Learner, run_learner
-
-
-class _ThreadedDriver(WorkerDriver):
-    # `LoopOptimizer.compute_step` may wait for the loop.
-    max_inline_step_seconds = -1.0
+from gradmesh.worker.publication import TrainedModel
 
 
 class RoundLoop:
@@ -42,6 +40,7 @@ class RoundLoop:
         state_directory: Path,
     ) -> None:
         self._flat_module = flat_module
+        self._loop_optimizers = optimizers
         training = kit.manifest.job.training
         self._optimizer = LoopOptimizer(
             flat_module, optimizers, schedulers, max_gradient_norm, training.scheduler_rounds
@@ -52,7 +51,15 @@ class RoundLoop:
         assert kit.index is not None
         self._weight = kit.manifest.compute_objective_weight(kit.get_row_count(kit.index))
         self._loss, self._is_loader_empty = 0.0, False
+        self._is_first_task = True
         self._worker.start_thread(lambda: self._run_worker(kit, state_directory))
+
+    @property
+    def result(self) -> TrainedModel | None:
+        return self._driver.result
+
+    def record_setup(self) -> None:
+        self._optimizer.record_setup(self._get_summary())
 
     def start_round(self) -> tuple[int, int] | None:
         """Load the next model. Return its round and the data position, or None if it is final."""
@@ -68,8 +75,12 @@ class RoundLoop:
     def add_step(self, is_loader_empty: bool) -> bool:
         """Consume the module's gradients, and return whether the round is complete."""
         self._is_loader_empty = is_loader_empty
+        # `GradScaler` neither unscales nor checks the gradient of a parameter without an optimizer.
+        optimized = collect_parameters(self._loop_optimizers)
+        for tensor in set(self._flat_module.get_tensors()) - optimized:
+            tensor.grad = None
         self._used_parameters |= self._sum.add_gradients()
-        self._optimizer.record_step(self._used_parameters, is_loader_empty)
+        self._optimizer.record_step(self._used_parameters, is_loader_empty, self._get_summary())
         return self._sum.minibatch_count == self._step_count
 
     def finish_round(self, loss: float, next_step_index: int) -> None:
@@ -83,7 +94,24 @@ class RoundLoop:
         )
         self._worker.submit_result(gradient)
 
+    def _get_summary(self) -> bytes:
+        return self._driver.components.core.relay.version.header.optimizer_summary
+
+    def _wait_for_current_task(self, task: GradientTask) -> GradientTask:
+        """`task` is for the log's last checkpoint, which the program must not take for the model.
+
+        The job discards the gradient if the data position has moved, and else takes it as late.
+        """
+        self._driver.has_current_version.wait()
+        core = self._driver.components.core
+        version = core.relay.version
+        step_index = max(version.get_step_index(core.index), core.contributor.first_step_index)
+        position = version.header.progress.position
+        return replace(task, model=version.state.model, step_index=step_index, position=position)
+
     def compute_gradient(self, task: GradientTask) -> Gradient:
+        if self._is_first_task:
+            self._is_first_task, task = False, self._wait_for_current_task(task)
         if task.position < self._rounds:
             return self._worker.run_task(task)
         # The last version needs only a vote, and the loop must not see a round past its schedule.
@@ -110,7 +138,7 @@ class RoundLoop:
         return result.model if result else None
 
     def _create_driver(self, components: WorkerComponents) -> WorkerDriver:
-        driver = _ThreadedDriver(components)
+        self._driver = driver = LoopDriver(components)
         self._worker.set_stop_handler(driver.request_stop)
         return driver
 

@@ -1,0 +1,166 @@
+"""The user's optimizers as a function of the round, with the edits that their loop has made.
+
+An edit belongs to a round, so it is undone and redone when rounds repeat. A restarted or slow loop
+makes an edit later than the job did. The job's record then moves it to its true round.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from itertools import zip_longest
+from typing import Any, NamedTuple
+
+from torch import Tensor
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from gradmesh.training.pytorch.optimizer_copies import (
+    Group,
+    copy_group,
+    copy_groups,
+    find_group_changes,
+)
+from gradmesh.training.pytorch.schedule import ClockSchedule
+
+# The index of the optimizer and of the group, and the item's name.
+ItemKey = tuple[int, int, str]
+# The name of the pseudo-item whose origin is the round in which the group was added.
+ADDITION = ""
+
+
+class Origin(NamedTuple):
+    """The round in which a loop set an item. `value` is None unless it is a number."""
+
+    round: int
+    value: float | None
+
+
+class LoopSchedule(ClockSchedule):
+    """Call `start_round` before the loop's body, and `record_edits` after it.
+
+    Attributes:
+        origins: That of the latest edit of each item, or None if the loop sets it in every round.
+    """
+
+    def __init__(
+        self, optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler], interval: int
+    ) -> None:
+        super().__init__(schedulers, interval, optimizers)
+        self.origins: dict[ItemKey, Origin | None] = {}
+        self._edits: dict[ItemKey, dict[int, Any]] = {}
+        self._additions: dict[tuple[int, int], tuple[int, Group]] = {}
+        self._known_groups = list(map(copy_groups, optimizers))
+        # The loop has skipped the rounds between these two.
+        self._previous_round = self._started_round = -1
+
+    def start_round(self, position: int) -> None:
+        if position != self._started_round:
+            self._previous_round = self._started_round if self._started_round < position else -1
+        self._started_round = position
+        self.set_round(position)
+        self._known_groups = list(map(copy_groups, self._optimizers))
+
+    def is_group_active(self, optimizer_index: int, group_index: int) -> bool:
+        """Return False in a repeat of rounds before the group was added."""
+        addition = self._additions.get((optimizer_index, group_index))
+        return addition is None or addition[0] <= self.round
+
+    def record_edits(self, job_origins: Mapping[ItemKey, Origin]) -> set[ItemKey]:
+        """Return the items that the loop has set since the previous call of any method."""
+        changes: dict[ItemKey, Any] = {}
+        first_round = self.round
+        for index, groups in enumerate(map(copy_groups, self._optimizers)):
+            pairs = zip_longest(self._known_groups[index], groups, fillvalue=Group())
+            for group_index, (known, group) in enumerate(pairs):
+                items = find_group_changes(known, group)
+                changes |= {(index, group_index, name): value for name, value in items.items()}
+                if not known:
+                    origin = job_origins.get(key := (index, group_index, ADDITION))
+                    added_round = min(max(origin.round, 0), self.round) if origin else self.round
+                    del items["params"]
+                    self._additions[index, group_index] = added_round, items
+                    self.origins[key] = Origin(added_round, None)
+                    first_round = min(first_round, added_round)
+        edits = {key: value for key, value in changes.items() if key[2] != "params"}
+        moved = self._move_edits(edits, job_origins, first_round)
+        for key, value in edits.items():
+            if key not in moved:
+                values = self._edits.setdefault(key, {})
+                is_repeated = self._previous_round in values
+                values.pop(self._previous_round, None)
+                values[self.round] = value
+                origin = Origin(self.round, _convert_number(value))
+                self.origins[key] = None if is_repeated else origin
+        self.origins |= moved
+        self._apply_edits()
+        self._known_groups = list(map(copy_groups, self._optimizers))
+        return set(changes)
+
+    def _move_edits(
+        self, edits: dict[ItemKey, Any], job_origins: Mapping[ItemKey, Origin], first_round: int
+    ) -> dict[ItemKey, Origin]:
+        """Record those of `edits` that the job made in a skipped round, and return their origins.
+
+        The job's value must be the loop's, or lead to it, so a leader cannot inject another one.
+        """
+        moved = {
+            key: origin
+            for key, origin in job_origins.items()
+            if key in edits
+            and self._previous_round < origin.round < self.round
+            and origin.round not in self._edits.get(key, {})
+        }
+        first_round = min([first_round, *(origin.round for origin in moved.values())])
+        current_round = self.round
+        while first_round < current_round:
+            derived = {key for key in moved if moved[key].value != _convert_number(edits[key])}
+            for key, origin in moved.items():
+                is_rate = key in derived and key[2] == "lr" and origin.value is not None
+                value = origin.value if is_rate else edits[key]
+                self._edits.setdefault(key, {})[origin.round] = value
+            self.set_round(first_round)
+            self.set_round(current_round)
+            unexplained = [key for key in derived if not self._has_rate(key, edits[key])]
+            if not unexplained:
+                break
+            for key in unexplained:
+                del self._edits[key][moved.pop(key).round]
+        return moved
+
+    def _has_rate(self, key: ItemKey, rate: Any) -> bool:
+        index, group_index, name = key
+        group = self._optimizers[index].param_groups[group_index]
+        actual, expected = _convert_number(group[name]), _convert_number(rate)
+        return name == "lr" and bool(actual and expected and math.isclose(actual, expected))
+
+    def _advance_round(self) -> None:
+        self._apply_edits()
+        super()._advance_round()
+
+    def _step_schedulers(self) -> None:
+        super()._step_schedulers()
+        self._reset_later_groups()
+
+    def _restore_checkpoint(self, max_round: int) -> None:
+        super()._restore_checkpoint(max_round)
+        self._reset_later_groups()
+
+    def _reset_later_groups(self) -> None:
+        for key, (added_round, items) in self._additions.items():
+            if self.round <= added_round:
+                self._update_group(*key, items)
+
+    def _apply_edits(self) -> None:
+        """This follows the loop's body, which may repeat an edit such as `lr *= 0.1` itself."""
+        for (index, group_index, name), values in self._edits.items():
+            if self.round in values:
+                self._update_group(index, group_index, {name: values[self.round]})
+
+    def _update_group(self, index: int, group_index: int, items: Group) -> None:
+        # The loop may have removed the group.
+        for group in self._optimizers[index].param_groups[group_index : group_index + 1]:
+            group.update(copy_group(items))
+
+
+def _convert_number(value: Any) -> float | None:
+    is_scalar_tensor = isinstance(value, Tensor) and value.numel() == 1
+    return float(value) if is_scalar_tensor or isinstance(value, int | float) else None

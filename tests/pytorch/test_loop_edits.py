@@ -1,0 +1,162 @@
+"""A leader applies the rates of plain PyTorch, whichever rounds its loop skips or repeats."""
+
+import msgspec
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.optim.lr_scheduler import CosineAnnealingLR, ExponentialLR, LRScheduler, MultiStepLR
+
+from gradmesh.errors import InputError
+from gradmesh.pytorch.loop_optimizer import LoopOptimizer
+from gradmesh.training.pytorch.flat_module import FlatModule
+
+ROUND_COUNT = 30
+
+
+class WarmupScheduler(LRScheduler):
+    def __init__(self, optimizer):
+        self.after_scheduler = ExponentialLR(optimizer, 0.9)
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [rate * (self.last_epoch + 1) / 3 for rate in self.base_lrs]
+
+    def step(self):
+        if self.last_epoch < 2:
+            super().step()
+        else:
+            self.after_scheduler.step()
+
+
+SCHEDULERS = {
+    "steps": lambda optimizer: MultiStepLR(optimizer, [10, 20]),
+    "cosine": lambda optimizer: CosineAnnealingLR(optimizer, ROUND_COUNT),
+    "nested": WarmupScheduler,
+}
+
+
+def edit_nothing(loop, position):
+    pass
+
+
+def add_group(loop, position, rate=0.5):
+    if position >= 5 and len(loop.sgd.param_groups) == 1:
+        loop.sgd.add_param_group({"params": [loop.module[1]], "lr": rate})
+        loop.scheduler.base_lrs = [*loop.scheduler.base_lrs, rate]
+
+
+def add_group_at_current_rate(loop, position):
+    add_group(loop, position, loop.sgd.param_groups[0]["lr"] / 2)
+
+
+def set_rate_once(loop, position):
+    if position >= 5 and not loop.has_edited:
+        loop.sgd.param_groups[0]["lr"], loop.has_edited = 0.3, True
+
+
+def scale_rate_once(loop, position):
+    if position >= 5 and not loop.has_edited:
+        loop.sgd.param_groups[0]["lr"] *= 0.3
+        loop.has_edited = True
+
+
+def set_rate_in_every_round(loop, position):
+    loop.sgd.param_groups[0]["lr"] = 1 / (2 + position)
+
+
+def set_weight_decay(loop, position):
+    if position >= 5:
+        loop.sgd.param_groups[0]["weight_decay"] = 1.0
+
+
+class Loop:
+    def __init__(self, scheduler_name, edit_groups):
+        self.module = nn.ParameterList([torch.ones(1), torch.ones(1)])
+        self.sgd = torch.optim.SGD([self.module[0]], lr=1.0)
+        self.scheduler = SCHEDULERS[scheduler_name](self.sgd)
+        self.root = LoopOptimizer(FlatModule(self.module), [self.sgd], [self.scheduler], None)
+        self.edit_groups, self.has_edited = edit_groups, False
+
+    def run_body(self, position, *summary):
+        self.root.start_round(position)
+        self.edit_groups(self, position)
+        self.root.record_step(set(), False, *filter(None, summary))
+
+    def compute_step(self, position, leader=None, edit_flag=0):
+        self.root.load_settings((leader or self).root.propose_settings())
+        gradient = np.array([1, 1, edit_flag], np.float32)
+        return self.root.compute_step(np.ones(3, np.float32), gradient, position)[:2].tolist()
+
+    def compute_plain_steps(self):
+        steps = []
+        for position in range(ROUND_COUNT):
+            self.edit_groups(self, position)
+            for parameter in self.module:
+                parameter.data, parameter.grad = torch.ones(1), torch.ones(1)
+            self.sgd.step()
+            self.scheduler.step()
+            steps.append(pytest.approx([1 - item.item() for item in self.module], abs=1e-6))
+        return steps
+
+
+@pytest.fixture(autouse=True)
+def shorten_checkpoint_interval(monkeypatch):
+    monkeypatch.setattr("gradmesh.training.pytorch.schedule._CHECKPOINT_INTERVAL_ROUNDS", 4)
+
+
+@pytest.mark.parametrize("scheduler_name", SCHEDULERS)
+@pytest.mark.parametrize(
+    "edit_groups",
+    [
+        edit_nothing,
+        add_group,
+        add_group_at_current_rate,
+        set_rate_once,
+        scale_rate_once,
+        set_rate_in_every_round,
+        set_weight_decay,
+    ],
+)
+def test_steps_equal_pytorchs_in_a_repeat_and_after_a_restart(scheduler_name, edit_groups):
+    plain, unbroken, restarted = (Loop(scheduler_name, edit_groups) for _ in range(3))
+    expected, repeats = plain.compute_plain_steps(), [*range(12, 27), *range(30), 2, 7, 21]
+    for position in [*range(26), *repeats]:
+        unbroken.run_body(position)
+        assert unbroken.compute_step(position) == expected[position], position
+    for position in [25, *repeats]:
+        restarted.run_body(position, unbroken.root.export_summary())
+        assert restarted.compute_step(position) == expected[position], position
+
+
+@pytest.mark.parametrize("scheduler_name", SCHEDULERS)
+def test_slow_leader_steps_an_added_group_with_the_rate_of_the_stepped_round(scheduler_name):
+    expected = Loop(scheduler_name, add_group).compute_plain_steps()
+    leader = Loop(scheduler_name, add_group)
+    for position in range(10):
+        leader.run_body(position)
+    assert leader.compute_step(11) == expected[11]
+
+
+def test_cosigner_follows_the_leader_on_whether_an_added_group_is_active():
+    leader, cosigner = Loop("steps", add_group), Loop("steps", add_group)
+    for loop, positions in ((leader, (5, 5)), (cosigner, (7, 5))):
+        for position in positions:
+            loop.run_body(position)
+    assert cosigner.compute_step(5, leader) == leader.compute_step(5) == [1, 0.5]
+    assert cosigner.root.export_summary() == leader.root.export_summary()
+
+
+@pytest.mark.parametrize("rate", [1000.0, 0.0, float("nan"), None])
+def test_summary_cannot_inject_a_rate(rate):
+    loop = Loop("steps", set_rate_once)
+    loop.run_body(25, msgspec.msgpack.encode({(0, 0, "lr"): (5, rate), (7, 7, "lr"): (5, rate)}))
+    assert loop.compute_step(25) == pytest.approx([0.3, 0])
+
+
+def test_leader_with_an_empty_loader_refuses_an_edit_before_the_first_step():
+    peer, leader = Loop("steps", set_rate_in_every_round), Loop("steps", edit_nothing)
+    peer.run_body(0)
+    leader.root.record_step(set(), True)
+    with pytest.raises(InputError, match="loader is empty"):
+        leader.compute_step(0, edit_flag=peer.root.edit_flag)

@@ -1,0 +1,96 @@
+"""Modules with unusual initial values, statistics, outputs and types."""
+
+import copy
+
+import pytest
+import torch
+from torch import nn
+
+from gradmesh.errors import InputError
+from gradmesh.pytorch import MeshOptimizer, TorchTrainer
+from gradmesh.training.config import ModelConfig
+from tests.training.problems import create_batch, create_encoding
+
+
+def start_worker(directory, model):
+    sgd = torch.optim.SGD(model.parameters(), 0)
+    return MeshOptimizer(model, sgd, directory / "kits/worker-0", directory / "state")
+
+
+def test_small_statistics_beside_large_gradients_equal_pytorchs(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 150\nlocal_steps = 1")
+    torch.manual_seed(0)
+    rows = torch.randn(64, 2) * torch.tensor([0.005, 1])
+    model = nn.Sequential(nn.BatchNorm1d(2), nn.Linear(2, 1))
+    reference = copy.deepcopy(model)
+    with start_worker(tmp_path, model) as optimizer:
+        while not optimizer.is_finished:
+            reference(rows)
+            (100 * model(rows)).mean().backward()
+            optimizer.step()
+    actual, expected = (item.eval()[0](rows) for item in (model, reference))
+    torch.testing.assert_close(actual, expected, atol=0.03, rtol=0)
+
+
+@pytest.mark.parametrize(
+    ("change_values", "is_refused"),
+    [
+        (lambda values: values.mul_(1.1), True),
+        (lambda values: values[500:].neg_(), True),
+        (lambda values: values.nextafter_(torch.randn(1000)), False),
+    ],
+    ids=["scale", "late-values", "last-bit"],
+)
+def test_fingerprint_covers_all_initial_values(provision_kits, tmp_path, change_values, is_refused):
+    provision_kits(tmp_path, 1, "rounds = 5")
+    torch.manual_seed(0)
+    model = nn.ParameterList([torch.randn(1000)])
+    start_worker(tmp_path, model).close()
+    change_values(model[0].data)
+    if is_refused:
+        with pytest.raises(InputError, match="initial values"):
+            start_worker(tmp_path, model).close()
+    else:
+        with start_worker(tmp_path, model) as optimizer:
+            assert optimizer.round == 0
+
+
+def test_module_that_ends_in_squeeze_scores_one_row():
+    encoding = create_encoding()
+
+    class SqueezedLinear(nn.Linear):
+        def forward(self, numeric, categorical):
+            return super().forward(numeric).squeeze()
+
+    trainer = TorchTrainer(ModelConfig(), lambda: SqueezedLinear(encoding.numeric_count, 1))
+    parameters = 0 * trainer.create_parameters(0)
+    assert trainer.predict(parameters, create_batch(encoding, 1)).tolist() == [0.5]
+
+
+class NestedLinear(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layers = nn.Sequential(nn.Linear(create_encoding().numeric_count, 1))
+
+    def forward(self, numeric, categorical):
+        return self.layers(numeric)
+
+
+def test_scripted_module_has_the_gradient_of_its_source():
+    plain = TorchTrainer(ModelConfig(), NestedLinear)
+    scripted = TorchTrainer(ModelConfig(), lambda: torch.jit.script(NestedLinear()))
+    arguments = plain.create_parameters(1), create_batch(create_encoding(), 8)
+    torch.testing.assert_close(*(item.compute_gradient(*arguments) for item in (plain, scripted)))
+
+
+def test_onnx_graph_in_bfloat16_is_refused():
+    pytest.importorskip("onnxscript")
+    from gradmesh.training.pytorch.onnx_export import trace_module
+
+    class MixedPrecision(NestedLinear):
+        def forward(self, numeric, categorical):
+            with torch.autocast("cpu", torch.bfloat16):
+                return self.layers(numeric)
+
+    with pytest.raises(InputError, match="bfloat16"):
+        trace_module(MixedPrecision(), create_encoding())

@@ -1,0 +1,109 @@
+"""What a program observes at its start, in unusual rounds and at its end."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+from torch import nn
+from torch.optim.lr_scheduler import MultiStepLR
+from torch.utils.data import DataLoader
+
+from gradmesh.pytorch import MeshOptimizer
+
+
+def start_worker(directory, index, state_name="state"):
+    model = nn.ParameterList([torch.zeros(1), torch.zeros(1)])
+    sgd = torch.optim.SGD([model[0]], 1.0)
+    paths = directory / f"kits/worker-{index}", directory / f"{state_name}-{index}"
+    return model, MeshOptimizer(model, sgd, *paths, MultiStepLR(sgd, [10, 20]))
+
+
+@pytest.mark.parametrize("state_name", ["state", "empty-state"])
+def test_restart_gives_the_current_model_and_rates(provision_kits, tmp_path, state_name):
+    provision_kits(tmp_path, 3, "rounds = 1000000\nlocal_steps = 1")
+    has_ended, barrier = threading.Event(), threading.Barrier(3, timeout=300)
+
+    def take_step(model, optimizer):
+        if len(optimizer.param_groups) == 1:
+            optimizer.add_param_group({"params": [model[1]]})
+        (model[0] + model[1]).neg().backward()
+        optimizer.step()
+
+    def run_worker(index, should_stop):
+        model, optimizer = start_worker(tmp_path, index)
+        with optimizer:
+            barrier.wait()
+            while not should_stop(optimizer):
+                take_step(model, optimizer)
+                rounds[index] = optimizer.round
+
+    rounds = [0] * 3
+    with ThreadPoolExecutor(2) as executor:
+        peers = [executor.submit(run_worker, i, lambda _: has_ended.is_set()) for i in (0, 1)]
+        try:
+            run_worker(2, lambda optimizer: optimizer.round >= 25)
+            while (current_round := min(rounds[:2])) < rounds[2] + 10:
+                assert not any(peer.done() for peer in peers)
+                has_ended.wait(0.01)
+            model, optimizer = start_worker(tmp_path, 2, state_name)
+            with optimizer:
+                assert optimizer.round >= current_round and model[0].item() > 10
+                take_step(model, optimizer)
+                first_group, added_group = optimizer.param_groups
+                assert added_group["lr"] == first_group["lr"]
+        finally:
+            has_ended.set()
+
+
+def test_program_is_told_of_a_missing_worker(provision_kits, tmp_path):
+    network = "[network]\nstart_timeout_seconds = 2\nlinger_seconds = 2"
+    provision_kits(tmp_path, 3, f"rounds = 300\nlocal_steps = 1\n{network}")
+
+    def run_worker(index):
+        model, optimizer = start_worker(tmp_path, index)
+        with optimizer:
+            while not optimizer.is_finished and (index < 2 or optimizer.round < 20):
+                (model[0] - 1).square().div(4).backward()
+                optimizer.step()
+        return optimizer
+
+    with pytest.warns(RuntimeWarning, match=r"workers \[2\]"), ThreadPoolExecutor(3) as executor:
+        first, *_ = executor.map(run_worker, range(3))
+    assert first.missing_workers == (2,) and first.applied_weights[2] < 0.98
+
+
+def test_forked_child_does_not_keep_the_port(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 5")
+    with start_worker(tmp_path, 0)[1]:
+        loader = DataLoader(range(9), num_workers=1, multiprocessing_context="fork")
+        next(batches := iter(loader))
+    with start_worker(tmp_path, 0)[1] as optimizer:
+        assert (optimizer.round, next(batches).item()) == (0, 1)
+
+
+def test_scaled_gradient_outside_the_optimizer_is_ignored(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 5\nlocal_steps = 1")
+    (model, optimizer), scaler = start_worker(tmp_path, 0), torch.amp.GradScaler("cpu")
+    with optimizer:
+        while not optimizer.is_finished:
+            scaler.scale(model[0] + model[1]).backward()
+            scaler.step(optimizer)
+            scaler.update()
+    assert [parameter.item() for parameter in model] == [-5, 0]
+
+
+def test_edit_before_the_loop_also_applies_with_an_empty_loader(provision_kits, tmp_path):
+    provision_kits(tmp_path, 2, "rounds = 8\nlocal_steps = 1\n[network]\nreroute_rounds = 2")
+
+    def run_worker(index):
+        model, optimizer = start_worker(tmp_path, index)
+        with optimizer:
+            optimizer.param_groups[0]["lr"] = 0.5
+            for _ in optimizer.iterate_batches(DataLoader(range(index))):
+                model[0].backward()
+                optimizer.step()
+        return model[0].item()
+
+    with ThreadPoolExecutor(2) as executor:
+        assert list(executor.map(run_worker, range(2))) == [-4, -4]
