@@ -160,3 +160,27 @@ def test_leader_with_an_empty_loader_refuses_an_edit_before_the_first_step():
     leader.root.record_step(set(), True)
     with pytest.raises(InputError, match="loader is empty"):
         leader.compute_step(0, edit_flag=peer.root.edit_flag)
+
+
+def test_frozen_parameter_is_trainable_while_earlier_rounds_repeat():
+    def freeze_once(loop, position):
+        if position >= 5 and not loop.has_edited:
+            loop.module[0].requires_grad, loop.has_edited = False, True
+        assert loop.module[0].requires_grad == (position < 5)
+
+    unbroken, restarted = Loop("steps", freeze_once), Loop("steps", freeze_once)
+    for position in [*range(12), *range(12)]:
+        unbroken.run_body(position)
+        unbroken.compute_step(position)
+    for position in [11, *range(12)]:
+        restarted.run_body(position, unbroken.root.export_summary())
+    assert unbroken.root.edit_flag == 0
+
+
+def test_flag_set_before_a_restarted_loop_holds_from_round_0():
+    loop = Loop("steps", edit_nothing)
+    loop.root.start_round(20)
+    loop.module[0].requires_grad_(False)
+    loop.root.record_setup(b"")
+    loop.run_body(0)
+    assert not loop.module[0].requires_grad

@@ -16,7 +16,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.pytorch.loop_schedule import ADDITION, ItemKey, LoopSchedule, Origin
+from gradmesh.pytorch.loop_schedule import ADDITION, GRADIENT_FLAG, ItemKey, LoopSchedule, Origin
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.optimizer_copies import Group, copy_groups
 from gradmesh.training.pytorch.root_optimizer import LoopSettings, TorchRootOptimizer
@@ -68,7 +68,8 @@ class LoopOptimizer(TorchRootOptimizer):
         super().__init__(flat_module, optimizers, schedulers, max_gradient_norm, scheduler_rounds)
         self.edit_flag = 0.0
         self._loop_optimizers = optimizers
-        self._loop_schedule = LoopSchedule(optimizers, schedulers, scheduler_rounds)
+        parameters = list(flat_module.module.parameters())
+        self._loop_schedule = LoopSchedule(parameters, optimizers, schedulers, scheduler_rounds)
         self._edited_keys: set[ItemKey] = set()
         self._group_counts = [len(optimizer.param_groups) for optimizer in optimizers]
         # Replaced as a whole, because the thread of the step reads it.
@@ -88,7 +89,7 @@ class LoopOptimizer(TorchRootOptimizer):
     def record_setup(self, summary: bytes) -> None:
         """Record the edits before the loop, which a worker with an empty loader makes too."""
         if not self._has_settings.is_set():
-            self._record_edits(summary)
+            self._record_edits(summary, is_setup=True)
 
     def record_step(
         self, used_parameters: set[Tensor], is_loader_empty: bool, summary: bytes = b""
@@ -172,8 +173,9 @@ class LoopOptimizer(TorchRootOptimizer):
         }
         return {key: rate * ratios.get(key[0], 1) for key, rate in proposal.rates.items()}
 
-    def _record_edits(self, summary: bytes) -> bool:
-        keys = self._loop_schedule.record_edits(_decode_summary(summary))
+    def _record_edits(self, summary: bytes, *, is_setup: bool = False) -> bool:
+        keys = self._loop_schedule.record_edits(_decode_summary(summary), is_setup=is_setup)
+        keys = {key for key in keys if key[2] != GRADIENT_FLAG}
         if any(name == "params" for *_, name in keys):
             self._flat_module.check_optimizers(self._loop_optimizers)
         self._edited_keys |= keys

@@ -25,6 +25,7 @@ from gradmesh.training.pytorch.schedule import ClockSchedule
 ItemKey = tuple[int, int, str]
 # The name of the pseudo-item whose origin is the round in which the group was added.
 ADDITION = ""
+GRADIENT_FLAG = "requires_grad"
 
 
 class Origin(NamedTuple):
@@ -32,6 +33,23 @@ class Origin(NamedTuple):
 
     round: int
     value: float | None
+
+
+class _GradientFlags(Optimizer):
+    """Has a group for each tensor's `requires_grad`, so that a change of it is an edit too."""
+
+    def __init__(self, tensors: Sequence[Tensor]) -> None:
+        super().__init__([{"params": []} for _ in tensors], {})
+        self._tensors = tensors
+        self.read_flags()
+
+    def read_flags(self) -> None:
+        for group, tensor in zip(self.param_groups, self._tensors, strict=True):
+            group[GRADIENT_FLAG] = tensor.requires_grad
+
+    def write_flags(self) -> None:
+        for group, tensor in zip(self.param_groups, self._tensors, strict=True):
+            tensor.requires_grad_(group[GRADIENT_FLAG])
 
 
 class LoopSchedule(ClockSchedule):
@@ -42,8 +60,14 @@ class LoopSchedule(ClockSchedule):
     """
 
     def __init__(
-        self, optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler], interval: int
+        self,
+        parameters: Sequence[Tensor],
+        optimizers: Sequence[Optimizer],
+        schedulers: Sequence[LRScheduler],
+        interval: int,
     ) -> None:
+        self._flags = _GradientFlags(parameters)
+        optimizers = [*optimizers, self._flags]
         super().__init__(schedulers, interval, optimizers)
         self.origins: dict[ItemKey, Origin | None] = {}
         self._edits: dict[ItemKey, dict[int, Any]] = {}
@@ -57,6 +81,11 @@ class LoopSchedule(ClockSchedule):
             self._previous_round = self._started_round if self._started_round < position else -1
         self._started_round = position
         self.set_round(position)
+        for (index, group_index, name), values in self._edits.items():
+            # Unlike other edits, these must precede the backward pass.
+            if name == GRADIENT_FLAG and position in values:
+                self._update_group(index, group_index, {name: values[position]})
+        self._flags.write_flags()
         self._known_groups = list(map(copy_groups, self._optimizers))
 
     def is_group_active(self, optimizer_index: int, group_index: int) -> bool:
@@ -64,8 +93,11 @@ class LoopSchedule(ClockSchedule):
         addition = self._additions.get((optimizer_index, group_index))
         return addition is None or addition[0] <= self.round
 
-    def record_edits(self, job_origins: Mapping[ItemKey, Origin]) -> set[ItemKey]:
+    def record_edits(
+        self, job_origins: Mapping[ItemKey, Origin], *, is_setup: bool
+    ) -> set[ItemKey]:
         """Return the items that the loop has set since the previous call of any method."""
+        self._flags.read_flags()
         changes: dict[ItemKey, Any] = {}
         first_round = self.round
         for index, groups in enumerate(map(copy_groups, self._optimizers)):
@@ -81,9 +113,14 @@ class LoopSchedule(ClockSchedule):
                     self.origins[key] = Origin(added_round, None)
                     first_round = min(first_round, added_round)
         edits = {key: value for key, value in changes.items() if key[2] != "params"}
+        # A flag that the program sets before its loop holds from round 0, whatever followed it.
+        flags = (key for key in edits if is_setup and key[2] == GRADIENT_FLAG)
+        job_origins = {**job_origins, **{key: Origin(0, float(edits[key])) for key in flags}}
         moved = self._move_edits(edits, job_origins, first_round)
         for key, value in edits.items():
-            if key not in moved:
+            if key in moved:
+                self._edits[key].pop(self.round, None)
+            else:
                 values = self._edits.setdefault(key, {})
                 is_repeated = self._previous_round in values
                 values.pop(self._previous_round, None)
