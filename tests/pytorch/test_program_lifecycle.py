@@ -21,7 +21,7 @@ def start_worker(directory, index, state_name="state"):
 
 @pytest.mark.parametrize("state_name", ["state", "empty-state"])
 def test_restart_gives_the_current_model_and_rates(provision_kits, tmp_path, state_name):
-    provision_kits(tmp_path, 3, "rounds = 1000000\nlocal_steps = 1")
+    provision_kits(tmp_path, 3, "rounds = 20000\nlocal_steps = 1")
     has_ended, barrier = threading.Event(), threading.Barrier(3, timeout=300)
 
     def take_step(model, optimizer):

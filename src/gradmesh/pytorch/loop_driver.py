@@ -48,7 +48,9 @@ def _has_current_version(core: WorkerCore) -> bool:
         return True
     control, version = core.control, core.relay.version
     has_quorum = core.root and core.root.is_quorum(control.router.subtree_mask, version)
-    if not (has_quorum or control.router.pull.parent):
+    # A planned parent is selected before it has answered.
+    parent = control.router.pull.parent
+    if not (has_quorum or (parent and parent.state.term == control.election.term)):
         return False
     if any(link.version_id > version.id for link in control.links.recent_links):
         return False
