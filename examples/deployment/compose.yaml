@@ -12,7 +12,7 @@ services:
     ports: ["7400:7400"]
     volumes:
       # Mount the directory, not its files, so that the worker sees a renewed certificate.
-      - ${KIT:?}:/kit:ro
+      - ${KIT:?}:/kit
       # The path is the same inside, because its suffix selects the compression.
       - ${SHARD:?}:${SHARD:?}:ro
       - ${STATE:?}:/state

@@ -12,7 +12,7 @@ from tests.monitoring.fixtures import create_manifest
 from tests.protocol.cluster import create_simulator, list_cores, run_to_position
 
 WORKER_COUNT = 5
-KIT = SimpleNamespace(manifest=create_manifest({"default": WORKER_COUNT}))
+KIT = SimpleNamespace(manifest=create_manifest({"default": WORKER_COUNT}), signed_amendments=())
 
 
 @pytest.fixture(scope="module")
@@ -26,7 +26,9 @@ def statuses():
 
 def audit_statuses(monkeypatch, statuses, sample_size=5):
     """Worker 0 is in the sample that the audit asks first."""
-    answers = [SimpleNamespace(status=status) for status in statuses.values()]
+    answers = [
+        SimpleNamespace(status=status, amendment_digests=b"") for status in statuses.values()
+    ]
     cluster = SimpleNamespace(
         run=None,
         kit=KIT,

@@ -150,11 +150,11 @@ def test_no_worker_trains_before_the_last_has_loaded(workspace):
 
 def test_a_worker_that_is_suspended_while_it_loads_holds_no_other(workspace):
     tables = "[network]\nliveness_timeout_seconds = 1.0\nstart_timeout_seconds = 1.0"
-    job_path = workspace.create_weight_job([2] * 3, rounds=100, tables=tables)
+    job_path = workspace.create_weight_job([2] * 5, rounds=100, tables=tables)
     rounds_while_suspended = []
 
     def suspend_last_worker(index):
-        if index == 2:
+        if index == 4:
             os.kill(os.getpid(), signal.SIGSTOP)
         return Observer()
 
@@ -163,10 +163,10 @@ def test_a_worker_that_is_suspended_while_it_loads_holds_no_other(workspace):
             if progress.round >= 5 and not rounds_while_suspended:
                 workers = workspace.get_workers()
                 rounds_while_suspended.extend(worker.round for worker in workers)
-                os.kill(workers[2].pid, signal.SIGCONT)
+                os.kill(workers[4].pid, signal.SIGCONT)
 
     workspace.set_step_seconds(HOLD_SECONDS)
     train_job(
         job_path, workspace.path / "run", listener=Resumer(), create_observer=suspend_last_worker
     )
-    assert max(rounds_while_suspended[:2]) >= 5 and rounds_while_suspended[2] == 0
+    assert max(rounds_while_suspended[:4]) >= 5 and rounds_while_suspended[4] == 0

@@ -16,7 +16,6 @@ from tests.protocol.cluster import (
     create_simulator,
     find_leader,
     isolate_workers,
-    list_events,
     run_to_position,
     run_until,
 )
@@ -116,7 +115,7 @@ def test_without_a_quorum_all_wait_and_say_so():
     assert_equal_weights(simulator)
 
 
-def test_an_empty_disk_does_not_complete_a_quorum_before_the_start_timeout():
+def test_an_empty_disk_does_not_complete_a_quorum():
     simulator = create_simulator(create_topology([3]), 2000)
     run_to_position(simulator, 20)
     isolate_workers(simulator, [0])
@@ -125,10 +124,9 @@ def test_an_empty_disk_does_not_complete_a_quorum_before_the_start_timeout():
     simulator.workers[1].kill(is_power_loss=False)
     simulator.workers[1].disk.erase()
     isolate_workers(simulator, [2])
-    simulator.queue.run_for(15)
+    simulator.queue.run_for(60)
     assert list_positions(simulator)[:2] == [stale_position, None]
-    run_until(simulator, simulator.workers[1].get_position)
-    assert "workers [2] did not report" in list_events(simulator, "start_timeout")[0]
+    assert simulator.workers[1].get_status().term.required_workers == (2,)
 
 
 def test_a_restart_of_all_workers_waits_for_no_timeout_and_lowers_no_round():

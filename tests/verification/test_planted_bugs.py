@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import WorkerCore
-from gradmesh.protocol.exchange import aggregator, rounds, summing
+from gradmesh.protocol.exchange import aggregator, summing, votes
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership import roster
 from gradmesh.protocol.membership.terms import Election
@@ -159,7 +159,7 @@ def test_rows_that_are_repeated_or_skipped(monkeypatch, factor):
 
 
 def test_minority_that_finishes_alone(monkeypatch):
-    for module in (roster, rounds):
+    for module in (roster, votes):
         monkeypatch.setattr(module, "is_quorum_of", lambda mask, _: bool(mask))
     partition = TriggeredFault(Partition(), "round", "leader", 0.8, seconds=5)
     rules, audit = run_trial(partition, topology=FLAT)

@@ -20,7 +20,7 @@ def read_final_weights(workspace, workers):
     return models[0]
 
 
-def test_a_lost_quorum_is_explained_and_removals_restore_it(workspace):
+def test_a_lost_quorum_is_explained_and_removals_with_a_waiver_restore_it(workspace):
     provision_weight_job(workspace, 4, rounds=300)
     port = int(workspace.reserve_addresses(1)[0].partition(":")[2])
     workers = {index: start_worker(workspace, index) for index in range(3)}
@@ -45,6 +45,8 @@ def test_a_lost_quorum_is_explained_and_removals_restore_it(workspace):
 
     workspace.run("members", "remove", "kits", 0)
     workspace.run("members", "revoke", "kits", 1)
+    wait_for_status(workspace, lambda status: status.term.required_workers == (0, 1))
+    workspace.run("members", "waive", "kits", 0, 1)
     np.testing.assert_allclose(read_final_weights(workspace, workers), [0, 0, 0.5, 0.5], atol=0.01)
 
 

@@ -34,6 +34,7 @@ def run_check_command(
 
 
 def _check_kit(path: Path) -> None:
+    from gradmesh.client.descriptions import describe_outdated_workers
     from gradmesh.client.kit_check import check_kit
 
     report = check_kit(path)
@@ -45,8 +46,9 @@ def _check_kit(path: Path) -> None:
     output.print_table([["worker", "release", "certificate expires"], *rows])
     dialed_count = len(rows) + len(report.failures)
     summary = f"{len(rows)} of the {dialed_count} workers that this kit dials have answered"
-    if report.failures:
-        raise GradmeshError("\n".join([summary, *report.failures]))
+    outdated = report.outdated_workers
+    if problems := report.failures + ([describe_outdated_workers(outdated)] if outdated else []):
+        raise GradmeshError("\n".join([summary, *problems]))
     print(summary)
 
 

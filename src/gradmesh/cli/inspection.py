@@ -35,6 +35,8 @@ def run_status_command(
         output.print_json(status)
     else:
         output.print_status(status)
+    if status.outdated_workers:
+        raise typer.Exit(1)
 
 
 @app.command("report")

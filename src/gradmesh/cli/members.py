@@ -39,7 +39,7 @@ def run_add_command(
 
 @app.command("remove")
 def run_remove_command(path: _KitsPath, index: _Index) -> None:
-    """Remove a worker from the objective. It exits when it hears of this."""
+    """Remove a worker from the objective. It exits once the others have continued."""
     from gradmesh.client.members import remove_member
 
     remove_member(path, index, "remove")
@@ -52,6 +52,19 @@ def run_revoke_command(path: _KitsPath, index: _Index) -> None:
     from gradmesh.client.members import remove_member
 
     remove_member(path, index, "revoke")
+    run_deliver_command(path)
+
+
+@app.command("waive")
+def run_waive_command(
+    path: _KitsPath,
+    indexes: Annotated[list[int], Argument(min=0, help="The workers that the job waits for.")],
+) -> None:
+    """Let a waiting job continue. Rounds or a final model that only these workers have are lost."""
+    from gradmesh.client.members import waive_workers
+
+    waive_workers(path, indexes)
+    print(f"the job may continue without the rounds that only workers {indexes} have")
     run_deliver_command(path)
 
 

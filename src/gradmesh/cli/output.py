@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 import typer
 
-from gradmesh.client.descriptions import describe_wait, format_indexes
+from gradmesh.client.descriptions import describe_outdated_workers, describe_wait, format_indexes
 
 if TYPE_CHECKING:
     from gradmesh.audit.offline import AuditReport
@@ -115,6 +115,8 @@ def print_status(status: "JobStatus") -> None:
     print(describe_job(status))
     if wait := describe_wait(status):
         print(wait)
+    if status.outdated_workers:
+        print(describe_outdated_workers(status.outdated_workers))
 
 
 def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -> None:

@@ -10,7 +10,9 @@ from msgspec.structs import asdict, replace
 from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.replay import audit_durable_states
 from gradmesh.audit.weights import get_weight_summary, list_underweighted_workers
+from gradmesh.client.amendments import list_outdated_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.client.descriptions import describe_outdated_workers, format_indexes
 from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_states, read_findings
@@ -46,9 +48,13 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
         is_waiting = verdict.verdict == "incomplete" and not (
             verdict.snapshot_index and all(map(_has_unreachable_member, answers))
         )
-        if not is_waiting or time.monotonic() >= deadline:
+        outdated = list_outdated_workers(cluster, answers)
+        if not (is_waiting or outdated) or time.monotonic() >= deadline:
             findings = tuple(f for answer in answers for f in _list_own_findings(answer))
             report = convert_verdict(verdict, _find_dead_workers(cluster), findings)
+            if violations := _list_disagreements(cluster, answers):
+                violations = (*report.violations, *violations)
+                report = replace(report, passed=False, verdict="failed", violations=violations)
             return add_applied_weights(report, view)
         time.sleep(_POLL_SECONDS)
 
@@ -71,18 +77,39 @@ def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
 
 
 def _collect_answers(cluster: Cluster) -> list[Answer]:
-    """Ask a few workers, and all of them if liars alone could have reported a failure."""
+    """Ask a few workers, and all of them if liars alone could have reported a failure.
+
+    Any worker may differ from the others in its final model or in its amendments.
+    """
     result = cluster.query_members()
     if not result.answers and cluster.run is None:
         raise create_unreachable_error(result)
     answers = result.answers
     failure_count = sum(answer.status.audit.verdict == "failed" for answer in answers)
-    if not 0 < failure_count <= count_attackers(len(cluster.membership.members)):
+    is_disputed = 0 < failure_count <= count_attackers(len(cluster.membership.members))
+    has_final = any(answer.status.final_digest for answer in answers)
+    if not (is_disputed or has_final or list_outdated_workers(cluster, answers)):
         return answers
     result = query_all_workers(cluster.kit, cluster.get_addresses(), Query())
     # A worker that has exited since the first query keeps its vote.
     latest = {answer.status.index: answer for answer in (*answers, *result.answers)}
     return list(latest.values())
+
+
+def _list_disagreements(cluster: Cluster, answers: Sequence[Answer]) -> tuple[str, ...]:
+    """Return those that liars alone cannot have reported."""
+    liar_count, violations = count_attackers(len(cluster.membership.members)), []
+    if len(outdated := list_outdated_workers(cluster, answers)) > liar_count:
+        violations.append(describe_outdated_workers(outdated))
+    holders: dict[bytes, list[int]] = {}
+    for status in (answer.status for answer in answers if answer.status.final_digest):
+        holders.setdefault(status.final_digest, []).append(status.index)
+    groups = sorted(format_indexes(group) for group in holders.values() if len(group) > liar_count)
+    if len(groups) > 1:
+        violations.append(
+            f"these groups of workers have different final models: {'; '.join(groups)}"
+        )
+    return tuple(violations)
 
 
 def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerStatus | None:

@@ -14,8 +14,13 @@ _WAIT_DESCRIPTIONS = {
         "those. Run `gradmesh members remove` for each worker that will not return."
     ),
     "start": (
-        "waiting for workers to start.{absent} Start them, or the others continue without them "
-        "after network.start_timeout_seconds."
+        "waiting for workers to start.{absent} Start them. After network.start_timeout_seconds, "
+        "the others continue if they are enough to have every published round."
+    ),
+    "recovery": (
+        "waiting for workers {required}: they may have published rounds, or a final model, that "
+        "the others lack. Start them, also if they have finished or were removed. If they are "
+        "stopped and you accept that loss, run `gradmesh members waive KITS INDEX...`."
     ),
     "gradients": (
         "waiting for gradients: a quorum is connected, and workers are still computing. If a round "
@@ -40,7 +45,15 @@ def describe_wait(status: "JobStatus") -> str:
     return _WAIT_DESCRIPTIONS[status.term.wait_reason].format(
         quorum_size=status.quorum_size,
         worker_count=len(status.workers),
+        required=format_indexes(status.term.required_workers),
         absent=f" Absent workers: {format_indexes(absent)}." if absent else "",
+    )
+
+
+def describe_outdated_workers(indexes: Iterable[int]) -> str:
+    return (
+        f"workers {format_indexes(indexes)} have not logged every membership change of this kit, "
+        "so a revocation may not be in force; run `gradmesh members deliver KITS`"
     )
 
 

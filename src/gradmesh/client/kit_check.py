@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
 
+from gradmesh.client.amendments import list_outdated_workers
 from gradmesh.client.cluster import open_cluster
 from gradmesh.client.queries import query_all_workers
 from gradmesh.transport.certificates import (
@@ -17,12 +18,16 @@ from gradmesh.worker.query_handler import Answer, Query
 
 @dataclass(frozen=True)
 class KitReport:
-    """`failures` has the cause and the remedy for each worker that did not answer."""
+    """`failures` has the cause and the remedy for each worker that did not answer.
+
+    `outdated_workers` lack an amendment of the kit.
+    """
 
     identity: Identity
     expiry_time: datetime
     answers: list[Answer]
     failures: list[str]
+    outdated_workers: list[int]
 
 
 def check_kit(path: Path) -> KitReport:
@@ -41,4 +46,5 @@ def check_kit(path: Path) -> KitReport:
         expiry_time=get_expiry_time(kit.credentials),
         answers=sorted(result.answers, key=lambda answer: answer.status.index),
         failures=sorted(result.failures),
+        outdated_workers=list_outdated_workers(cluster, result.answers),
     )

@@ -1,13 +1,14 @@
 """`gradmesh members`: signed changes to the membership of a job.
 
 An amendment is stored in the operator's kit before any worker sees it, so a version number is
-never signed twice. Workers spread it to each other.
+never signed twice. A kit from a backup first gets the later ones from the workers, which spread
+each amendment to each other.
 """
 
 import dataclasses
 import fcntl
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from datetime import timedelta
 from pathlib import Path
@@ -15,7 +16,9 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from gradmesh.client.amendments import fetch_amendments, list_outdated_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.client.removals import plan_removal
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state
 from gradmesh.config_file import suggest_name
@@ -30,7 +33,7 @@ from gradmesh.provisioning.kit import (
     Kit,
     get_worker_kit_directory,
     read_private_key,
-    write_amendments,
+    update_amendments,
     write_kit,
 )
 from gradmesh.provisioning.manifest import AmendmentRecord, sign_document
@@ -79,25 +82,31 @@ def add_member(
         write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
         if cluster.run is not None and data_path is not None:
             _link_shard(cluster.run.added_shards_directory / str(member.index), data_path)
-        write_amendments(cluster.kit_directory, kit.signed_amendments)
+        _store_amendments(cluster, kit.signed_amendments)
     return member.index, directory
 
 
 def remove_member(path: Path, index: int, action: Literal["remove", "revoke"] = "remove") -> None:
     """Remove a worker, or also refuse its certificate. Repeating a call changes nothing."""
     with _open_authority(path) as (cluster, authority):
-        membership = cluster.membership
-        member = membership.members.get(index) or membership.former_members.get(index)
-        if member is None:
-            raise InputError(
-                f"the job has no worker {index}; use an index below {membership.index_count}"
-            )
+        membership, member = cluster.membership, _find_worker(cluster, index)
         if set(membership.members) == {index}:
             raise InputError(f"worker {index} is the last member; stop it instead")
         amended = membership.revoked_indexes if action == "revoke" else membership.former_members
         if index not in amended:
-            kit = _amend_kit(cluster, authority, action, member)
-            write_amendments(cluster.kit_directory, kit.signed_amendments)
+            waived = plan_removal(cluster, index, is_revocation=action == "revoke")
+            kit = _amend_kit(cluster, authority, action, member, waived_indexes=waived)
+            _store_amendments(cluster, kit.signed_amendments)
+
+
+def waive_workers(path: Path, indexes: Iterable[int]) -> None:
+    """Let a job continue without the rounds or the final model that only these workers have."""
+    with _open_authority(path) as (cluster, authority):
+        waived = tuple(sorted(set(indexes)))
+        if not (members := [_find_worker(cluster, index) for index in waived]):
+            raise InputError("indexes is empty; name the workers that the job waits for")
+        kit = _amend_kit(cluster, authority, "waive", members[0], waived_indexes=waived)
+        _store_amendments(cluster, kit.signed_amendments)
 
 
 def allow_member(path: Path, index: int, allowance: float) -> None:
@@ -117,7 +126,7 @@ def allow_member(path: Path, index: int, allowance: float) -> None:
         if allowance != previous:
             member = membership.members[index]
             kit = _amend_kit(cluster, authority, "allow", member, allowance=allowance)
-            write_amendments(cluster.kit_directory, kit.signed_amendments)
+            _store_amendments(cluster, kit.signed_amendments)
 
 
 def renew_certificates(path: Path, lifetime: timedelta = CERTIFICATE_LIFETIME) -> list[Path]:
@@ -144,15 +153,12 @@ def deliver_amendments(path: Path) -> list[int]:
     The result is empty for a run without reachable workers, which read the amendments at start.
     """
     cluster = open_cluster(path)
-    query = Query(cluster.kit.signed_amendments)
+    query = Query(fetch_amendments(cluster))
     deadline = time.monotonic() + _CONFIRMATION_TIMEOUT_SECONDS
     while (result := cluster.query_members(query)).answers and time.monotonic() < deadline:
-        version = cluster.membership.version
-        indexes = [
-            a.status.index for a in result.answers if a.durable_membership_version >= version
-        ]
-        if indexes:
-            return sorted(indexes)
+        indexes = {answer.status.index for answer in result.answers}
+        if confirmed := indexes.difference(list_outdated_workers(cluster, result.answers)):
+            return sorted(confirmed)
         time.sleep(_POLL_SECONDS)
     if not result.answers and cluster.run is not None:
         return []
@@ -175,7 +181,27 @@ def _open_authority(path: Path) -> Iterator[tuple[Cluster, Authority]]:
     with key_path.with_name(_LOCK_FILE_NAME).open("ab") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         cluster = open_cluster(path)
+        if (signed_amendments := fetch_amendments(cluster)) != cluster.kit.signed_amendments:
+            _store_amendments(cluster, signed_amendments)
+            cluster = open_cluster(path)
         yield cluster, Authority(cluster.kit.credentials.authority_pem, read_private_key(key_path))
+
+
+def _store_amendments(cluster: Cluster, signed_amendments: tuple[bytes, ...]) -> None:
+    """The members' kits get them too, because a lost machine is replaced from those."""
+    update_amendments(cluster.kit_directory, signed_amendments)
+    kit = dataclasses.replace(cluster.kit, signed_amendments=signed_amendments)
+    # The workers of a run read the operator's file.
+    for index in kit.create_membership().members if cluster.run is None else ():
+        if (directory := get_worker_kit_directory(cluster.kit_directory, index)).exists():
+            update_amendments(directory, signed_amendments)
+
+
+def _find_worker(cluster: Cluster, index: int) -> Member:
+    membership = cluster.membership
+    if member := membership.members.get(index) or membership.former_members.get(index):
+        return member
+    raise InputError(f"the job has no worker {index}; use an index below {membership.index_count}")
 
 
 def _amend_kit(
@@ -186,9 +212,11 @@ def _amend_kit(
     row_count: int = 0,
     fingerprint: ShardFingerprint = (),
     allowance: float = 1.0,
+    waived_indexes: tuple[int, ...] = (),
 ) -> Kit:
     _check_run_is_unfinished(cluster)
-    amendment = Amendment(cluster.membership.version + 1, action, member, allowance)
+    version, digest = cluster.membership.version + 1, cluster.membership.compute_latest_digest()
+    amendment = Amendment(version, action, member, allowance, waived_indexes, digest)
     record = AmendmentRecord(
         amendment=amendment, row_count=row_count, shard_fingerprint=fingerprint
     )

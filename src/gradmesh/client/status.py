@@ -17,6 +17,7 @@ import msgspec
 from msgspec import Struct
 
 from gradmesh.audit.weights import get_weight_summary
+from gradmesh.client.amendments import list_outdated_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.process_table import compute_local_timeout
 from gradmesh.client.run_directory import RunDirectory
@@ -56,7 +57,10 @@ class WorkerSummary(Struct, kw_only=True):
 
 
 class JobStatus(Struct, frozen=True, kw_only=True):
-    """`audit` and `term` are None if no worker answered."""
+    """`audit` and `term` are None if no worker answered.
+
+    `outdated_workers` have answered, and lack an amendment of the kit.
+    """
 
     job_id: str
     total_rounds: int
@@ -64,6 +68,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     term: TermStatus | None = None
     quorum_size: int
     workers: list[WorkerSummary]
+    outdated_workers: list[int] = []
 
 
 class _ReportedRounds(Struct, kw_only=True):
@@ -100,6 +105,7 @@ def get_job_status(path: Path) -> JobStatus:
         term=view.term if view else None,
         quorum_size=compute_quorum_size(len(workers)),
         workers=list(workers.values()),
+        outdated_workers=list_outdated_workers(cluster, result.answers),
     )
 
 

@@ -73,7 +73,7 @@ def _stop_remote_workers(cluster: Cluster) -> int:
     kit, addresses = cluster.kit, cluster.get_addresses()
     indexes = set(cluster.membership.members) if kit.index is None else {kit.index}
     addresses = {index: addresses[index] for index in indexes & addresses.keys()}
-    result = query_all_workers(kit, addresses, Query(is_stop_request=True))
+    result = query_all_workers(kit, addresses, Query(kit.signed_amendments, is_stop_request=True))
     answers, deadline = result.answers, time.monotonic() + _STOP_TIMEOUT_SECONDS
     while answers and time.monotonic() < deadline:
         time.sleep(_POLL_SECONDS)

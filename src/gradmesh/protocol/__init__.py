@@ -31,6 +31,7 @@ from gradmesh.protocol.membership.members import (
     MAX_WORKER_COUNT,
     Amendment,
     AmendmentAction,
+    AmendmentConflictError,
     Member,
     Membership,
     Site,
@@ -39,6 +40,7 @@ from gradmesh.protocol.membership.roster import (
     Roster,
     count_attackers,
     create_mask,
+    is_quorum_of,
     list_term_members,
 )
 from gradmesh.protocol.messages import compute_max_message_bytes, decode_message, encode_message
@@ -53,7 +55,7 @@ from gradmesh.protocol.settings import (
     TensorProfile,
     TrackingConfig,
 )
-from gradmesh.protocol.signatures import SIGNATURE_SIZE, Signer
+from gradmesh.protocol.signatures import SIGNATURE_SIZE, Signer, compute_digest
 from gradmesh.protocol.status import (
     LIMITED_WEIGHT,
     AuditVerdict,
@@ -78,6 +80,7 @@ __all__ = [
     "WEIGHT_TOLERANCE",
     "Amendment",
     "AmendmentAction",
+    "AmendmentConflictError",
     "AuditVerdict",
     "Compute",
     "ComputedTotals",
@@ -121,6 +124,7 @@ __all__ = [
     "WorkerStateName",
     "WorkerStatus",
     "check_share",
+    "compute_digest",
     "compute_dither",
     "compute_max_message_bytes",
     "count_attackers",
@@ -131,6 +135,7 @@ __all__ = [
     "encode_message",
     "import_model",
     "is_conserved",
+    "is_quorum_of",
     "list_term_members",
     "merge_pushes",
     "recover_state",

@@ -20,19 +20,22 @@ from gradmesh.protocol.exchange.root import Root
 from gradmesh.protocol.exchange.stepping import RootResult, Stepper
 from gradmesh.protocol.exchange.totals import EncodedTotal, Entry, Push
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, EncodedVersion, Header, VersionId
+from gradmesh.protocol.exchange.votes import Votes
 from gradmesh.protocol.learning import GradientSource, RootOptimizer, get_exact_indexes
 from gradmesh.protocol.membership.admission import Admission
 from gradmesh.protocol.membership.certificates import FinalCertificate, TermCertificate, Verifier
 from gradmesh.protocol.membership.control import ControlPlane
+from gradmesh.protocol.membership.departure import Departure
 from gradmesh.protocol.membership.links import Link
 from gradmesh.protocol.membership.members import Membership
+from gradmesh.protocol.membership.reports import StateReport
 from gradmesh.protocol.membership.roster import Rosters, encode_mask, format_term
 from gradmesh.protocol.messages import Message
 from gradmesh.protocol.outbox import Outbox
 from gradmesh.protocol.push_node import PushNode
 from gradmesh.protocol.records import Committer, DurableState
 from gradmesh.protocol.settings import ProtocolSettings
-from gradmesh.protocol.signatures import Signer
+from gradmesh.protocol.signatures import Signer, sign_struct
 
 _DURATION_SAMPLE_COUNT = 16
 _INITIAL_ROUND_SECONDS = 0.02
@@ -68,7 +71,7 @@ class WorkerCore:
         rosters = Rosters(membership, settings.seed, is_defended=settings.influence.enabled)
         self._verifier = Verifier(rosters, signer)
         self.committer = Committer(state)
-        self.admission = Admission(nonce, index, state.round)
+        self.admission = Admission(nonce, index, state.round, is_incomplete=state.is_incomplete)
         self.contributor = Contributor(settings, index, source, get_exact_indexes(optimizer))
         self.contributor.first_step_index = state.owner.first_step_index
         self.relay = Relay(state.version, self._handle_version, self._add_action)
@@ -84,19 +87,23 @@ class WorkerCore:
         self._round_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._round_seconds = _INITIAL_ROUND_SECONDS
         self._is_stopping = self._is_releasing_state = False
+        self._departure: Departure | None = None
+        self._reported_term: int | None = None
         self._start_roles(now)
         self.handle_amendments((), now)
-        if not self._is_stopping:
+        if not self._departure:
             # An earlier process may have led this term, so this one does not.
             control.start_term(now, may_lead=False)
-            if state.final:
-                self._handle_final(state.final, now)
+        if state.final:
+            self._handle_final(state.final, now)
 
     @property
     def deadline(self) -> float:
         """The time at which the driver must call `poll`, unless another event comes first."""
         if self._is_stopping:
             return math.inf
+        if self._departure:
+            return min(self._departure.deadline, self._outbox.deadline)
         role = self.root or self._node.aggregator
         role_deadline = role.deadline if self._is_exchanging else math.inf
         return min(self.control.deadline, self._outbox.deadline, role_deadline)
@@ -127,22 +134,29 @@ class WorkerCore:
             self.committer.write(finished=encode_mask(self.control.completion.finished_mask))
 
     def handle_amendments(self, signed_amendments: Iterable[bytes], now: float) -> None:
-        """Apply an operator's amendments. Raise ValueError if a signature is invalid."""
-        self.membership.apply_amendments(signed_amendments)
-        if self.membership.version > len(self.committer.pending.amendments):
-            self.committer.write(amendments=tuple(self.membership.signed_amendments))
-        if self.index in self.membership.members:
-            self.control.election.update_term()
+        """Apply an operator's amendments. Raise ValueError as `apply_amendments` does."""
+        membership, control = self.membership, self.control
+        try:
+            membership.apply_amendments(signed_amendments)
+        finally:
+            if membership.version > len(self.committer.pending.amendments):
+                self.committer.write(amendments=tuple(membership.signed_amendments))
+            if self.index not in membership.members and not self._departure:
+                rosters, network = self._verifier.rosters, self.settings.network
+                self._departure = Departure(self.index, rosters, control, network, now)
+                self._end_root_role()
+            if self.index in membership.revoked_indexes:
+                self.request_stop()
+            self._update_round_protection()
+            control.election.update_term()
             self._follow_term(now)
-        else:
-            self.request_stop()
 
     def handle_message(self, peer: int, is_dialed: bool, message: Message, now: float) -> None:
         """Raise ValueError at the first invalid attachment. The core remains usable."""
         if self._is_stopping:
             return
         control = self.control
-        link = control.receive_message(peer, is_dialed, message, now)
+        link = (self._departure or control).receive_message(peer, is_dialed, message, now)
         try:
             if message.amendments:
                 self.handle_amendments(message.amendments, now)
@@ -154,10 +168,12 @@ class WorkerCore:
             control.election.receive_complaints(message.complaints)
         finally:
             self._follow_term(now)
+        if self._departure:
+            return
+        if message.state.reports:
+            control.add_reports(message.state.reports)
         if message.final and not control.completion.final:
-            if not self._accepts_import(message.final.header, is_final=True):
-                self._verifier.verify_final(message.final)
-            self._handle_final(message.final, now)
+            self._receive_final(message.final, now)
         control.completion.receive_notices(message.notices)
         if message.version:
             self._receive_version(link, message.version)
@@ -181,7 +197,9 @@ class WorkerCore:
         self.committer.handle_commit(now)
 
     def poll(self, now: float) -> list[Action]:
-        if not self._is_stopping:
+        if self._departure and not self._is_stopping:
+            self._poll_departure(self._departure, now)
+        elif not self._is_stopping:
             self._node.check_pushes()
             if now >= self.control.deadline:
                 self._poll_control(now)
@@ -222,6 +240,29 @@ class WorkerCore:
         self._node.inbox.keep_children(self.control.router.children)
         if self.root and not self.control.is_leading:
             self._end_root_role()
+        if self.control.required_mask >> self.index & 1:
+            self._log_report()
+
+    def _poll_departure(self, departure: Departure, now: float) -> None:
+        self._log_report()
+        if now >= departure.deadline:
+            departure.poll(now)
+        retry_seconds = self._compute_retry_seconds()
+        self._actions += self._outbox.poll(departure.create_state, retry_seconds, now)
+        if now >= departure.exit_at:
+            self.request_stop()
+
+    def _log_report(self) -> None:
+        """Sign the report of this term, once the term and the amendments are durable."""
+        term, control = self._term, self.control
+
+        def add_report(_: float) -> None:
+            report = StateReport(self.index, term, self.relay.version.id, self.admission.nonce)
+            control.add_reports([sign_struct(self._stepper.signer, report)])
+
+        if self._reported_term != term:
+            self._reported_term = term
+            self.committer.write(add_report, term=term, certificate=control.election.certificate)
 
     def _poll_roles(self, now: float) -> None:
         version, contributor, control = self.relay.version, self.contributor, self.control
@@ -233,11 +274,6 @@ class WorkerCore:
         is_new = key != self._report_key or total is not self._reported_total
         if is_new and contributor.is_ready(version):
             self._report_key, self._reported_total = key, total
-            if (
-                version.header.is_proposal
-                or version.id.term > self.committer.pending.version.id.term
-            ):
-                self.committer.write_version(version)
             self._log_push(version.id, total)
         subtree_mask, parent = control.router.subtree_mask, control.router.push.parent
         if self.root is None:
@@ -253,7 +289,10 @@ class WorkerCore:
     def _log_push(self, version_id: VersionId, encoded: EncodedTotal | None) -> None:
         """The push enters the inbox, and so can be sent, only once it is durable."""
         committer, term = self.committer, self._term
-        round_number = max(committer.pending.round, self.relay.version.header.progress.round)
+        committer.write_version(self.relay.version)
+        # Nobody has signed the round of another worker's import.
+        header = self.relay.version.header
+        round_number = max(committer.pending.round, header.progress.round if header.term else 0)
         total, share = (encoded.total, encoded.share) if encoded else (None, None)
         entry = Entry(self.index, term, version_id, round_number, self.admission.nonce, total)
         if encoded:
@@ -264,6 +303,7 @@ class WorkerCore:
             term=term,
             certificate=self.control.election.certificate,
             round=round_number,
+            is_incomplete=self.admission.is_incomplete,
         )
 
     def _follow_term(self, now: float) -> bool:
@@ -273,15 +313,20 @@ class WorkerCore:
             return False
         # An optimizer that is still busy with an earlier term may hang.
         self._term, may_lead = election.term, not self._is_releasing_state
+        self.control.reports = ()
+        if self._departure:
+            self._departure.poll(now)
+            return False
         self._end_root_role()
         self._start_roles(now)
         if election.certificate.handover:
             self._node.inbox.expect_all_workers()
         self.control.start_term(now, may_lead=may_lead)
+        rosters, signer = self._verifier.rosters, self._stepper.signer
+        votes = Votes(self._term, rosters, signer, lambda: self.control.reports)
         if self.control.is_leading:
             self.root = Root(
-                self._term,
-                self._verifier.rosters,
+                votes,
                 self._node.inbox,
                 self._stepper,
                 self.control.links,
@@ -292,7 +337,7 @@ class WorkerCore:
             self.root.optimizer_state = self.control.handover.state
             self._outbox.collector = self.root.collector
         elif may_lead and self.index in election.roster.list_cosigners(self._term):
-            reviewer = Reviewer(self._term, self._verifier.rosters, self._stepper)
+            reviewer = Reviewer(votes, self._stepper)
             self.cosigner = Cosigner(reviewer, self.relay.version, self._add_action, now)
         # An aggregator needs an own entry, and must not wait for its own gradient.
         self._log_push(NO_VERSION_ID, None)
@@ -329,6 +374,27 @@ class WorkerCore:
                 self._verifier.verify_header(encoded.header)
             link.needs_answer |= not self.relay.receive_version(encoded, link.peer)
 
+    def _receive_final(self, final: FinalCertificate, now: float) -> None:
+        """Workers that have lost their amendments can be a quorum of a superseded membership."""
+        header, held = final.header, self.relay.version.header
+        if not self._accepts_import(header, is_final=True):
+            self._verifier.verify_final(final)
+        is_superseded = held.term > 0 and header.membership_version < held.membership_version
+        if header.digest != held.digest and (
+            is_superseded or self.relay.discards_rounds(header.id)
+        ):
+            raise ValueError(
+                f"the final model of term {format_term(header.term)} lacks rounds of version "
+                f"{held.number} of term {format_term(held.term)}"
+            )
+        self._handle_final(final, now)
+
+    def _update_round_protection(self) -> None:
+        """The operator can waive a worker's rounds, and another worker's import proves none."""
+        header, owner = self.relay.version.header, self.committer.pending.owner
+        is_waived = self.index in self.membership.list_waived_workers(header.membership_version)
+        self.relay.may_discard_rounds = is_waived or not (header.term or owner.first_step_index)
+
     def _accepts_import(self, header: Header, *, is_final: bool = False) -> bool:
         """Any signed version replaces an imported one, but nothing replaces a final one.
 
@@ -351,6 +417,9 @@ class WorkerCore:
 
     def _handle_version(self, now: float) -> None:
         version, election = self.relay.version, self.control.election
+        if self._departure:
+            return
+        self._update_round_protection()
         if self._node.inbox.version.id == version.header.parent:
             durations = self._round_durations
             durations.append(now - self._node.inbox.started_at)

@@ -12,8 +12,15 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol.exchange.tally import TALLY_TYPE
-from gradmesh.protocol.exchange.versions import Header, Progress, Version, create_model_state
+from gradmesh.protocol.exchange.versions import (
+    Header,
+    Progress,
+    Version,
+    VersionId,
+    create_model_state,
+)
 from gradmesh.protocol.membership.certificates import FinalCertificate
+from gradmesh.protocol.membership.roster import TERMS_PER_VERSION
 from gradmesh.protocol.records import DurableState
 
 # The relative distance within which the final models of a gossip job counted as equal.
@@ -40,7 +47,12 @@ def import_model(
     progress = Progress(position=position, round=state.round, committed_round=state.round)
     # The signature only gives different models different identifiers.
     header = Header(
-        number=number, progress=progress, is_proposal=is_final, digest=digest, signature=digest
+        number=number,
+        parent=VersionId(len(state.amendments) * TERMS_PER_VERSION),
+        progress=progress,
+        is_proposal=is_final,
+        digest=digest,
+        signature=digest,
     )
     final = FinalCertificate(header, ()) if is_final else None
     return replace(state, version=replace(version, header=header), final=final)

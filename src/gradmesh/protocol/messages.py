@@ -26,6 +26,7 @@ from gradmesh.protocol.membership.certificates import (
     TermCertificate,
 )
 from gradmesh.protocol.membership.members import Mask, WorkerIndex
+from gradmesh.protocol.membership.reports import StateReport
 from gradmesh.protocol.settings import Count, Unsigned
 from gradmesh.protocol.status import WaitReason
 
@@ -59,6 +60,8 @@ class LinkState(Struct, frozen=True, array_like=True):
         lagging: `DelayMonitor.lagging_mask`, if the receiver is the sender's push parent.
         is_busy: `DelayMonitor.is_subtree_busy` for that parent, and `is_tree_busy` for a dialer.
         is_waiting: Whether the leader keeps the round open for a late worker.
+        required: The absent workers without whose state the leader cannot continue.
+        reports: Those of `term`, until that has a version.
     """
 
     term: Count
@@ -78,6 +81,8 @@ class LinkState(Struct, frozen=True, array_like=True):
     lagging: Mask = b""
     is_busy: bool = False
     is_waiting: bool = False
+    required: Mask = b""
+    reports: tuple[StateReport, ...] = ()
 
 
 class Message(Struct, array_like=True, omit_defaults=True):

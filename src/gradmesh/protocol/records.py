@@ -58,6 +58,7 @@ class Record(Struct, frozen=True, omit_defaults=True):
     root_input: RootInput | None = None
     final: FinalCertificate | None = None
     finished: bytes | None = None
+    is_incomplete: bool | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,14 +66,14 @@ class DurableState:
     """What a worker keeps across a restart.
 
     Attributes:
-        version: The latest that it had to sync: one that it signed or acknowledged as a proposal,
-            or the one at a checkpoint or at the start of a term.
+        version: The newest that its entries have named, or a later one.
         term: The highest term in which it may have pushed.
         round: The highest round that it has seen. It publishes none above it.
         totals: The latest total that a version has applied, for the offline audit, and any later.
         root_input: That of the latest step that it took as a leader.
         final: Set only together with the final version.
         finished: The workers that it knew to have the final model when it exited.
+        is_incomplete: Whether it began on an empty or corrupt log, and no version has listed it.
     """
 
     owner: Owner
@@ -85,6 +86,7 @@ class DurableState:
     root_input: RootInput | None = None
     final: FinalCertificate | None = None
     finished: bytes = b""
+    is_incomplete: bool = False
 
     def limit_round(self, committed_round: int) -> int:
         """Return the round that it may publish, given one that a quorum has synced."""
@@ -96,7 +98,7 @@ class DurableState:
         return self.totals[-1].total.loss if self.totals else 0.0
 
 
-_REPLACED_FIELDS = ("amendments", "certificate", "root_input", "final", "finished")
+_REPLACED_FIELDS = ("amendments", "certificate", "root_input", "final", "finished", "is_incomplete")
 
 decode_record = msgspec.msgpack.Decoder(Record).decode
 

@@ -9,7 +9,7 @@ from gradmesh.protocol.exchange.tally import (
 )
 from gradmesh.protocol.exchange.versions import Header
 from gradmesh.protocol.exchange.weights import summarize_weights
-from gradmesh.protocol.membership.roster import format_term, list_term_members
+from gradmesh.protocol.membership.roster import format_term, list_indexes, list_term_members
 from gradmesh.protocol.status import (
     AuditVerdict,
     MemberStatus,
@@ -38,8 +38,15 @@ def create_status(core: WorkerCore) -> WorkerStatus:
         missing_workers=missing,
         members=members,
         clock=header.progress.position,
+        model_membership_version=header.membership_version,
+        final_digest=header.digest if core.is_finished and not header.is_imported else b"",
         findings=core.admission.findings,
-        term=TermStatus(format_term(election.term), election.leader, control.wait_reason),
+        term=TermStatus(
+            format_term(election.term),
+            election.leader,
+            control.wait_reason,
+            tuple(list_indexes(control.required_mask)),
+        ),
     )
 
 

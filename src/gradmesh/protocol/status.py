@@ -5,9 +5,9 @@ from typing import Literal
 from msgspec import Struct
 
 WorkerStateName = Literal["recovering", "training", "unreachable", "stopped", "finished"]
-# No connected quorum; members that have not started; the gradients of most workers, or the step;
-# the last few gradients; a worker that may be restarting.
-WaitReason = Literal["quorum", "start", "gradients", "stragglers", "restart"]
+# No connected quorum; members that have not started; absent workers that may have newer rounds; the
+# gradients of most workers, or the step; the last few gradients; a worker that may be restarting.
+WaitReason = Literal["quorum", "start", "recovery", "gradients", "stragglers", "restart"]
 # From the least to the most severe.
 Verdict = Literal["passed", "incomplete", "failed"]
 FindingKind = Literal["lost_commits"]
@@ -65,11 +65,15 @@ class Finding(Struct, frozen=True):
 
 
 class TermStatus(Struct, frozen=True):
-    """`wait_reason` is set once no version has arrived for a liveness timeout."""
+    """`wait_reason` is set once no version has arrived for a liveness timeout.
+
+    `required_workers` may have published rounds that the others lack, so the job waits for them.
+    """
 
     name: str
     leader: int
     wait_reason: WaitReason | None = None
+    required_workers: tuple[int, ...] = ()
 
 
 class WorkerStatus(Struct, frozen=True, kw_only=True):
@@ -80,6 +84,8 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         step_index: The number of minibatches consumed.
         missing_workers: The members that were absent when this worker finished.
         clock: The cluster clock, as this worker sees it.
+        model_membership_version: The number of amendments that precede its latest version.
+        final_digest: That of its certified final model, once it has finished.
     """
 
     index: int
@@ -95,3 +101,5 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     clock: int = 0
     findings: tuple[Finding, ...] = ()
     term: TermStatus
+    model_membership_version: int = 0
+    final_digest: bytes = b""

@@ -80,6 +80,12 @@ def write_amendments(directory: Path, signed_amendments: tuple[bytes, ...]) -> N
     write_atomically(directory / AMENDMENTS_FILE_NAME, b"\n".join(signed_amendments) + b"\n")
 
 
+def update_amendments(directory: Path, signed_amendments: tuple[bytes, ...]) -> None:
+    """Write them, unless the file already begins with them."""
+    if read_amendments(directory)[: len(signed_amendments)] != signed_amendments:
+        write_amendments(directory, signed_amendments)
+
+
 def read_amendments(directory: Path) -> tuple[bytes, ...]:
     path = directory / AMENDMENTS_FILE_NAME
     return tuple(read_kit_file(path).splitlines()) if path.exists() else ()

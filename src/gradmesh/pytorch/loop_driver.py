@@ -47,7 +47,7 @@ def _has_current_version(core: WorkerCore) -> bool:
     if core.reported_round is not None:
         return True
     control, version = core.control, core.relay.version
-    has_quorum = core.root and core.root.is_quorum(control.router.subtree_mask, version)
+    has_quorum = core.root and control.election.roster.is_quorum(control.router.subtree_mask)
     # A planned parent is selected before it has answered.
     parent = control.router.pull.parent
     if not (has_quorum or (parent and parent.state.term == control.election.term)):

@@ -119,7 +119,9 @@ class SimulatedWorker(SimulatedMachine):
 
         self._call_later(delay, finish_unless_stalled)
 
-    def _write_record(self, action: Persist, _: WorkerCore) -> None:
+    def _write_record(self, action: Persist, core: WorkerCore) -> None:
+        # A worker keeps its amendments in its kit too.
+        self._amendment_count = core.membership.version
         self._arm_crash_point(operation_count=3)
         persist_record(self._log, action, self._observer)
         self._finish_later(self._sample_half_sync(), "sync", self._finish_commit)

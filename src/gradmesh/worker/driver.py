@@ -22,6 +22,7 @@ from gradmesh.transport.certificates import Identity
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.endpoint_driver import EndpointDriver
 from gradmesh.worker.events import ChangeDetector, describe_result, write_log
+from gradmesh.worker.kit_amendments import KitAmendmentWriter
 from gradmesh.worker.persistence import persist_record, report_disk_errors
 from gradmesh.worker.publication import TrainedModel, WorkerProgress, describe_version
 from gradmesh.worker.query_handler import answer_query
@@ -49,6 +50,7 @@ class WorkerDriver(EndpointDriver):
             name: deque() for name in get_args(QueueName)
         }
         self._write_event = partial(write_log, components.event_log)
+        self._kit_writer = KitAmendmentWriter(components.kit, components.event_log)
         self._changes = ChangeDetector(self._core)
         self._is_poll_scheduled = False
         self.result: TrainedModel | None = None
@@ -163,6 +165,7 @@ class WorkerDriver(EndpointDriver):
         self._advance_core()
 
     def _write_record(self, action: Persist) -> None:
+        self._kit_writer.write_amendments(tuple(self.components.membership.signed_amendments))
         with report_disk_errors(self.components.index):
             persist_record(self.components.commit_log, action, self.components.observer)
 

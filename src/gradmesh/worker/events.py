@@ -10,6 +10,7 @@ from gradmesh.worker.publication import TrainedModel
 _WAIT_MESSAGES: dict[WaitReason | None, str] = {
     "quorum": "no quorum of the members is connected",
     "start": "not all members have started",
+    "recovery": "absent workers may have newer rounds; `gradmesh status` names them",
     "restart": "an underweighted worker may be restarting",
 }
 
@@ -33,7 +34,8 @@ class ChangeDetector:
             message = f"the input of version {failed_number} is not the sum of the workers' totals"
             logs.append(Log("audit_alarm", message, is_warning=True))
         if reason != self._wait_reason and reason in _WAIT_MESSAGES:
-            logs.append(Log("waiting", _WAIT_MESSAGES[reason], is_warning=reason == "quorum"))
+            is_warning = reason in ("quorum", "recovery")
+            logs.append(Log("waiting", _WAIT_MESSAGES[reason], is_warning=is_warning))
         self._membership_version, self._wait_reason = version, reason
         self._failed_number = failed_number
         return logs

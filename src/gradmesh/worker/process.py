@@ -24,6 +24,7 @@ from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.events import write_log
 from gradmesh.worker.host import WorkerHost
+from gradmesh.worker.kit_amendments import apply_logged_amendments
 from gradmesh.worker.lifecycle import (
     ObserverFactory,
     create_null_observer,
@@ -74,6 +75,7 @@ def run_learner(
             partial(write_log, event_log),
             decode_records,
         )
+        apply_logged_amendments(membership, state)
         write_manifest(state_directory, kit)
         step_index = state.version.get_step_index(index)
         with open_learner(step_index, event_log) as learner:

@@ -1,5 +1,6 @@
 """The control queries that commands send to a running worker, and its answers."""
 
+from collections.abc import Iterable
 from datetime import datetime
 from importlib.metadata import version
 from typing import Literal
@@ -9,7 +10,7 @@ from msgspec import Struct
 
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.monitoring.history import History
-from gradmesh.protocol import WorkerStatus
+from gradmesh.protocol import WorkerStatus, compute_digest
 from gradmesh.transport.certificates import Identity
 from gradmesh.worker.endpoint_driver import EndpointDriver
 
@@ -26,32 +27,39 @@ class Query(Struct, frozen=True):
 
     signed_amendments: tuple[bytes, ...] = ()
     is_stop_request: bool = False
-    attachment: Literal["history"] | None = None
+    attachment: Literal["history", "amendments"] | None = None
 
 
 class Answer(Struct, frozen=True):
-    """`durable_membership_version` is the number of amendments that are in the worker's log."""
+    """`amendment_digests` and `signed_amendments` describe the worker's log."""
 
     status: WorkerStatus
-    durable_membership_version: int
+    amendment_digests: bytes
     release: str
     certificate_expiry_time: datetime
     history: History | None = None
+    signed_amendments: tuple[bytes, ...] = ()
 
 
 decode_query = create_checked_decoder(msgspec.msgpack.Decoder(Query))
 
 
+def compute_amendment_digests(signed_amendments: Iterable[bytes]) -> bytes:
+    """Return their digests, concatenated."""
+    return b"".join(map(compute_digest, signed_amendments))
+
+
 def answer_query(driver: EndpointDriver, identity: Identity, payload: bytes) -> bytes:
     """Return the encoded `Answer`. Its round counts as published."""
     query, recorder = _apply_query(driver, identity, payload), driver.components.history_recorder
-    status = driver.get_status()
+    status, amendments = driver.get_status(), driver.components.core.committer.durable.amendments
     answer = Answer(
         msgspec.structs.replace(status, members=()) if query.attachment else status,
-        len(driver.components.core.committer.durable.amendments),
+        compute_amendment_digests(amendments),
         RELEASE,
         driver.certificate_watcher.expiry_time,
         history=recorder.create_history() if query.attachment == "history" else None,
+        signed_amendments=amendments if query.attachment == "amendments" else (),
     )
     return msgspec.msgpack.encode(answer)
 

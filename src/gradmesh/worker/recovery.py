@@ -58,6 +58,7 @@ def load_durable_state(
 ) -> DurableState:
     """The intact part of a corrupt log is an old disk, which every start must expect anyway."""
     records, salvage = _recover_records(log, observer, write_event), None
+    is_incomplete = not records
     if not records and (salvage := log.salvage()):
         records = UnpackedRecords(salvage.records)
     state = decode_records(records) if records else None
@@ -66,4 +67,5 @@ def load_durable_state(
     if state is None or not state.version.id.number:
         initial = create_state(job_id, index, create_model())
         state = replace(state, version=initial.version) if state else initial
+    state = replace(state, is_incomplete=is_incomplete or state.is_incomplete)
     return replace(state, round=max(state.round, salvage.watermark)) if salvage else state

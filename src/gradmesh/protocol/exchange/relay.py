@@ -20,6 +20,7 @@ class Relay:
     Attributes:
         refused_senders: The peers that have sent an altered version in this term. While such a
             version is being decoded, the true one is dropped as a duplicate.
+        may_discard_rounds: Whether a newer version may lack published rounds of the held one.
     """
 
     def __init__(
@@ -30,6 +31,8 @@ class Relay:
     ) -> None:
         self.version = version
         self.refused_senders: set[int] = set()
+        self.may_discard_rounds = False
+        self._has_logged_refusal = False
         self._final_digest: bytes | None = None
         self._handle_version = handle_version
         self._log = log
@@ -46,7 +49,23 @@ class Relay:
         self._final_digest = final_digest
         self._queue.clear()
 
+    def discards_rounds(self, version_id: VersionId) -> bool:
+        """Return whether that version is newer, but lacks rounds that this worker must keep."""
+        held_id = self.version.id
+        if self.may_discard_rounds or version_id <= held_id or version_id.supersedes(held_id):
+            return False
+        if not self._has_logged_refusal:
+            message = (
+                f"it keeps version {held_id.number}, because version {version_id.number} of a "
+                "later term lacks published rounds"
+            )
+            self._log(Log("outdated_version", message, is_warning=True))
+        self._has_logged_refusal = True
+        return True
+
     def is_needed(self, header: Header, sender: int) -> bool:
+        if self._final_digest is None and self.discards_rounds(header.id):
+            return False
         return sender not in self.refused_senders and self._is_preferred(header, self.received_id)
 
     def receive_version(self, encoded: EncodedVersion, sender: int) -> bool:

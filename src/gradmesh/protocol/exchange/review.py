@@ -10,14 +10,15 @@ from gradmesh.protocol.exchange.acceptance import (
     verify_inputs,
 )
 from gradmesh.protocol.exchange.blocks import is_same_step
-from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
+from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.stepping import Stepper, compute_state_digest
 from gradmesh.protocol.exchange.tally import get_listed_mask
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult
 from gradmesh.protocol.exchange.versions import Version, decode_version
+from gradmesh.protocol.exchange.votes import Votes
 from gradmesh.protocol.exchange.waiting import check_times
-from gradmesh.protocol.membership.roster import Rosters, create_mask, decode_mask
+from gradmesh.protocol.membership.roster import create_mask, decode_mask
 from gradmesh.protocol.signatures import encode_content, sign_struct
 
 # Fractions of a step. The first allows for bfloat16, and the second for initial models that differ
@@ -28,13 +29,13 @@ _TOLERANCE, _EXACT_TOLERANCE = 2.0**-6, 2.0**-14
 class Reviewer:
     """The computations of one co-signer in one term. They return versions with its signature."""
 
-    def __init__(self, term: int, rosters: Rosters, stepper: Stepper) -> None:
-        self.term = term
-        self.roster = rosters.get_roster(term)
+    def __init__(self, votes: Votes, stepper: Stepper) -> None:
+        self.term = term = votes.term
+        self.roster = votes.roster
         self.leader = self.roster.get_leader(term)
         self.signer = stepper.signer
         self._stepper = stepper
-        self._votes = Votes(term, rosters, stepper.signer)
+        self._votes = votes
         self._sampler = create_sampler(stepper.signer, term)
         self._successor_terms = range(0)
 
@@ -53,8 +54,12 @@ class Reviewer:
         entries = {entry.index: entry for push in pushes for entry in push.entries}
         voter_mask = create_mask(entry.index for entry in self._votes.list_votes(parent, entries))
         connected_mask = decode_mask(decision.connected) & self.roster.mask | 1 << self.leader
-        if not self._votes.is_quorum(voter_mask, parent):
+        if not self.roster.is_quorum(voter_mask):
             raise ValueError(f"no quorum has version {header.number}")
+        if self._votes.is_amended(parent):
+            reports = self._votes.list_reports(parent, entries)
+            if self._votes.find_required_workers(parent, reports, lambda _: 0):
+                raise ValueError(f"an earlier membership may have passed version {header.number}")
         closed = ClosedRound(
             self.term,
             parent,

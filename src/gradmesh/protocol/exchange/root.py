@@ -12,15 +12,16 @@ from gradmesh.arrays import Buffer
 from gradmesh.protocol.actions import Action, Compute, Log
 from gradmesh.protocol.exchange.aggregator import Inbox, sign_own_push
 from gradmesh.protocol.exchange.collector import SignatureCollector
-from gradmesh.protocol.exchange.rounds import ClosedRound, Votes
+from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.stepping import RootResult, Stepper
 from gradmesh.protocol.exchange.totals import Entry
 from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.exchange.votes import Report, Votes, select_damaged_workers
 from gradmesh.protocol.exchange.waiting import RoundTimer, WaitLimits, has_fresh_totals
+from gradmesh.protocol.membership.admission import INCOMPLETE_LOG_FLAG
 from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
 from gradmesh.protocol.membership.links import LinkTable
 from gradmesh.protocol.membership.roster import (
-    Rosters,
     create_mask,
     list_indexes,
 )
@@ -33,24 +34,23 @@ class Root:
     Attributes:
         optimizer_state: What the previous leader has handed over, until the first step loads it.
         untrusted_since: When the start timeout began. It continues in this worker's next term.
+        required_mask: The absent workers for which it waits beyond the start timeout.
         wait_reason: Why the current round has not closed.
         deadline: The time at which `poll` must be called again.
     """
 
     def __init__(
         self,
-        term: int,
-        rosters: Rosters,
+        votes: Votes,
         inbox: Inbox,
         stepper: Stepper,
         links: LinkTable,
         handle_result: Callable[[RootResult, float], None],
         handle_final: Callable[[FinalCertificate, float], None],
     ) -> None:
-        self._term = term
-        self._votes = Votes(term, rosters, stepper.signer)
-        self.is_quorum = self._votes.is_quorum
-        self._roster = rosters.get_roster(term)
+        self._term = term = votes.term
+        self._votes = votes
+        self._roster = votes.roster
         self._tolerated_count = self._roster.attacker_count * self._roster.is_defended
         self._inbox = inbox
         self._stepper = stepper
@@ -63,6 +63,7 @@ class Root:
         self._closed_count = 0
         self._excused_nonces = {0}
         self.untrusted_since = math.inf
+        self.required_mask = 0
         self.optimizer_state: Buffer | None = None
         self.wait_reason: WaitReason = "quorum"
         self.deadline = math.inf
@@ -107,8 +108,8 @@ class Root:
             self.deadline = self.collector.deadline
             return []
         pushes, reported_mask = self._inbox.select_pushes()
-        self.wait_reason = "gradients" if self.is_quorum(connected_mask, version) else "quorum"
-        if not self.is_quorum(reported_mask, version):
+        self.wait_reason = "gradients" if self._roster.is_quorum(connected_mask) else "quorum"
+        if not self._roster.is_quorum(reported_mask):
             return []
         entries = {entry.index: entry for push in pushes for entry in push.entries}
         current = self._votes.list_votes(version, entries)
@@ -120,7 +121,7 @@ class Root:
         actions: list[Action] = []
         if not (
             self._has_newest_version(version, entries)
-            and self._has_trusted_quorum(current, now, actions)
+            and self._has_trusted_quorum(version, current, entries, now, actions)
             and has_fresh_totals(version, current, 0 if is_overdue else connected_mask)
         ):
             return actions
@@ -160,30 +161,54 @@ class Root:
         """
         if self.has_stepped:
             return True
-        return sum(e.version > version.id for e in entries.values()) <= self._tolerated_count
+        newer_count = sum(entry.version.supersedes(version.id) for entry in entries.values())
+        return newer_count <= self._tolerated_count
 
-    def _has_trusted_quorum(self, entries: list[Entry], now: float, actions: list[Action]) -> bool:
+    def _has_trusted_quorum(
+        self,
+        version: Version,
+        votes: list[Entry],
+        entries: dict[int, Entry],
+        now: float,
+        actions: list[Action],
+    ) -> bool:
         """A process that has not caught up may have an old disk, so its vote does not count.
 
-        If the others are no quorum, it counts once all members have reported, or after the start
-        timeout. The first start of a job is such a case.
+        If the others are no quorum, as at a job's first start, it counts once all members have
+        reported. After the start timeout, it suffices that a quorum remains without the disks that
+        `select_damaged_workers` names.
         """
         roster = self._roster
-        trusted_mask = create_mask(e.index for e in entries if e.nonce in self._excused_nonces)
-        if not roster.is_quorum(trusted_mask):
+        trusted_mask = create_mask(entry.index for entry in votes if self._is_trusted(entry))
+        if roster.is_quorum(trusted_mask) and not self._votes.is_amended(version):
+            self.untrusted_since = math.inf
+            return True
+        if not roster.is_quorum(create_mask(entry.index for entry in votes)):
+            return False
+        reports = self._votes.list_reports(version, entries)
+        restarted = [report for report in reports if not self._is_trusted(report)]
+        restarted_mask = create_mask(report.index for report in restarted)
+        find_required_workers = partial(self._votes.find_required_workers, version, reports)
+        if absent_mask := find_required_workers(lambda _: restarted_mask):
             self.untrusted_since = min(self.untrusted_since, now)
-            if absent := list_indexes(roster.mask & ~create_mask(e.index for e in entries)):
-                timeout = self._settings.network.start_timeout_seconds
-                if not self._has_passed(self.untrusted_since + timeout, "start", now):
-                    return False
-                message = (
-                    f"workers {absent} did not report within {timeout:g} s; the others continue "
-                    "from their newest version, which may be older than those workers'"
-                )
-                actions.append(Log("start_timeout", message, is_warning=True))
-            self._excused_nonces.update(entry.nonce for entry in entries)
+            timeout = self._settings.network.start_timeout_seconds
+            if restarted and not self._has_passed(self.untrusted_since + timeout, "start", now):
+                return False
+            distrust = partial(select_damaged_workers, version, restarted)
+            if required_mask := find_required_workers(distrust):
+                self.wait_reason, self.required_mask = "recovery", required_mask
+                return False
+            message = (
+                f"workers {list_indexes(absent_mask)} did not report within {timeout:g} s; the "
+                "others are enough to have every published round, and continue"
+            )
+            actions.append(Log("start_timeout", message, is_warning=True))
+        self._excused_nonces.update(report.nonce & ~INCOMPLETE_LOG_FLAG for report in restarted)
         self.untrusted_since = math.inf
         return True
+
+    def _is_trusted(self, report: Report) -> bool:
+        return report.nonce & ~INCOMPLETE_LOG_FLAG in self._excused_nonces
 
     def _has_passed(self, deadline: float, reason: WaitReason, now: float) -> bool:
         if now < deadline:

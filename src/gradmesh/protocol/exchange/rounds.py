@@ -1,4 +1,4 @@
-"""The input of the roots' computation, and the quorum that it needs."""
+"""The input of the roots' computation."""
 
 import heapq
 from dataclasses import dataclass
@@ -9,8 +9,7 @@ from numpy.typing import NDArray
 from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE, Tally, compute_weight_errors
 from gradmesh.protocol.exchange.totals import Entry, Push, Total
 from gradmesh.protocol.exchange.versions import RoundTimes, Version
-from gradmesh.protocol.membership.roster import Roster, Rosters, is_quorum_of, list_indexes
-from gradmesh.protocol.signatures import Signer, has_valid_signature
+from gradmesh.protocol.membership.roster import Roster, list_indexes
 
 # The long-term weight only estimates the model's, so the job aims well inside its tolerance.
 _ERROR_LIMITS: NDArray[np.float64] = np.array([[WEIGHT_TOLERANCE / 2], [WEIGHT_TOLERANCE]])
@@ -72,39 +71,3 @@ class ClosedRound:
         has_left = is_final & (errors[1, absent] > WEIGHT_TOLERANCE)
         errors[0, absent], errors[1, absent] = 0, has_left * (1 - errors[1, absent])
         return errors / _ERROR_LIMITS
-
-
-class Votes:
-    """Counts the entries that name a version, in one term."""
-
-    def __init__(self, term: int, rosters: Rosters, signer: Signer) -> None:
-        self._term = term
-        self._rosters = rosters
-        self._roster = rosters.get_roster(term)
-        self._signer = signer
-        self._verified_entries: dict[int, Entry] = {}
-
-    def list_votes(self, version: Version, entries: dict[int, Entry]) -> list[Entry]:
-        """Verify them all if a term may lie between: forged ones could hide its final version."""
-        votes = [entry for entry in entries.values() if entry.version == version.id]
-        header = version.header
-        is_direct = self._term == header.term or self._term == header.term + 1 == header.next_term
-        if is_direct or not self._roster.is_defended:
-            return votes
-        return list(filter(self._is_authentic, votes))
-
-    def is_quorum(self, mask: int, version: Version) -> bool:
-        """After an amendment, the members that remain of the version's must be a quorum too.
-
-        Otherwise added members could outvote a majority that has not heard of them.
-        """
-        remaining_mask = self._rosters.get_roster(version.id.term).mask & self._roster.mask
-        return self._roster.is_quorum(mask) and is_quorum_of(mask, remaining_mask)
-
-    def _is_authentic(self, entry: Entry) -> bool:
-        if self._verified_entries.get(entry.index) is not entry:
-            is_leader = entry.index == self._roster.get_leader(self._term)
-            if not (is_leader or has_valid_signature(self._signer, entry.index, entry)):
-                return False
-            self._verified_entries[entry.index] = entry
-        return True

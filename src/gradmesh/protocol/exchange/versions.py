@@ -36,7 +36,7 @@ from gradmesh.protocol.exchange.tally import (
     restore_weights,
 )
 from gradmesh.protocol.membership.members import MAX_WORKER_COUNT, Mask, WorkerIndex
-from gradmesh.protocol.membership.roster import decode_mask
+from gradmesh.protocol.membership.roster import TERMS_PER_VERSION, decode_mask
 from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
 from gradmesh.protocol.signatures import compute_digest
 
@@ -51,6 +51,13 @@ class VersionId(NamedTuple):
     term: Count = 0
     number: Count = 0
     tag: Unsigned = 0
+
+    def supersedes(self, other: "VersionId") -> bool:
+        """Return whether it is newer, and can descend from the parent of `other`.
+
+        A quorum has synced that parent, so a version with a lower number lacks published rounds.
+        """
+        return self > other and self.number >= other.number - 1
 
 
 NO_VERSION_ID = VersionId()
@@ -140,6 +147,11 @@ class Header(Struct, frozen=True, array_like=True):
     def is_imported(self) -> bool:
         """Whether it is an unsigned version from `import_model`."""
         return self.term == 0 < self.number and self.next_term is None
+
+    @property
+    def membership_version(self) -> int:
+        """The amendments that precede it. An import has them only in the term of `parent`."""
+        return max(self.term, self.parent.term) // TERMS_PER_VERSION
 
     @property
     def model_number(self) -> int:

@@ -4,6 +4,9 @@ from gradmesh.protocol.actions import Log
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.status import Finding
 
+# Set in the nonce of a process whose log was empty or corrupt, until a version lists that nonce.
+INCOMPLETE_LOG_FLAG = 1 << 63
+
 
 class Admission:
     """A version that lists the process's nonce was made after its start.
@@ -17,13 +20,19 @@ class Admission:
         findings: Evidence that the disk had lost commits when the process started.
     """
 
-    def __init__(self, nonce: int, index: int, recovered_round: int) -> None:
+    def __init__(
+        self, nonce: int, index: int, recovered_round: int, *, is_incomplete: bool
+    ) -> None:
         self._index = index
         self._recovered_round: int | None = recovered_round
         self.findings: tuple[Finding, ...] = ()
-        self.nonce = nonce
+        self.nonce = nonce | INCOMPLETE_LOG_FLAG * is_incomplete
         self.committed_round: int | None = None
         self._listing_term: int | None = None
+
+    @property
+    def is_incomplete(self) -> bool:
+        return bool(self.nonce & INCOMPLETE_LOG_FLAG)
 
     def handle_version(self, version: Version) -> Log | None:
         header = version.header
@@ -31,6 +40,7 @@ class Admission:
             self.nonce = 0
         elif self.nonce in header.nonces:
             self._listing_term = header.term
+            self.nonce &= ~INCOMPLETE_LOG_FLAG
         if not self.nonce:
             self.committed_round = max(self.committed_round or 0, header.progress.committed_round)
         return self._check_recovered_round(version)

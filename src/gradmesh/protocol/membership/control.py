@@ -20,6 +20,7 @@ from gradmesh.protocol.membership.handover import Handover
 from gradmesh.protocol.membership.leader_timer import LeaderTimer
 from gradmesh.protocol.membership.links import Link, LinkTable
 from gradmesh.protocol.membership.omissions import OmissionCounter
+from gradmesh.protocol.membership.reports import StateReport, merge_reports
 from gradmesh.protocol.membership.roster import (
     TERMS_PER_VERSION,
     create_mask,
@@ -46,6 +47,8 @@ class ControlPlane:
         is_leading: Whether this process leads the term, and has not resigned.
         version_at: When this process got its current version, in whichever term.
         wait_reason: Why no version has arrived for a liveness timeout, if none has.
+        required_mask: The workers that the wait for a "recovery" is for.
+        reports: Those of the current term, until it has a version.
     """
 
     def __init__(
@@ -72,6 +75,9 @@ class ControlPlane:
         self.leader_timer = LeaderTimer(settings.network, relay.version, now)
         self.is_leading = False
         self.wait_reason: WaitReason | None = None
+        self.required_mask = 0
+        self.reports: tuple[StateReport, ...] = ()
+        self._signer = verifier.signer
         self._exclusions = Exclusions()
         self._leader_site_mask = 0
         self._kept_links: list[Link] = []
@@ -143,6 +149,8 @@ class ControlPlane:
             self._omissions.inherited_mask = self._present_mask
             return
         self.delays.handle_version(now)
+        self._has_changed |= bool(self.reports)
+        self.reports = ()
         if not version.header.next_term:
             self.handover.state = None
         if version.id.term == election.term:
@@ -153,6 +161,14 @@ class ControlPlane:
         self._has_changed |= is_omitted
         if election.roster.is_defended:
             self._omissions.count_version(version, election.complaint_mask, is_omitted=is_omitted)
+
+    def add_reports(self, reports: Iterable[StateReport]) -> None:
+        """The next message of each link has them, so co-signers get them with the decision."""
+        held, term = self.reports, self.election.term
+        if self._relay.version.id.term < term:
+            self.reports = merge_reports(held, reports, term, self._signer)
+        if len(self.reports) > len(held):
+            self.links.update_open_links(self.links.open_links)
 
     def resign(self) -> None:
         self.is_leading, self._has_changed = False, True
@@ -232,6 +248,8 @@ class ControlPlane:
             else encode_mask(self._exclusions.compute_mask(link.peer)),
             is_pulling=link is router.pull.parent or link is self._source.link,
             is_handing_over=self.handover.is_active(link),
+            required=b"" if link.is_dialed else encode_mask(self.required_mask),
+            reports=self.reports,
             awaited=b"" if link.is_dialed else encode_mask(self.deliveries.awaited_mask),
             lagging=encode_mask(delays.lagging_mask) if is_parent else b"",
             is_busy=is_parent and delays.is_subtree_busy if link.is_dialed else delays.is_tree_busy,
@@ -280,10 +298,11 @@ class ControlPlane:
         """Resign without a quorum, and if an earlier process has signed versions of this term."""
         parent = self.router.push.parent
         if root and self.is_leading:
-            if root.is_quorum(self.router.subtree_mask, self._relay.version):
+            if self.election.roster.is_quorum(self.router.subtree_mask):
                 self._quorum_at = now
             has_quorum = now < self._quorum_at + self._timeout_seconds
             self.is_leading = has_quorum and not root.is_duplicate
+        required_mask = 0
         if self.completion.final or now < self.version_at + self._timeout_seconds:
             progress = self._relay.version.header.progress
             is_last = progress.position == self._round_count
@@ -291,9 +310,11 @@ class ControlPlane:
                 ("restart" if is_last else "stragglers") if progress.idle_count else None
             )
         elif root and self.is_leading:
-            self.wait_reason = root.wait_reason
+            self.wait_reason, required_mask = root.wait_reason, root.required_mask
         else:
             self.wait_reason = parent.state.wait_reason if parent else "quorum"
+            required_mask = decode_mask(parent.state.required) if parent else 0
+        self.required_mask = required_mask if self.wait_reason == "recovery" else 0
 
     def _update_complaint(self, now: float) -> None:
         election, timer, final = self.election, self.leader_timer, self.completion.final
@@ -345,4 +366,5 @@ class ControlPlane:
             offers += [parent] if parent and parent.version_id > own_id else []
             if self.election.roster.is_defended and not root:
                 offers += self._list_current_sources(links)
+            offers = [link for link in offers if not relay.discards_rounds(link.version_id)]
         self._source.select_link(offers, parent, is_retry=is_retry)

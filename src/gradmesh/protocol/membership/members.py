@@ -5,11 +5,13 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from gradmesh.protocol.signatures import compute_digest
+
 MAX_WORKER_COUNT = 4096
 
 WorkerIndex = Annotated[int, Meta(ge=0, lt=MAX_WORKER_COUNT)]
 Mask = Annotated[bytes, Meta(max_length=MAX_WORKER_COUNT // 8)]
-AmendmentAction = Literal["add", "remove", "revoke", "allow"]
+AmendmentAction = Literal["add", "remove", "revoke", "allow", "waive"]
 
 
 class Site(Struct, frozen=True):
@@ -42,13 +44,27 @@ class Amendment(Struct, frozen=True):
     """A membership change. Versions count from 1, and indexes are never reused.
 
     A removed worker is told to exit. A revoked worker's connections are refused as well.
-    "allow" replaces the member's influence allowance with `allowance`.
+    "allow" replaces the member's influence allowance with `allowance`, and "waive" changes no
+    member.
+
+    Attributes:
+        waived_indexes: The job's next version may lack the rounds that only these workers have.
+        previous_digest: That of the previous signed amendment. Releases up to 0.4.0 omit it.
     """
 
     version: int
     action: AmendmentAction
     member: Member
     allowance: float = 1.0
+    waived_indexes: tuple[int, ...] = ()
+    previous_digest: bytes = b""
+
+
+class AmendmentConflictError(ValueError):
+    """The authority has signed two amendments with one version, as from a restored kit."""
+
+    def __init__(self, version: int) -> None:
+        super().__init__(f"two different amendments have the version {version}")
 
 
 # Verifies a signed amendment and decodes it, or raises ValueError.
@@ -71,6 +87,7 @@ class Membership:
         # Whether a worker has rows, if the manifest or its amendment says so.
         self.has_rows: dict[int, bool] = {}
         self.signed_amendments: list[bytes] = []
+        self._waivers: list[tuple[int, ...]] = []
         self._verify_amendment = verify_amendment
         self._history = [(tuple(self.members.values()), dict(self.allowances))]
 
@@ -84,7 +101,10 @@ class Membership:
         return 1 + max(self.members | self.former_members)
 
     def apply_amendments(self, signed_amendments: Iterable[bytes]) -> list[Amendment]:
-        """Apply the amendments that continue the current version, and return those."""
+        """Apply the amendments that continue the current version, and return those.
+
+        Raise ValueError if a signature is invalid, and `AmendmentConflictError` at a conflict.
+        """
         candidates = [
             (signed, self._verify_amendment(signed))
             for signed in signed_amendments
@@ -92,21 +112,33 @@ class Membership:
         ]
         applied = []
         for signed, amendment in candidates:
+            if amendment.version <= self.version and signed not in self.signed_amendments:
+                raise AmendmentConflictError(amendment.version)
             if amendment.version != self.version + 1:
                 continue
+            if amendment.previous_digest not in (b"", self.compute_latest_digest()):
+                raise AmendmentConflictError(self.version)
             index = amendment.member.index
             if amendment.action == "add":
                 self.members[index] = amendment.member
             elif amendment.action == "allow":
                 self.allowances[index] = amendment.allowance
-            else:
+            elif amendment.action != "waive":
                 self.former_members[index] = self.members.pop(index, amendment.member)
             if amendment.action == "revoke":
                 self.revoked_indexes.add(index)
             self.signed_amendments.append(signed)
+            self._waivers.append(amendment.waived_indexes)
             self._history.append((tuple(self.members.values()), dict(self.allowances)))
             applied.append(amendment)
         return applied
+
+    def compute_latest_digest(self) -> bytes:
+        return compute_digest(self.signed_amendments[-1]) if self.signed_amendments else b""
+
+    def list_waived_workers(self, version: int) -> list[int]:
+        """Return the workers that the amendments after the first `version` have waived."""
+        return [index for indexes in self._waivers[version:] for index in indexes]
 
     def copy_version(self, version: int) -> "Membership":
         """Return the members and the dial rules after the first `version` amendments."""
@@ -114,6 +146,7 @@ class Membership:
         copy = Membership(self.sites.values(), members, self._verify_amendment)
         copy.allowances = dict(allowances)
         copy.signed_amendments = self.signed_amendments[:version]
+        copy._waivers = self._waivers[:version]
         copy.objective_weights, copy.has_rows = self.objective_weights, self.has_rows
         return copy
 
@@ -123,10 +156,12 @@ class Membership:
         return self.allowances.get(index, job_allowances.get(index, derived))
 
     def can_dial(self, dialer: int, target: int) -> bool:
-        if dialer == target or dialer not in self.members or target not in self.members:
+        """A removed worker still dials members, to give them its version."""
+        source = self.members.get(dialer) or self.former_members.get(dialer)
+        if dialer == target or source is None or target not in self.members:
             return False
         member = self.members[target]
-        return member.is_dialable and member.site in self.sites[self.members[dialer].site].dials
+        return member.is_dialable and member.site in self.sites[source.site].dials
 
     def group_dialable_workers(self) -> dict[str, list[int]]:
         """Return the sorted indexes of the workers that accept connections, by site."""

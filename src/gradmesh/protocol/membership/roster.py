@@ -6,7 +6,7 @@ A set of workers is a bit mask of their indexes.
 
 import random
 from collections.abc import Iterable
-from functools import partial
+from functools import cache, partial
 from itertools import islice
 
 from gradmesh.protocol.membership.members import Membership
@@ -192,6 +192,9 @@ class Rosters:
         self.membership = membership
         self._create_roster = partial(Roster, seed=seed, is_defended=is_defended)
         self._rosters: dict[int, Roster] = {}
+        self._get_mask = cache(
+            lambda version: create_mask(membership.copy_version(version).members)
+        )
 
     def has_roster(self, term: int) -> bool:
         return term // TERMS_PER_VERSION <= self.membership.version
@@ -207,3 +210,13 @@ class Rosters:
 
     def get_leader(self, term: int) -> int:
         return self.get_roster(term).get_leader(term)
+
+    def list_member_masks(self, first_version: int, term: int) -> list[int]:
+        """Return the members of each membership from `first_version` to that of `term`."""
+        version = term // TERMS_PER_VERSION
+        return list(map(self._get_mask, range(min(first_version, version), version + 1)))
+
+    def is_removed(self, index: int, term: int) -> bool:
+        """Return whether worker `index` was a member before `term`, and is none in it."""
+        *earlier, is_member = (mask >> index & 1 for mask in self.list_member_masks(0, term))
+        return any(earlier) and not is_member

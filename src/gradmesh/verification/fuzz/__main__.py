@@ -9,6 +9,7 @@ import typer
 
 from gradmesh.verification.fuzz.cases import create_case
 from gradmesh.verification.fuzz.checks import check_seed, check_trial
+from gradmesh.verification.fuzz.recovery_cases import create_recovery_case
 from gradmesh.verification.fuzz.trace import describe_trial
 from gradmesh.verification.fuzz.trial import Trial
 
@@ -18,24 +19,26 @@ def check_seeds(
     seed_count: Annotated[int, typer.Argument(min=1)] = 1,
     processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
     min_workers: Annotated[int, typer.Option(help="Skip the seeds of smaller jobs.")] = 1,
+    recovery: Annotated[bool, typer.Option(help="Stress restarts and amendments.")] = False,
     trace: Annotated[bool, typer.Option(help="Print the first seed's job and events.")] = False,
 ) -> None:
     """Simulate the weight test under random faults. Exit with 1 if a seed fails."""
     logging.disable(logging.WARNING)
+    create = create_recovery_case if recovery else create_case
     if trace:
-        check_trial(trial := Trial(create_case(first_seed)))
+        check_trial(trial := Trial(create(first_seed)))
         typer.echo("\n".join(describe_trial(trial)))
     seeds = [
         seed
         for seed in range(first_seed, first_seed + seed_count)
-        if len(create_case(seed).scenario.members) >= min_workers
+        if len(create(seed).scenario.members) >= min_workers
     ]
     if not seeds:
         raise typer.BadParameter(f"none of these seeds has a job of {min_workers} workers or more")
     counts: Counter[str] = Counter()
     failure_count = 0
     with ProcessPoolExecutor(processes if seed_count > 1 else 1) as executor:
-        futures = {executor.submit(check_seed, seed): seed for seed in seeds}
+        futures = {executor.submit(check_seed, seed, create): seed for seed in seeds}
         for future in as_completed(futures):
             seed, report = futures[future], future.result()
             counts.update(report.counts)

@@ -46,11 +46,13 @@ class FuzzCase:
     empty_workers: frozenset[int] = frozenset()
 
 
-def create_case(seed: int) -> FuzzCase:
+def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)) -> FuzzCase:
     rng = random.Random(seed)
     sites, members, empty_workers = sample_topology(rng)
     settings = _sample_settings(rng, seed)
-    amendments = _sample_amendments(rng, sites, members, empty_workers)
+    amendments = _sample_amendments(
+        rng, rng.choice(amendment_counts), sites, members, empty_workers
+    )
     planned = [_sample_planned_fault(rng, members) for _ in range(rng.choice((0, 0, 1, 2, 5)))]
     scenario = create_weight_test(
         settings,
@@ -186,11 +188,15 @@ def _sample_lasting_faults(rng: random.Random, members: list[Member]) -> list[Tr
 
 
 def _sample_amendments(
-    rng: random.Random, sites: list[Site], members: list[Member], empty_workers: set[int]
+    rng: random.Random,
+    count: int,
+    sites: list[Site],
+    members: list[Member],
+    empty_workers: set[int],
 ) -> list[tuple[float, Amendment]]:
     amendments: list[tuple[float, Amendment]] = []
     next_index = len(members)
-    starts = (min(1, rng.uniform(0, 1.2)) for _ in range(rng.choice((0,) * 8 + (1, 3))))
+    starts = (min(1, rng.uniform(0, 1.2)) for _ in range(count))
     for start in sorted(starts):
         member, version = rng.choice(members), len(amendments) + 1
         if rng.random() < 0.5:

@@ -2,6 +2,7 @@
 
 import dataclasses
 import traceback
+from collections.abc import Callable
 
 import numpy as np
 
@@ -9,9 +10,9 @@ from gradmesh.arrays import FloatVector
 from gradmesh.protocol import list_term_members
 from gradmesh.simulation.cluster import SimulationError
 from gradmesh.simulation.event_queue import EventLimitError
-from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.faults import DiskRollback, FaultPlan
 from gradmesh.verification.fuzz.cases import FuzzCase, create_case
-from gradmesh.verification.fuzz.reachability import is_quorum
+from gradmesh.verification.fuzz.reachability import count_tolerated_restores, is_quorum
 from gradmesh.verification.fuzz.trial import SignedVersion, Trial
 from gradmesh.verification.history import Finding, HistoryReport, check_history
 from gradmesh.worker.publication import TrainedModel, describe_version
@@ -21,9 +22,9 @@ _WEIGHT_TOLERANCE = 0.02
 _RECONNECTION_TIMEOUTS = 3
 
 
-def check_seed(seed: int) -> HistoryReport:
+def check_seed(seed: int, create: Callable[[int], FuzzCase] = create_case) -> HistoryReport:
     try:
-        return check_trial(Trial(create_case(seed)))
+        return check_trial(Trial(create(seed)))
     except Exception:
         return HistoryReport([Finding("exception", traceback.format_exc(limit=-3))])
 
@@ -55,11 +56,18 @@ def check_trial(trial: Trial) -> HistoryReport:
 
 
 def _may_lose_rounds(trial: Trial) -> bool:
-    """Return whether the job warned that it lacks disks, or a whole quorum has lost its own."""
-    damaged, scenario = trial.list_damaged_disks(), trial.case.scenario
-    memberships = map(scenario.create_membership, range(len(scenario.amendments) + 1))
-    return bool(damaged and trial.list_log_messages("start_timeout")) or any(
-        is_quorum(damaged, membership.members) for membership in memberships
+    """Return whether the faults exceed what a job tolerates, or the operator has accepted a loss.
+
+    journal/vote-after-disk-loss.md has the reasons for these limits.
+    """
+    scenario, membership = trial.simulator.scenario, trial.simulator.membership
+    damaged, restored = trial.list_damaged_disks(), trial.list_damaged_disks(DiskRollback)
+    lost = damaged and damaged.union(membership.former_members)
+    has_timeout = bool(trial.list_log_messages("start_timeout"))
+    return bool(membership.list_waived_workers(0)) or any(
+        is_quorum(lost, earlier.members)
+        or (has_timeout and len(restored) > count_tolerated_restores(earlier.members))
+        for earlier in map(scenario.create_membership, range(len(scenario.amendments) + 1))
     )
 
 

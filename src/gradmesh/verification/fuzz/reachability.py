@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from gradmesh.protocol import Roster, list_term_members
+from gradmesh.protocol import Roster
 from gradmesh.simulation.faults import BlockedDial, CrashPoints
 from gradmesh.simulation.simulator import Simulator
 
@@ -15,6 +15,10 @@ def is_quorum(indexes: Collection[int], members: Collection[int]) -> bool:
     if 2 * count == len(members) and not attacker_count:
         return min(members) in indexes
     return 2 * count > len(members) + attacker_count
+
+
+def count_tolerated_restores(members: Collection[int]) -> int:
+    return max(1, len(members) // _MEMBERS_PER_ATTACKER)
 
 
 def find_connected_workers(simulator: Simulator, leader: int) -> set[int]:
@@ -38,7 +42,7 @@ def has_connected_quorum(simulator: Simulator, empty_workers: frozenset[int]) ->
         if (
             group - empty_workers
             and is_quorum(group, members)
-            and is_quorum(group, _find_remaining_members(simulator, group))
+            and _has_published_rounds(simulator, group)
             and not is_stalled(leader, "optimizer")
             and _has_cosigners(simulator, roster, leader)
         ):
@@ -61,12 +65,20 @@ def _has_cosigners(simulator: Simulator, roster: Roster, leader: int) -> bool:
     )
 
 
-def _find_remaining_members(simulator: Simulator, group: set[int]) -> set[int]:
-    """Return the members that were also members in the term of the newest version in `group`."""
-    cores = filter(None, (simulator.workers[index].core for index in group))
-    term, membership = max(core.relay.version.id.term for core in cores), simulator.membership
-    earlier = list_term_members(membership, term) if term else membership.copy_version(0).members
-    return membership.members.keys() & earlier
+def _has_published_rounds(simulator: Simulator, group: set[int]) -> bool:
+    """Return whether `group` overlaps every quorum since its newest version in an intact disk."""
+    cores = [core for index in sorted(group) if (core := simulator.workers[index].core)]
+    header = max((core.relay.version.header for core in cores), key=lambda header: header.id)
+    incomplete = {core.index for core in cores if header.number and core.admission.is_incomplete}
+    restarted = [c.index for c in cores if c.admission.nonce and c.index not in incomplete]
+    for version in range(header.membership_version, simulator.membership.version + 1):
+        members = simulator.membership.copy_version(version).members
+        restored = [index for index in restarted if index in members]
+        intact = group.difference(incomplete, restored[: count_tolerated_restores(members)])
+        has_all_members = group >= members.keys() & simulator.membership.members.keys()
+        if not is_quorum(group if has_all_members else intact, members):
+            return False
+    return True
 
 
 def _is_running(simulator: Simulator, index: int) -> bool:

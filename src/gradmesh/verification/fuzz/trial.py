@@ -5,6 +5,7 @@ import random
 from functools import partial
 from typing import NamedTuple
 
+from gradmesh.protocol import Amendment
 from gradmesh.simulation.cluster import SimulationError
 from gradmesh.simulation.faults import ClockSkew, DiskFault, Slow, Stall, WorkerFault
 from gradmesh.simulation.simulator import Simulator
@@ -23,6 +24,7 @@ _BACKUP_PROBABILITY = 0.1
 _MAX_STALL_WITH_QUORUM = 20
 _STALL_WITHOUT_QUORUM = 5
 _BUDGET_START_TIMEOUTS = 6
+_ASSISTANCE_START_TIMEOUTS = 3
 _MAX_VERSIONS_PER_ROUND = 100
 _MAX_EVENT_COUNT = 2_000_000
 
@@ -47,7 +49,10 @@ class Trial:
     def __init__(self, case: FuzzCase) -> None:
         self.case = case
         self.history = History()
-        scenario = dataclasses.replace(case.scenario, create_observer=self._create_observer)
+        self._amendments = list(case.scenario.amendments)
+        scenario = dataclasses.replace(
+            case.scenario, create_observer=self._create_observer, amendments=self._amendments
+        )
         self.simulator = Simulator(scenario)
         self.simulator.queue.max_event_count = _MAX_EVENT_COUNT
         self.injector = FaultInjector(self.simulator, case.triggered_faults)
@@ -57,7 +62,8 @@ class Trial:
         self.versions: list[SignedVersion] = []
         self._rng = random.Random(scenario.seed)
         self._version_ids: set[VersionId] = set()
-        self._changed_at = 0.0
+        self._changed_at = self._assisted_at = 0.0
+        self._restarted_workers: set[int] = set()
 
     def run_until_finished(self) -> None:
         """Raise `SimulationError` or `EventLimitError` if the healed job does not finish."""
@@ -76,15 +82,18 @@ class Trial:
                 self._changed_at = simulator.queue.now
             elif simulator.schedule.injected_faults:
                 self._heal_if_stalled()
+                self._assisted_at = simulator.queue.now
+            else:
+                self._assist_if_stalled()
 
     @property
     def min_budget_seconds(self) -> float:
         """The time that a job must be willing to spend on late workers."""
         return _BUDGET_START_TIMEOUTS * self.case.scenario.settings.network.start_timeout_seconds
 
-    def list_damaged_disks(self) -> set[int]:
-        planned = {index for _, index in self.simulator.schedule.iterate_targets(DiskFault)}
-        injected = (f.workers for _, f in self.injector.injections if isinstance(f, DiskFault))
+    def list_damaged_disks(self, fault_type: type[DiskFault] = DiskFault) -> set[int]:
+        planned = {index for _, index in self.simulator.schedule.iterate_targets(fault_type)}
+        injected = (f.workers for _, f in self.injector.injections if isinstance(f, fault_type))
         return planned.union(*injected)
 
     def list_log_messages(self, event: str) -> list[str]:
@@ -154,6 +163,25 @@ class Trial:
             )
         for fault in list(simulator.schedule.injected_faults):
             simulator.remove_fault(fault)
+
+    def _assist_if_stalled(self) -> None:
+        """Start the workers that have exited, as `status` advises. Then waive removed ones."""
+        simulator, network = self.simulator, self.case.scenario.settings.network
+        seconds = simulator.queue.now - max(self._changed_at, self._assisted_at)
+        if seconds < _ASSISTANCE_START_TIMEOUTS * network.start_timeout_seconds:
+            return
+        self._assisted_at, membership = simulator.queue.now, simulator.membership
+        statuses = filter(None, (worker.get_status() for worker in simulator.workers.values()))
+        required = {index for status in statuses for index in status.term.required_workers}
+        waived = sorted(required & self._restarted_workers & membership.former_members.keys())
+        if waived:
+            member, version = membership.former_members[waived[0]], membership.version + 1
+            waiver = Amendment(version, "waive", member, waived_indexes=tuple(waived))
+            self._amendments[membership.version :] = [(-1.0, waiver)]
+        for index, worker in simulator.workers.items():
+            if worker.last_status:
+                worker.kill(is_power_loss=False)
+                self._restarted_workers.add(index)
 
 
 def _is_long_delay(fault: WorkerFault) -> bool:

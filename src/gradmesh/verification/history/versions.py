@@ -27,9 +27,10 @@ def check_versions(
             report.add_finding("version_identity", message, is_exempt=author in damaged_disks)
         if steps and version_id not in evidence.root_inputs:
             report.add_finding("conservation", f"the step of {version_id} has no logged input")
-        if headers.pop().is_proposal and (indexes := evidence.unsynced_versions.get(version_id)):
+        if indexes := evidence.unsynced_versions.get(version_id, set()) - evidence.attackers:
             message = f"workers {sorted(indexes)} acknowledged {version_id} before their sync"
-            report.add_finding("final_durability", message)
+            rule = "final_durability" if headers.pop().is_proposal else "version_durability"
+            report.add_finding(rule, message)
 
 
 def check_result(
@@ -45,7 +46,14 @@ def check_result(
         report.add_finding("final_agreement", message, is_exempt=may_repeat)
     version_ids = [final.header.id for final in evidence.finals] or list(evidence.versions)
     if version_ids:
-        _check_data_positions(list_lineage(max(version_ids), evidence), evidence, report)
+        lineage = list_lineage(max(version_ids), evidence)
+        _check_data_positions(lineage, evidence, report)
+        # A quorum has acknowledged each version that has a child in its own term.
+        headers = (form.header for forms in evidence.versions.values() for form in forms)
+        committed = {header.parent for header in headers if header.parent[0] == header.term}
+        if lost := sorted(other for other in committed - set(lineage) if other < lineage[-1]):
+            message = f"{lineage[-1]} lacks the committed versions {lost[0]} to {lost[-1]}"
+            report.add_finding("lost_versions", message, is_exempt=may_repeat)
 
 
 def list_lineage(version_id: VersionId, evidence: Evidence) -> list[VersionId]:

@@ -1,0 +1,44 @@
+"""Compares the amendments of a kit with those of the workers. Either may be from a backup."""
+
+from collections.abc import Iterable
+from contextlib import suppress
+
+from gradmesh.client.cluster import Cluster
+from gradmesh.client.states import read_durable_state
+from gradmesh.errors import GradmeshError
+from gradmesh.protocol import AmendmentConflictError
+from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME
+from gradmesh.worker.query_handler import Answer, Query, compute_amendment_digests
+
+
+def list_outdated_workers(cluster: Cluster, answers: Iterable[Answer]) -> list[int]:
+    """Return the workers whose logs lack an amendment of the kit."""
+    expected = compute_amendment_digests(cluster.kit.signed_amendments)
+    return sorted(a.status.index for a in answers if not a.amendment_digests.startswith(expected))
+
+
+def fetch_amendments(cluster: Cluster) -> tuple[bytes, ...]:
+    """Return the kit's amendments, and the later ones that workers have logged.
+
+    Raise GradmeshError if a worker has logged another amendment in place of one of the kit's.
+    """
+    answers = cluster.query_members(Query(attachment="amendments")).answers
+    logged = {answer.status.index: answer.signed_amendments for answer in answers}
+    if cluster.run is not None and not answers:
+        for index in cluster.membership.members:
+            if state := read_durable_state(cluster.run.get_state_directory(index)):
+                logged[index] = state.amendments
+    membership = cluster.kit.create_membership()
+    for index, signed_amendments in logged.items():
+        # Any worker can send an invalid signature, but only the authority can cause a conflict.
+        with suppress(ValueError):
+            try:
+                membership.apply_amendments(signed_amendments)
+            except AmendmentConflictError as error:
+                raise GradmeshError(
+                    f"{error}: one is in this kit, and worker {index} has logged the other. The "
+                    "kit is a copy or a backup, and its changes from that version on are not in "
+                    f"force. Delete {cluster.kit_directory / AMENDMENTS_FILE_NAME}, and repeat "
+                    "those changes while the workers run"
+                ) from None
+    return tuple(membership.signed_amendments)

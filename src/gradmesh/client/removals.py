@@ -1,0 +1,71 @@
+"""What a removal needs if the members that remain are no quorum of an earlier membership."""
+
+from gradmesh.client.cluster import Cluster
+from gradmesh.client.queries import query_all_workers
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import read_newest_state
+from gradmesh.client.status import select_view
+from gradmesh.errors import InputError
+from gradmesh.protocol import Membership, create_mask, is_quorum_of
+from gradmesh.worker.query_handler import Query
+
+
+def plan_removal(cluster: Cluster, index: int, *, is_revocation: bool) -> tuple[int, ...]:
+    """Return the workers to waive, because a remaining member has their published rounds.
+
+    Raise InputError if the job would wait for a removed worker that does not run. A revocation is
+    never refused.
+    """
+    if cluster.run is not None:
+        required, has_copy = _inspect_run(cluster, cluster.run, index)
+    else:
+        required, has_copy = _inspect_deployment(cluster, index, is_revocation=is_revocation)
+    if index in required and not (has_copy or is_revocation):
+        raise InputError(
+            f"cannot remove worker {index}: it may have published rounds, or a final model, that "
+            "no remaining member has. Start it and repeat this command. If its state is lost, "
+            f"first give up those rounds with `gradmesh members waive KITS {index}`"
+        )
+    return tuple(sorted(required)) if has_copy else ()
+
+
+def _inspect_run(cluster: Cluster, run: RunDirectory, index: int) -> tuple[set[int], bool]:
+    """The launcher stops a removed worker at once, but its log shows what it has."""
+    membership = cluster.membership
+    newest = read_newest_state(run, range(membership.index_count))
+    remaining = read_newest_state(run, membership.members.keys() - {index})
+    first_version = remaining.version.header.membership_version if remaining else 0
+    has_copy = newest is None or (
+        remaining is not None and remaining.version.id.number >= newest.version.id.number - 1
+    )
+    return _find_required_workers(membership, index, first_version), has_copy
+
+
+def _inspect_deployment(
+    cluster: Cluster, index: int, *, is_revocation: bool
+) -> tuple[set[int], bool]:
+    """A removed worker that runs gives the members its version. They refuse a revoked one."""
+    membership, addresses = cluster.membership, cluster.get_addresses()
+    own_address = {index: addresses[index]} if index in addresses else {}
+    own_answers = query_all_workers(cluster.kit, own_address, Query()).answers
+    statuses = [a.status for a in cluster.query_members().answers if a.status.index != index]
+    if (view := select_view(statuses, cluster)) is None:
+        required = _find_required_workers(membership, index, membership.version)
+        return required.difference(membership.list_waived_workers(0)), False
+    required = _find_required_workers(membership, index, view.model_membership_version)
+    if is_revocation:
+        numbers = [answer.status.audit.snapshot_index for answer in own_answers]
+        is_following = view.state == "training" and view.term.wait_reason is None
+        return required, any(is_following and view.audit.snapshot_index >= n - 1 for n in numbers)
+    is_connected = any(m.index == index and m.state != "unreachable" for m in view.members)
+    return set() if own_answers or (is_connected and not own_address) else required, False
+
+
+def _find_required_workers(membership: Membership, index: int, first_version: int) -> set[int]:
+    """Return the former members, with `index`, without which the others could not continue."""
+    remaining, required = membership.members.keys() - {index}, set()
+    for version in range(first_version, membership.version + 1):
+        members = membership.copy_version(version).members
+        if not is_quorum_of(create_mask(remaining), create_mask(members)):
+            required |= members.keys() - remaining
+    return required.difference(membership.list_waived_workers(first_version))

@@ -1,0 +1,102 @@
+"""The workers that must have reported before a term may continue from a version.
+
+Any quorum of any membership since that version may have published later rounds. So the reports
+must be a quorum of each of those memberships, also without the disks that may have lost commits.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+
+from gradmesh.protocol.exchange.totals import Entry
+from gradmesh.protocol.exchange.versions import NO_VERSION_ID, Version
+from gradmesh.protocol.membership.admission import INCOMPLETE_LOG_FLAG
+from gradmesh.protocol.membership.reports import StateReport
+from gradmesh.protocol.membership.roster import (
+    Rosters,
+    count_attackers,
+    create_mask,
+    is_quorum_of,
+    list_indexes,
+)
+from gradmesh.protocol.signatures import Signer, has_valid_signature
+
+Report = Entry | StateReport
+
+
+class Votes:
+    """Counts the entries and the reports of one term. `get_reports` returns verified ones."""
+
+    def __init__(
+        self,
+        term: int,
+        rosters: Rosters,
+        signer: Signer,
+        get_reports: Callable[[], Iterable[StateReport]],
+    ) -> None:
+        self.term = term
+        self.roster = rosters.get_roster(term)
+        self._rosters = rosters
+        self._signer = signer
+        self._get_reports = get_reports
+        self._verified_entries: dict[int, Entry] = {}
+
+    def list_votes(self, version: Version, entries: dict[int, Entry]) -> list[Entry]:
+        """Return the entries that name `version`."""
+        votes = [entry for entry in entries.values() if entry.version == version.id]
+        return self._select_authentic(version, votes)
+
+    def list_reports(self, version: Version, entries: dict[int, Entry]) -> list[Report]:
+        """Return the statements of the workers that have synced nothing newer than `version`."""
+        named = [entry for entry in entries.values() if entry.version != NO_VERSION_ID]
+        reports: list[Report] = [*self._get_reports(), *self._select_authentic(version, named)]
+        return list({r.index: r for r in reports if not r.version.supersedes(version.id)}.values())
+
+    def is_amended(self, version: Version) -> bool:
+        return version.header.membership_version < self.roster.membership.version
+
+    def find_required_workers(
+        self, version: Version, reports: Sequence[Report], distrust: Callable[[int], int]
+    ) -> int:
+        """Return the absent workers that may have published rounds which `version` lacks.
+
+        Args:
+            distrust: Maps the members of a membership to the reporters whose logs may be old.
+        """
+        first_version = version.header.membership_version
+        reported_mask, required_mask = create_mask(report.index for report in reports), 0
+        waived_mask = create_mask(self.roster.membership.list_waived_workers(first_version))
+        for member_mask in self._rosters.list_member_masks(first_version, self.term):
+            absent_mask = member_mask & ~reported_mask & ~waived_mask
+            # Nobody expects a removed worker to return, so it makes up for no damaged disk.
+            distrusted_mask = distrust(member_mask) if absent_mask & self.roster.mask else 0
+            if not is_quorum_of(reported_mask & ~distrusted_mask, member_mask):
+                required_mask |= absent_mask
+        return required_mask
+
+    def _select_authentic(self, version: Version, entries: list[Entry]) -> list[Entry]:
+        """Verify them all if a term may lie between: forged ones could hide its final version."""
+        header = version.header
+        is_direct = self.term == header.term or self.term == header.term + 1 == header.next_term
+        if is_direct or not self.roster.is_defended:
+            return entries
+        return list(filter(self._is_authentic, entries))
+
+    def _is_authentic(self, entry: Entry) -> bool:
+        if self._verified_entries.get(entry.index) is not entry:
+            is_leader = entry.index == self.roster.get_leader(self.term)
+            if not (is_leader or has_valid_signature(self._signer, entry.index, entry)):
+                return False
+            self._verified_entries[entry.index] = entry
+        return True
+
+
+def select_damaged_workers(version: Version, restarted: Sequence[Report], member_mask: int) -> int:
+    """Return the worst choice of damaged disks that a job tolerates among restarted processes.
+
+    An empty or corrupt log is evident, unless the job has no version yet. A restored one is not,
+    so `f` of the others count as restored, and at least one. The lowest index can break a tie.
+    """
+    flag = INCOMPLETE_LOG_FLAG if version.id.number else 0
+    incomplete_mask = create_mask(report.index for report in restarted if report.nonce & flag)
+    other_mask = create_mask(report.index for report in restarted) & member_mask & ~incomplete_mask
+    restored_count = max(1, count_attackers(member_mask.bit_count()))
+    return incomplete_mask | create_mask(list_indexes(other_mask)[:restored_count])

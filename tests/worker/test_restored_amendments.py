@@ -1,0 +1,134 @@
+"""Membership changes stay in force when a state directory or the operator's kit is restored."""
+
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+import gradmesh
+from gradmesh.provisioning.kit import read_amendments
+from tests.provisioning.test_deployment import start_worker
+from tests.worker.jobs import provision_weight_job, wait_for_status
+from tests.workspace import ENDLESS_ROUNDS, TIMEOUT_SECONDS, wait_until
+
+
+def start_job(workspace, worker_count, rounds=ENDLESS_ROUNDS):
+    """The operator has a separate copy of the kits, as on another machine."""
+    provision_weight_job(workspace, worker_count, rounds)
+    shutil.copytree("kits", "operator")
+    return resume_job(workspace, range(worker_count))
+
+
+def resume_job(workspace, indexes):
+    workers = [start_worker(workspace, index) for index in indexes]
+    wait_for_progress(workspace)
+    return workers
+
+
+def wait_for_progress(workspace):
+    first_round = max(w.round for w in wait_for_status(workspace, bool, "operator").workers)
+    wait_for_status(
+        workspace, lambda status: all(w.round > first_round + 2 for w in status.workers), "operator"
+    )
+
+
+def stop_workers(workspace, workers):
+    for worker in workers:
+        worker.terminate()
+    for worker in workers:
+        # A revoked worker may already be exiting, so its exit code can be that of the signal.
+        assert "Traceback" not in worker.communicate(timeout=TIMEOUT_SECONDS)[1]
+
+
+def test_a_revocation_survives_the_loss_of_all_logs_or_else_commands_fail(workspace):
+    workers = start_job(workspace, 3)
+    gradmesh.remove_member("operator", 2, "revoke")
+    wait_for_progress(workspace)
+    stop_workers(workspace, workers)
+    shutil.rmtree("state")
+    assert read_amendments(Path("operator/worker-0")) == read_amendments(Path("operator"))
+
+    workers = resume_job(workspace, range(2))
+
+    assert not gradmesh.check_kit("kits/worker-2").answers
+    stop_workers(workspace, workers)
+    shutil.rmtree("state")
+    for path in Path("kits").rglob("amendments.jsonl"):
+        path.unlink()
+    workers = resume_job(workspace, range(3))
+    assert workspace.run_json("status", "operator", exit_code=1)["outdated_workers"]
+    assert "members deliver" in workspace.run("check", "operator", exit_code=1)
+    assert "members deliver" in gradmesh.audit_job("operator", 0).violations[0]
+    gradmesh.deliver_amendments("operator")
+    wait_until(lambda: not gradmesh.check_kit("kits/worker-2").answers)
+    stop_workers(workspace, workers)
+
+
+def test_a_restored_kit_continues_the_logged_amendments_or_names_its_conflict(workspace):
+    workers, path = start_job(workspace, 3), Path("operator/amendments.jsonl")
+    for index in (0, 1):
+        gradmesh.allow_member("operator", index, 2)
+    wait_for_progress(workspace)
+    stop_workers(workspace, workers)
+    path.unlink()
+    with pytest.raises(gradmesh.GradmeshError, match="no worker has confirmed"):
+        gradmesh.remove_member("operator", 2, "revoke")
+    arguments = ("--data", "shards/0.csv", "--state-directory", "state/0")
+    message = "two different amendments have the version 1"
+    assert message in workspace.run("worker", "operator/worker-0", *arguments, exit_code=2)
+    workers = resume_job(workspace, range(3))
+
+    assert message in workspace.run("members", "deliver", "operator", exit_code=1)
+    assert message in workspace.run("members", "revoke", "operator", 2, exit_code=1)
+    path.unlink()
+    gradmesh.remove_member("operator", 2, "revoke")
+
+    assert len(read_amendments(path.parent)) == 3
+    wait_until(lambda: not gradmesh.check_kit("kits/worker-2").answers)
+    stop_workers(workspace, workers)
+
+
+@pytest.mark.parametrize("action", ["remove", "revoke"])
+def test_a_pair_continues_without_the_worker_that_was_its_quorum(workspace, action):
+    workers = start_job(workspace, 2)
+
+    gradmesh.remove_member("operator", 0, action)
+
+    wait_for_progress(workspace)
+    if action == "remove":
+        workspace.finish(workers.pop(0))
+    stop_workers(workspace, workers)
+
+
+def test_a_lost_quorum_needs_a_waiver_and_the_audit_reports_its_other_final_model(workspace):
+    workers = start_job(workspace, 2, rounds=600)
+    stop_workers(workspace, workers)
+    with pytest.raises(gradmesh.InputError, match="members waive KITS 0"):
+        gradmesh.remove_member("operator", 0)
+    workspace.set_step_seconds(0)
+    for worker in [start_worker(workspace, index) for index in (0, 1)]:
+        workspace.finish(worker)
+    shutil.move("state/1", "finished")
+    shutil.rmtree("state/0")
+    worker = start_worker(workspace, 0)
+    wait_for_status(workspace, lambda status: status.term.required_workers == (1,), "operator")
+    assert "waiting for workers 1: they may have" in workspace.run("status", "operator")
+
+    workspace.run("members", "waive", "operator", 1)
+
+    wait_until(Path("state/0/model.safetensors").exists)
+    stop_workers(workspace, [worker])
+    shutil.move("finished", "state/1")
+
+    def find_violations():
+        """Finished workers exit soon after they have met."""
+        workers, violations = [start_worker(workspace, index) for index in (0, 1)], ()
+        while not violations and all(worker.poll() is None for worker in workers):
+            with suppress(gradmesh.GradmeshError):
+                violations = gradmesh.audit_job("kits", 0).violations
+        for worker in workers:
+            worker.kill()
+        return violations
+
+    assert "different final models: 0; 1" in wait_until(find_violations)[0]
