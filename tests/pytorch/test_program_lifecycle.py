@@ -32,13 +32,14 @@ def test_restart_gives_the_current_model_and_rates(provision_kits, tmp_path, sta
 
     def run_worker(index, should_stop):
         model, optimizer = start_worker(tmp_path, index)
+        optimizers.append(optimizer)
         with optimizer:
             barrier.wait()
             while not should_stop(optimizer):
                 take_step(model, optimizer)
                 rounds[index] = optimizer.round
 
-    rounds = [0] * 3
+    rounds, optimizers = [0] * 3, []
     with ThreadPoolExecutor(2) as executor:
         peers = [executor.submit(run_worker, i, lambda _: has_ended.is_set()) for i in (0, 1)]
         try:
@@ -54,6 +55,9 @@ def test_restart_gives_the_current_model_and_rates(provision_kits, tmp_path, sta
                 assert added_group["lr"] == first_group["lr"]
         finally:
             has_ended.set()
+            # The last peer would otherwise wait for a quorum in `step`.
+            for optimizer in optimizers:
+                optimizer.close()
 
 
 def test_program_is_told_of_a_missing_worker(provision_kits, tmp_path):
