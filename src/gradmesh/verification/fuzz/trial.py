@@ -63,7 +63,7 @@ class Trial:
         self._rng = random.Random(scenario.seed)
         self._version_ids: set[VersionId] = set()
         self._changed_at = self._assisted_at = 0.0
-        self._restarted_workers: set[int] = set()
+        self._awaited_workers: set[int] = set()
 
     def run_until_finished(self) -> None:
         """Raise `SimulationError` or `EventLimitError` if the healed job does not finish."""
@@ -173,15 +173,15 @@ class Trial:
         self._assisted_at, membership = simulator.queue.now, simulator.membership
         statuses = filter(None, (worker.get_status() for worker in simulator.workers.values()))
         required = {index for status in statuses for index in status.term.required_workers}
-        waived = sorted(required & self._restarted_workers & membership.former_members.keys())
+        waived = sorted(required & self._awaited_workers & membership.former_members.keys())
         if waived:
             member, version = membership.former_members[waived[0]], membership.version + 1
             waiver = Amendment(version, "waive", member, waived_indexes=tuple(waived))
             self._amendments[membership.version :] = [(-1.0, waiver)]
-        for index, worker in simulator.workers.items():
+        for worker in simulator.workers.values():
             if worker.last_status:
                 worker.kill(is_power_loss=False)
-                self._restarted_workers.add(index)
+        self._awaited_workers |= required
 
 
 def _is_long_delay(fault: WorkerFault) -> bool:
