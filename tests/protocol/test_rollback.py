@@ -1,10 +1,13 @@
 """A job with absences ends at the fault-free job's model, however slowly that model forgets."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import Amendment, Member
+from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
 from tests.protocol.cluster import (
@@ -114,9 +117,27 @@ def test_an_absence_that_later_rounds_outweigh_repeats_nothing():
 
 def test_a_calibration_at_a_validation_does_not_reset_the_model():
     settings = replace(create_settings(2000), validation_rounds=20)
-    options = {"settings": settings, "training": create_training(2000), "best_position": 2000}
-    faults = [create_kill(3, 0.05, 0.075)]
-    simulator = create_simulator(create_topology([20]), faults=faults, **options)
+    # The loss then falls fast enough for position 160 to be the best.
+    training = replace(create_training(2000), learning_rate=0.002, schedule="linear")
+    options = {"settings": settings, "training": training, "best_position": 2000}
+    faults = [create_kill(3, 0.05, 0.065)]
+    scenario = create_simulator(create_topology([20]), faults=faults, **options).scenario
+    simulator = Simulator(dataclasses.replace(scenario, initial_model=scenario.initial_model + 1))
     run_to_position(simulator, 155)
     run_until(simulator, lambda: not 150 < simulator.workers[0].get_position() < 170)
     assert simulator.workers[0].get_position() == 170
+
+
+def test_a_returned_worker_has_its_result_although_the_rates_are_unknown():
+    training = create_training(300, "momentum")
+    scenario = create_simulator("flat", 300, [create_kill(1, 0.5, 0.8)], training=training).scenario
+
+    def create_learner(index):
+        source, optimizer = scenario.create_learner(index)
+        optimizer.get_rate_factor = lambda position: 1.0
+        return source, optimizer
+
+    simulator = Simulator(dataclasses.replace(scenario, create_learner=create_learner))
+    simulator.run_until_finished()
+    np.testing.assert_allclose(get_model(simulator), get_model(simulator).max(), rtol=0.02)
+    assert simulator.audit().verdict == "passed"

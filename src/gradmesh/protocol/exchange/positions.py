@@ -84,8 +84,11 @@ def plan_round(
 
 
 def may_hand_over(settings: ProtocolSettings, progress: Progress) -> bool:
-    """A handover can lose the optimizer's state, and the model could not recover in time."""
-    return progress.position < settings.rounds - schedule.RECOVERY_ROUNDS
+    """A handover can lose the optimizer's state, and the model could not recover in time.
+
+    A wait has no bound in versions, so an idle one may end a term before the workers complain.
+    """
+    return progress.idle_count > 0 or progress.position < settings.rounds - schedule.RECOVERY_ROUNDS
 
 
 class _Planner(NamedTuple):
@@ -182,7 +185,7 @@ class _Planner(NamedTuple):
         if settings.validation_rounds:
             # Until the job has first ended, enough steps may follow to outweigh the absence.
             return not remaining_rounds or (is_immediate and progress.repeated_rounds > 0)
-        if is_immediate or not schedule.is_last_part(settings, progress.position):
+        if is_immediate or remaining_rounds:
             return is_immediate
         return int(self._count_outweighing_rounds()[is_late].max()) >= remaining_rounds + count
 
@@ -202,7 +205,7 @@ class _Planner(NamedTuple):
             return np.zeros(1, np.int64)
         remaining_rounds = settings.rounds - progress.position
         counts = self._count_decay_rounds(remaining_rounds)
-        if not settings.validation_rounds:
+        if not (remaining_rounds or settings.validation_rounds):
             counts = np.maximum(counts, self._count_outweighing_rounds())
         counts *= budget.count_affordable_rounds() > 0
         if not remaining_rounds:

@@ -63,8 +63,8 @@ def find_rollback(closed: ClosedRound, budget: Budget, *, can_restart: bool) -> 
         step_count -= int(savepoint.state.tally["total_count"].max())
         count = max(1, min(position - savepoint.position, step_count))
         if (is_selected := is_late & is_covered & (affordable_counts >= count)).any():
-            is_complete = not (has_deficit & is_covered & ~is_late).any()
-            return Rollback(savepoint, count, is_selected, is_complete)
+            is_absent = ~find_repairable_rows(closed) & ~budget.tally["is_empty"]
+            return Rollback(savepoint, count, is_selected, not (is_absent & is_covered).any())
     return None
 
 
