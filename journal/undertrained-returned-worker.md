@@ -41,7 +41,7 @@ rate, which covers rates that decay faster than the schedule says. This is exact
 Before the first step that breaks the condition, the version retains its parent's model as a savepoint. When the worker returns, the job rolls
 back to it, which assumes nothing about the model. An added or removed worker is wrong from the first step, so its savepoint is the initial model.
 
-- One savepoint serves all workers. While another absent worker could need it, the rollback waits for the last part, where repeating final rounds is used if that is shorter.
+- One savepoint serves all workers. While another absent worker could need it, the rollback waits for the last round, where repeating final rounds is used if that is shorter.
 - With early stopping, the first rollback waits for the end, because the number of later steps is unknown.
 - A first version let rollbacks of up to one job's length cost no budget. A flapping worker then more than doubled the job's time. Now only a rollback
   above half of its worker's remaining budget draws on that allowance.

@@ -1,4 +1,4 @@
-"""A gradient that cannot be encoded is skipped, and a job that has only such ones stops."""
+"""A non-finite gradient is skipped. A job with only such ones, or with too large a one, stops."""
 
 import dataclasses
 
@@ -21,10 +21,17 @@ def replace_gradients(monkeypatch, value, is_replaced):
     wrap_function(monkeypatch, QuadraticSource, "compute_gradient", compute_gradient)
 
 
-@pytest.mark.parametrize("value", [np.nan, np.inf, 1e9])
+@pytest.mark.parametrize("value", [np.nan, np.inf])
 def test_unusable_minibatches_are_skipped(monkeypatch, value):
     replace_gradients(monkeypatch, value, lambda task: task.step_index % 14 == 0)
     assert_equal_weights(run_simulator("pair", 100))
+
+
+@pytest.mark.parametrize("value", [4e4, 1e9])
+def test_a_finite_gradient_above_the_limit_is_not_skipped(monkeypatch, value):
+    replace_gradients(monkeypatch, value, lambda task: task.step_index % 14 == 0)
+    with pytest.raises(DivergenceError, match=r"above the limit of 32767; .* divide the loss"):
+        run_simulator("pair", 100)
 
 
 def test_consecutive_unusable_gradients_stop_the_job(monkeypatch):

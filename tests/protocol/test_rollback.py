@@ -116,7 +116,7 @@ def test_an_absence_that_later_rounds_outweigh_repeats_nothing():
 
 
 def test_a_calibration_at_a_validation_does_not_reset_the_model():
-    settings = replace(create_settings(2000), validation_rounds=20)
+    settings = replace(create_settings(2000), validation_rounds=20, positive_rate=0.03)
     # The loss then falls fast enough for position 160 to be the best.
     training = replace(create_training(2000), learning_rate=0.002, schedule="linear")
     options = {"settings": settings, "training": training, "best_position": 2000}

@@ -188,7 +188,7 @@ class Contributor:
         return ComputedTotals(self._encode_total(gradient, task, number, horizon), calibration)
 
     def _compute_gradient(self, task: GradientTask, attempt_count: int = _MAX_ATTEMPTS) -> Gradient:
-        """Skip the minibatches whose gradient cannot be encoded."""
+        """Skip non-finite gradients. Skipping large ones would change the objective."""
         for _ in range(attempt_count):
             gradient = self._source.compute_gradient(task)
             if gradient.values is None or gradient.weight == 0:
@@ -196,11 +196,17 @@ class Contributor:
             values = np.ascontiguousarray(gradient.values, task.model.dtype)
             if is_within_limit(values, MAX_GRADIENT_VALUE / gradient.weight):
                 return replace(gradient, values=values)
+            if np.isfinite(values).all():
+                raise DivergenceError(
+                    f"a gradient in round {task.position} has the weighted value "
+                    f"{gradient.weight * float(np.abs(values).max()):g}, above the limit of "
+                    f"{MAX_GRADIENT_VALUE:g}; lower training.learning_rate, standardize the "
+                    "features or divide the loss by a constant, and start a new job"
+                )
             task = replace(task, step_index=gradient.next_step_index)
         raise DivergenceError(
-            f"{attempt_count} gradients in a row are non-finite or above {MAX_GRADIENT_VALUE:g} in "
-            f"round {task.position}; lower training.learning_rate or standardize the features, "
-            "and start a new job"
+            f"{attempt_count} gradients in a row are non-finite in round {task.position}; lower "
+            "training.learning_rate or standardize the features, and start a new job"
         )
 
     def _encode_total(
