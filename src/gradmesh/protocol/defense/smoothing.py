@@ -41,13 +41,22 @@ class GradientSmoother:
         self._applied: _Average | None = None
         self._latest: _Average | None = None
 
-    def smooth_gradient(self, values: FloatVector, steps: range, max_step_count: float) -> float:
+    def smooth_gradient(
+        self,
+        values: FloatVector,
+        steps: range,
+        max_step_count: float,
+        advances_position: bool = True,
+    ) -> float:
         """Replace `values`, which it keeps, with the average, and return its minibatch count.
 
-        A gradient at the previous data position replaces the previous one.
+        A gradient at the previous data position replaces the previous one, if that one was to
+        advance the position.
         """
         if steps.start != self._step_index:
             self._step_index, self._applied = steps.start, self._latest
+        if not advances_position:
+            self._step_index = -1
         step_count = float(len(steps))
         if self._applied and max_step_count > step_count:
             step_count = min(max_step_count, self._applied.step_count + step_count)

@@ -184,7 +184,9 @@ class Contributor:
         if self.is_defended and gradient.values is not None:
             steps = range(task.step_index, task.step_index + task.step_count)
             limit = compute_horizon(self._settings, task.position) * local_steps
-            horizon = self._smoother.smooth_gradient(gradient.values, steps, limit) / local_steps
+            advances_position = gradient.next_step_index != task.step_index
+            count = self._smoother.smooth_gradient(gradient.values, steps, limit, advances_position)
+            horizon = count / local_steps
         return ComputedTotals(self._encode_total(gradient, task, number, horizon), calibration)
 
     def _compute_gradient(self, task: GradientTask, attempt_count: int = _MAX_ATTEMPTS) -> Gradient:
