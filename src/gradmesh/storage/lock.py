@@ -2,7 +2,8 @@
 
 It is a POSIX record lock, because unlike flock() such a lock is not inherited by a forked child
 and can be tested without being taken. A process loses it by closing any descriptor of the lock
-file, so a process that holds the lock must never open that file again.
+file, so a process that holds the lock must never open that file again. A user's program may, as
+for a backup, so a flock() on the directory also keeps a second writer out.
 """
 
 import fcntl
@@ -17,8 +18,7 @@ UNKNOWN_PID = 0
 # struct flock on 64-bit Linux: type, whence, start, length, process ID.
 _FLOCK = struct.Struct("hhqqi4x")
 
-# The process ID is part of the key because a forked child inherits this set but not the locks.
-_held_locks: set[tuple[int, Path]] = set()
+_held_locks: dict[Path, "DirectoryLock"] = {}
 
 
 class DirectoryLockedError(InputError):
@@ -35,22 +35,26 @@ class DirectoryLock:
     """Holds the lock on `directory` until `release` is called or the process ends."""
 
     def __init__(self, directory: Path) -> None:
-        self._key = _get_lock_key(directory)
+        self._key = directory.resolve()
         if self._key in _held_locks:
             raise DirectoryLockedError(directory)
-        self._descriptor = os.open(directory / LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o644)
+        self._descriptors = [
+            os.open(directory / LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o644),
+            os.open(directory, os.O_RDONLY),
+        ]
+        _held_locks[self._key] = self
         try:
-            os.lockf(self._descriptor, os.F_TLOCK, 0)
+            os.lockf(self._descriptors[0], os.F_TLOCK, 0)
+            fcntl.flock(self._descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
         except (BlockingIOError, PermissionError):
-            os.close(self._descriptor)
+            self.release()
             raise DirectoryLockedError(directory) from None
-        _held_locks.add(self._key)
 
     def release(self) -> None:
-        if self._descriptor >= 0:
-            os.close(self._descriptor)
-            self._descriptor = -1
-            _held_locks.remove(self._key)
+        if self._descriptors:
+            del _held_locks[self._key]
+        while self._descriptors:
+            os.close(self._descriptors.pop())
 
 
 def is_directory_locked(directory: Path) -> bool:
@@ -60,7 +64,7 @@ def is_directory_locked(directory: Path) -> bool:
 
 def find_directory_holder(directory: Path) -> int | None:
     """As `find_lock_holder`. This process counts as `UNKNOWN_PID`."""
-    if _get_lock_key(directory) in _held_locks:
+    if directory.resolve() in _held_locks:
         return UNKNOWN_PID
     try:
         with (directory / LOCK_FILE_NAME).open("rb", buffering=0) as file:
@@ -78,5 +82,10 @@ def find_lock_holder(descriptor: int, offset: int = 0) -> int | None:
     return None if lock_type == fcntl.F_UNLCK else max(int(pid), UNKNOWN_PID)
 
 
-def _get_lock_key(directory: Path) -> tuple[int, Path]:
-    return os.getpid(), directory.resolve()
+def _close_inherited_locks() -> None:
+    """A forked child, such as a loader's, must not keep a flock() after its parent has died."""
+    for lock in list(_held_locks.values()):
+        lock.release()
+
+
+os.register_at_fork(after_in_child=_close_inherited_locks)

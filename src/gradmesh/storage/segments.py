@@ -152,7 +152,8 @@ def read_headers(disk: ReadableDisk) -> list[bytes]:
 def read_live_segment(disk: ReadableDisk) -> Segment | None:
     """Return the newest complete segment, or None if the log has not been created."""
     even, odd = map(_decode_header, FILE_NAMES, read_headers(disk))
-    if odd is None and (even is None or even.epoch == 0):
+    has_records = max(map(disk.get_size, FILE_NAMES)) > HEADER_BYTES
+    if odd is None and (even is None or even.epoch == 0) and not has_records:
         return None
     if even is None or odd is None:
         raise CorruptLogError(f"{FILE_NAMES[odd is None]} is missing or has no header.")

@@ -1,0 +1,14 @@
+# Two zeroed headers and a backup could lose a log silently
+
+A review of the journal listed these, and tests confirmed them. A log whose two headers were zero counted as
+new, and was truncated. It now counts as corrupt if a file is longer than a header, so it is kept and
+reported.
+
+A program that copied its own state directory closed the lock file, which releases a POSIX lock, so a second
+worker could write the same log. The holder now also has a `flock` on the directory, which a forked child
+closes. After such a copy, `stop STATE_DIRECTORY` still cannot find the process. Neither fix has a cost. The
+tests are in `tests/storage/test_silent_damage.py`.
+
+Two related cases stay. A last record that is damaged after a power loss looks like a torn tail. Telling them
+apart takes a second sync for each commit, and every start already allows for an old disk. A read that fails
+with `EIO` ends the worker and leaves the log, because that error can be temporary.
