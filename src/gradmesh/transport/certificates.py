@@ -9,7 +9,7 @@ from datetime import UTC, datetime, timedelta
 from functools import lru_cache
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import (
     Encoding,
@@ -107,7 +107,7 @@ def certify_key(
     certificate = (
         _start_certificate(Ed25519PublicKey.from_public_bytes(public_key), lifetime)
         .subject_name(_create_name(_format_subject(index)))
-        .issuer_name(x509.load_pem_x509_certificate(authority.certificate_pem).subject)
+        .issuer_name(_load_certificate(authority.certificate_pem).subject)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
         .add_extension(key_identifier, critical=False)
@@ -119,12 +119,12 @@ def certify_key(
 def get_expiry_time(credentials: Credentials) -> datetime:
     """Return when the certificate or its authority expires, whichever is first."""
     pems = (credentials.certificate_pem, credentials.authority_pem)
-    return min(x509.load_pem_x509_certificate(pem).not_valid_after_utc for pem in pems)
+    return min(_load_certificate(pem).not_valid_after_utc for pem in pems)
 
 
 def get_identity(certificate_pem: bytes) -> Identity:
     """Return the subject of a certificate from `issue_certificate`. It verifies nothing."""
-    certificate = x509.load_pem_x509_certificate(certificate_pem)
+    certificate = _load_certificate(certificate_pem)
     name = _get_common_name(certificate.subject)
     index = None if name == _OPERATOR_NAME else int(name.removeprefix(_WORKER_PREFIX))
     return Identity(index, certificate.serial_number)
@@ -144,8 +144,8 @@ def get_public_key(credentials: Credentials) -> bytes:
 
 def find_certificate_problem(certificate_pem: bytes, authority_pem: bytes) -> str | None:
     """Explain a wrong issuer or validity period. TLS, not this function, decides on trust."""
-    certificate = x509.load_pem_x509_certificate(certificate_pem)
-    authority = x509.load_pem_x509_certificate(authority_pem)
+    certificate = _load_certificate(certificate_pem)
+    authority = _load_certificate(authority_pem)
     subject = _get_common_name(certificate.subject)
     if certificate.issuer != authority.subject:
         return (
@@ -169,9 +169,14 @@ def find_certificate_problem(certificate_pem: bytes, authority_pem: bytes) -> st
 def check_credentials(credentials: Credentials) -> None:
     """Raise GradmeshError if peers would refuse the certificate, or it is not for the key."""
     create_ssl_context(credentials, is_server=False)
-    problem = find_certificate_problem(credentials.certificate_pem, credentials.authority_pem)
-    if problem is not None:
-        raise GradmeshError(problem)
+    pems = credentials.certificate_pem, credentials.authority_pem
+    try:
+        if problem := find_certificate_problem(*pems):
+            raise GradmeshError(problem)
+        certificate, authority = map(_load_certificate, pems)
+        certificate.verify_directly_issued_by(authority)
+    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm):
+        raise InputError("The certificate or its authority is damaged. Copy it again.") from None
 
 
 def sign_bytes(authority: Authority, domain: str, data: bytes) -> bytes:
@@ -180,7 +185,7 @@ def sign_bytes(authority: Authority, domain: str, data: bytes) -> bytes:
 
 
 def verify_signature(authority_pem: bytes, domain: str, data: bytes, signature: bytes) -> bool:
-    key = x509.load_pem_x509_certificate(authority_pem).public_key()
+    key = _load_certificate(authority_pem).public_key()
     if not isinstance(key, Ed25519PublicKey):
         return False
     try:
@@ -215,6 +220,16 @@ def create_ssl_context(credentials: Credentials, *, is_server: bool) -> ssl.SSLC
     return context
 
 
+def _load_certificate(pem: bytes) -> x509.Certificate:
+    """Raise ValueError if it is damaged. The library parses lazily, and raises several types."""
+    try:
+        certificate = x509.load_pem_x509_certificate(pem)
+        _ = certificate.subject, certificate.issuer, certificate.public_key()
+    except (x509.InvalidVersion, UnsupportedAlgorithm, KeyError, TypeError) as error:
+        raise ValueError(f"the certificate cannot be parsed: {error}") from None
+    return certificate
+
+
 def _start_certificate(key: Ed25519PublicKey, lifetime: timedelta) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     return x509.CertificateBuilder(
@@ -243,7 +258,7 @@ def _encode_key(key: Ed25519PrivateKey) -> bytes:
 
 def _load_authority_key(authority: Authority) -> Ed25519PrivateKey:
     key = load_pem_private_key(authority.private_key_pem, password=None)
-    public_key = x509.load_pem_x509_certificate(authority.certificate_pem).public_key()
+    public_key = _load_certificate(authority.certificate_pem).public_key()
     if not isinstance(key, Ed25519PrivateKey) or key.public_key() != public_key:
         raise InputError(
             "The authority's private key does not match its certificate. "
