@@ -124,11 +124,13 @@ def select_corroborated(
     return sorted(statuses, key=rank, reverse=True)[skipped_count]
 
 
-def _rank_view(status: WorkerStatus) -> tuple[int, int, int]:
+def _rank_view(status: WorkerStatus) -> tuple[int, ...]:
     live_count = sum(member.state != "unreachable" for member in status.members)
     # A worker that has just started has not noticed yet that it lacks a quorum.
     has_quorum = status.term.wait_reason != "quorum" and status.round is not None
-    return status.membership_version, status.audit.snapshot_index if has_quorum else 0, live_count
+    number = status.audit.snapshot_index if has_quorum else 0
+    # A worker of releases up to 0.3.0 did not list itself as missing.
+    return status.membership_version, number, len(status.missing_workers), live_count
 
 
 def _read_weight_summary(cluster: Cluster) -> WeightSummary:

@@ -5,6 +5,7 @@ worker has another. The first leader continues from the newest, as after any ele
 """
 
 import statistics
+from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import replace
 
@@ -59,7 +60,7 @@ def import_model(
 
 
 def select_typical_state(states: Sequence[DurableState]) -> DurableState:
-    """Return the first that is closest to the median model, among the more recent half."""
+    """Return a recent one with the median model, and with the majority's missing workers."""
     center = np.median([state.version.state.model for state in states], axis=0)
     tolerance = _CONSENSUS_TOLERANCE * max(1.0, float(np.linalg.norm(center)))
 
@@ -70,4 +71,14 @@ def select_typical_state(states: Sequence[DurableState]) -> DurableState:
         return max(tolerance, float(np.linalg.norm(state.version.state.model - center)))
 
     median_recency = statistics.median_high(map(get_recency, states))
-    return min((s for s in states if get_recency(s) >= median_recency), key=measure_distance)
+    recent = [state for state in states if get_recency(state) >= median_recency]
+    counts = Counter(index for state in recent for index in _list_contributors(state))
+    # No worker listed itself as missing.
+    contributors = {index for index, count in counts.items() if 2 * count > len(recent)}
+    return min(
+        recent, key=lambda s: (measure_distance(s), len(contributors ^ _list_contributors(s)))
+    )
+
+
+def _list_contributors(state: DurableState) -> set[int]:
+    return set(np.flatnonzero(state.version.state.tally["weight"]).tolist())

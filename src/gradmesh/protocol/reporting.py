@@ -24,7 +24,12 @@ def create_status(core: WorkerCore) -> WorkerStatus:
     members, final = _list_members(core), control.completion.final
     header = final.header if final and core.is_finished else version.header
     final_members = list_term_members(core.membership, header.term)
-    missing = find_missing_workers(version.state.tally, final_members) if core.is_finished else ()
+    missing: tuple[int, ...] = ()
+    if core.is_finished:
+        added = core.membership.members.keys() - final_members
+        missing = tuple(
+            sorted(added.union(find_missing_workers(version.state.tally, final_members)))
+        )
     absent = tuple(member.index for member in members if member.state == "unreachable")
     return WorkerStatus(
         index=core.index,
@@ -56,8 +61,9 @@ def create_verdict(header: Header, missing_workers: tuple[int, ...]) -> AuditVer
         return AuditVerdict("failed", header.progress.failed_number, None, missing_workers)
     if not header.number:
         return AuditVerdict(missing_workers=missing_workers)
+    error = None if header.is_imported else 0.0
     return AuditVerdict(
-        "incomplete" if missing_workers else "passed", header.number, 0.0, missing_workers
+        "incomplete" if missing_workers else "passed", header.number, error, missing_workers
     )
 
 
@@ -95,7 +101,9 @@ def _list_members(core: WorkerCore) -> tuple[MemberStatus, ...]:
                 state=state,
                 loss=_get_finite_loss(loss),
                 commit_index=total_count,
-                applied_weight=weights.get(index),
+                applied_weight=None
+                if core.relay.version.header.is_imported
+                else weights.get(index),
                 effective_weight=clipped.get(index, 1.0),
             )
         )

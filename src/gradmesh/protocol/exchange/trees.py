@@ -25,9 +25,12 @@ class TreePlan:
         self._next_sites = self._find_next_sites()
 
     def list_ancestors(self, index: int) -> list[int]:
-        """Return the path from the parent of worker `index` to the leader."""
+        """Return the path from the parent of worker `index` to the leader.
+
+        It is empty if a revocation has left the worker's site without a dial path there.
+        """
         ancestors = []
-        while index != self._leader:
+        while index != self._leader and self._roster.members[index].site in self._next_sites:
             index = self._find_parent(index)
             ancestors.append(index)
         return ancestors
