@@ -54,3 +54,8 @@ def test_answer_with_the_index_of_another_worker_is_a_failure(asked_indexes):
     result = query_all_workers(KIT, {0: None, 1: 0}, Query())
     assert list_indexes(result) == [0]
     assert result.failures == ["Worker 1 sent an invalid answer: it has the index 0."]
+
+
+def test_more_workers_are_asked_if_no_answer_is_conclusive(asked_indexes):
+    result = query_workers(KIT, dict.fromkeys(range(9)), Query(), lambda a: a.status.index > 4)
+    assert list_indexes(result) == list(range(9))

@@ -26,7 +26,13 @@ class Cluster:
     run: RunDirectory | None
 
     def query_members(self, query: Query | None = None) -> QueryResult:
-        return query_workers(self.kit, self.get_addresses(), query or Query())
+        """The first workers that answer may all be on the smaller side of a partition."""
+        return query_workers(
+            self.kit,
+            self.get_addresses(),
+            query or Query(),
+            lambda answer: answer.status.term.wait_reason != "quorum",
+        )
 
     def get_addresses(self) -> dict[int, Address]:
         """Return the address of each member that accepts connections."""

@@ -1,10 +1,10 @@
 """`gradmesh check KIT`: tests a kit's certificate and its connections from this machine."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from pathlib import Path
 
-from gradmesh.client.amendments import list_outdated_workers
+from gradmesh.client.amendments import fetch_amendments, list_outdated_workers
 from gradmesh.client.cluster import open_cluster
 from gradmesh.client.queries import query_all_workers
 from gradmesh.transport.certificates import (
@@ -33,11 +33,12 @@ class KitReport:
 def check_kit(path: Path) -> KitReport:
     """Contact every worker that the kit's worker may dial. The operator's kit dials all."""
     cluster = open_cluster(path)
-    kit, membership = cluster.kit, cluster.membership
+    kit = cluster.kit
     check_credentials(kit.credentials)
+    membership = replace(kit, signed_amendments=fetch_amendments(cluster)).create_membership()
     addresses = {
         index: address
-        for index, address in cluster.get_addresses().items()
+        for index, address in replace(cluster, membership=membership).get_addresses().items()
         if kit.index is None or membership.can_dial(kit.index, index)
     }
     result = query_all_workers(kit, addresses, Query())

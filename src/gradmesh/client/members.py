@@ -23,7 +23,12 @@ from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state
 from gradmesh.config_file import suggest_name
 from gradmesh.data.reader import iterate_batches
-from gradmesh.data.shard_fingerprint import ShardFingerprint
+from gradmesh.data.shard_fingerprint import (
+    ShardFingerprint,
+    compute_shard_fingerprint,
+    find_digests,
+)
+from gradmesh.data.shards import list_data_files
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
 from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, Amendment, AmendmentAction, Member
@@ -41,7 +46,7 @@ from gradmesh.provisioning.profiles import describe_added_member
 from gradmesh.provisioning.shard_identity import check_new_shard
 from gradmesh.provisioning.statistics_file import read_statistics
 from gradmesh.provisioning.topology import check_connectivity, parse_address
-from gradmesh.storage.files import create_directory, sync_directory, write_atomically
+from gradmesh.storage.files import write_atomically
 from gradmesh.transport.certificates import (
     CERTIFICATE_LIFETIME,
     Authority,
@@ -81,13 +86,15 @@ def add_member(
         directory = get_worker_kit_directory(cluster.kit_directory, member.index)
         write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
         if cluster.run is not None and data_path is not None:
-            _link_shard(cluster.run.added_shards_directory / str(member.index), data_path)
+            cluster.run.link_shard(member.index, data_path)
         _store_amendments(cluster, kit.signed_amendments)
     return member.index, directory
 
 
 def remove_member(path: Path, index: int, action: Literal["remove", "revoke"] = "remove") -> None:
     """Remove a worker, or also refuse its certificate. Repeating a call changes nothing."""
+    if action not in ("remove", "revoke"):
+        raise InputError(f'action is {action!r}; use "remove" or "revoke"')
     with _open_authority(path) as (cluster, authority):
         membership, member = cluster.membership, _find_worker(cluster, index)
         if set(membership.members) == {index}:
@@ -191,8 +198,7 @@ def _store_amendments(cluster: Cluster, signed_amendments: tuple[bytes, ...]) ->
     """The members' kits get them too, because a lost machine is replaced from those."""
     update_amendments(cluster.kit_directory, signed_amendments)
     kit = dataclasses.replace(cluster.kit, signed_amendments=signed_amendments)
-    # The workers of a run read the operator's file.
-    for index in kit.create_membership().members if cluster.run is None else ():
+    for index in kit.create_membership().members:
         if (directory := get_worker_kit_directory(cluster.kit_directory, index)).exists():
             update_amendments(directory, signed_amendments)
 
@@ -214,7 +220,7 @@ def _amend_kit(
     allowance: float = 1.0,
     waived_indexes: tuple[int, ...] = (),
 ) -> Kit:
-    _check_run_is_unfinished(cluster)
+    _check_job_is_unfinished(cluster, action)
     version, digest = cluster.membership.version + 1, cluster.membership.compute_latest_digest()
     amendment = Amendment(version, action, member, allowance, waived_indexes, digest)
     record = AmendmentRecord(
@@ -224,17 +230,25 @@ def _amend_kit(
     kit = dataclasses.replace(
         cluster.kit, signed_amendments=(*cluster.kit.signed_amendments, signed)
     )
+    # An amendment that cannot be decoded would damage the kit.
+    membership = kit.create_membership()
     # A stolen key must be revocable even if that splits the job.
     if action in ("add", "remove"):
         with prefix_errors(f"cannot {action} worker {member.index}"):
-            check_connectivity(kit.create_membership())
+            check_connectivity(membership)
     return kit
 
 
-def _check_run_is_unfinished(cluster: Cluster) -> None:
+def _check_job_is_unfinished(cluster: Cluster, action: AmendmentAction) -> None:
+    """A finished deployment accepts a revocation, because its workers still give out the model."""
     if cluster.run is None:
-        return
-    if (state := read_newest_state(cluster.run, cluster.membership.members)) and state.final:
+        answers = [] if action == "revoke" else cluster.query_members().answers
+        if 2 * sum(answer.status.state == "finished" for answer in answers) > len(answers):
+            raise InputError(
+                "the job has finished, so its members no longer affect its model; provision a new "
+                "job"
+            )
+    elif (state := read_newest_state(cluster.run, cluster.membership.members)) and state.final:
         raise InputError(
             f"{cluster.run.path} has finished, so its members no longer affect its model; change "
             "data.shards, and train in a new output directory"
@@ -268,7 +282,7 @@ def _describe_shard(
     manifest = cluster.kit.manifest
     if data_path is not None:
         if cluster.run is not None:
-            _check_shard_is_new(cluster.run, cluster.membership.index_count, data_path)
+            _check_shard_is_new(cluster, cluster.run, data_path)
         if sum(len(batch.labels) for batch in iterate_batches(data_path, manifest.encoding)):
             return compute_statistics(data_path, manifest.job.data)
     elif cluster.run is not None:
@@ -288,14 +302,12 @@ def _describe_shard(
     return ShardStatistics(path="", row_count=0, positive_count=0, columns={})
 
 
-def _check_shard_is_new(run: RunDirectory, index_count: int, data_path: Path) -> None:
-    for index in range(index_count):
+def _check_shard_is_new(cluster: Cluster, run: RunDirectory, data_path: Path) -> None:
+    for index in cluster.membership.members:
         if run.find_shard(index).resolve() == data_path.resolve():
             raise InputError(f"--data: {data_path} is the shard of worker {index}; name a new one")
-
-
-def _link_shard(link: Path, data_path: Path) -> None:
-    create_directory(link.parent)
-    link.unlink(missing_ok=True)
-    link.symlink_to(data_path.resolve())
-    sync_directory(link.parent)
+    holdout = cluster.kit.manifest.job.data.holdout
+    if holdout and (path := Path(run.read_record().job_directory, holdout)).exists():
+        digests = frozenset(compute_shard_fingerprint(list_data_files(path)))
+        if find_digests(list_data_files(data_path), digests):
+            raise InputError(f"--data: {data_path} has rows of data.holdout; name another shard")

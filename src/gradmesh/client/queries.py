@@ -1,7 +1,7 @@
 """Control queries: what the command line asks running workers."""
 
 import asyncio
-from collections.abc import Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -38,27 +38,35 @@ class QueryResult:
     failures: list[str] = field(default_factory=list)
 
 
-def query_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> QueryResult:
-    """Ask a few workers, spread over all of `addresses`, and more until one answers."""
+def query_workers(
+    kit: Kit,
+    addresses: Mapping[int, Address],
+    query: Query,
+    is_conclusive: Callable[[Answer], bool] = lambda _: True,
+) -> QueryResult:
+    """Ask a few workers, spread over all of `addresses`, and more until one answers.
+
+    If no answer `is_conclusive`, one more batch follows.
+    """
     indexes = sorted(addresses)
     is_hedged = len(indexes) > _MAX_UNHEDGED_WORKER_COUNT
     batch_size = _HEDGED_BATCH_SIZE if is_hedged else _FIRST_BATCH_SIZE
     stride = max(1, len(indexes) // batch_size)
-    remaining = (index for offset in range(stride) for index in indexes[offset::stride])
+    remaining = ((i, addresses[i]) for offset in range(stride) for i in indexes[offset::stride])
     result = QueryResult()
-    while not result.answers and (batch := list(islice(remaining, batch_size))):
-        _run_coroutine(
-            _query_batch(kit, {index: addresses[index] for index in batch}, query, result)
-        )
+    while not result.answers and (batch := dict(islice(remaining, batch_size))):
+        _run_coroutine(_query_batch(kit, batch, query, result))
         batch_size = _LATER_BATCH_SIZE
+    if not any(map(is_conclusive, result.answers)):
+        batch = dict(islice(remaining, batch_size))
+        _run_coroutine(_query_batch(kit, batch, query, result, needs_all=True))
     return result
 
 
 def query_all_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> QueryResult:
     """Ask every worker in `addresses`, and wait for each answer or failure."""
-    result, remaining = QueryResult(), iter(addresses.items())
-    while batch := dict(islice(remaining, _LATER_BATCH_SIZE)):
-        _run_coroutine(_query_batch(kit, batch, query, result, needs_all=True))
+    result = QueryResult()
+    _run_coroutine(_query_batch(kit, addresses, query, result, needs_all=True))
     return result
 
 
@@ -77,12 +85,14 @@ async def _query_batch(
     needs_all: bool = False,
 ) -> None:
     hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(query)
+    semaphore = asyncio.Semaphore(_LATER_BATCH_SIZE)
 
     async def collect_answer(index: int, address: Address) -> None:
         try:
-            reply = await query_worker(
-                address, index, kit.credentials, hello, payload, _TIMEOUT_SECONDS
-            )
+            async with semaphore:
+                reply = await query_worker(
+                    address, index, kit.credentials, hello, payload, _TIMEOUT_SECONDS
+                )
             answer = _decode_answer(reply)
             if answer.status.index != index:
                 raise msgspec.ValidationError(f"it has the index {answer.status.index}")

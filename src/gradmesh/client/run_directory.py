@@ -11,6 +11,7 @@ from msgspec import Struct
 from gradmesh.client.process_table import ProcessTable
 from gradmesh.errors import InputError
 from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
+from gradmesh.storage.files import create_directory, sync_directory
 from gradmesh.worker.model_output import MODEL_FILE_NAME
 
 
@@ -84,3 +85,11 @@ class RunDirectory:
         if index < len(record.shards):
             return Path(record.job_directory, record.shards[index])
         return (self.added_shards_directory / str(index)).resolve()
+
+    def link_shard(self, index: int, data_path: Path) -> None:
+        """Record the shard of an added worker."""
+        link = self.added_shards_directory / str(index)
+        create_directory(link.parent)
+        link.unlink(missing_ok=True)
+        link.symlink_to(data_path.resolve())
+        sync_directory(link.parent)

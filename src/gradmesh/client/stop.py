@@ -105,5 +105,10 @@ def _stop_run(run: RunDirectory) -> int:
     while is_directory_locked(run.path) and time.monotonic() < deadline:
         table.header["is_stop_requested"] = True
         time.sleep(_POLL_SECONDS)
+    if is_directory_locked(run.path):
+        raise GradmeshError(
+            f"the `gradmesh train` of {run.path} has not stopped; it may be suspended or of an "
+            "earlier release, so end it with Ctrl-C or SIGTERM"
+        )
     stop_processes(find_pids)
     return worker_count

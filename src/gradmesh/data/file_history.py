@@ -2,6 +2,7 @@
 
 import math
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -72,15 +73,9 @@ class FileHistory:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._changes: list[_Change] = []
-        try:
+        # A damaged history counts as a lost one, so the worker uses all current files.
+        with suppress(FileNotFoundError, ValueError):
             self._changes = msgspec.json.decode(path.read_bytes(), type=_HistoryFile).changes
-        except FileNotFoundError:
-            pass
-        except ValueError as error:
-            raise InputError(
-                f"{path}: {error}; use the gradmesh release that wrote it, or delete it to train "
-                "on all current files of the shard"
-            ) from None
 
     @property
     def is_empty(self) -> bool:

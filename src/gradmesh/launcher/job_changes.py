@@ -26,7 +26,11 @@ def describe_job_changes(
         first_values = _flatten_tables(manifest.gossip_job)
         given_before = _flatten_tables(select_given_keys(manifest.gossip_job))
     given = _flatten_tables(document)
-    for key in sorted(values.keys() & {"sites", *given, *given_before}):
+    keys = {"sites", *given, *given_before}
+    if "training.rounds" in given.keys() ^ given_before.keys() and not manifest.gossip_job:
+        # Its default depends on whether the file sets `rounds`.
+        keys.add("training.early_stopping")
+    for key in sorted(values.keys() & keys):
         is_unchanged = key in given and given[key] == first_values.get(key)
         if not (is_unchanged or values[key] == run_values.get(key) or key in _RELOCATABLE_KEYS):
             before = first_values[key] if key in given_before else run_values.get(key)

@@ -128,8 +128,8 @@ def run_local_worker(
             run.get_state_directory(index),
             host=LocalHost(table, index),
             may_fork=True,
-            # `train` has assigned the shards and compared their content.
-            accept_new_data=True,
+            # `train` has assigned the provisioned shards and compared their content.
+            accept_new_data=index < len(kit.manifest.members),
             create_observer=create_observer,
             create_driver=create_driver,
         )

@@ -7,8 +7,9 @@ last and marks the set-up as complete. A set-up that was killed in between is do
 import hashlib
 import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -22,7 +23,7 @@ from gradmesh.data.tables.snapshot import find_table
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, drop_removed_keys, parse_job
 from gradmesh.launcher.job_changes import describe_job_changes
-from gradmesh.provisioning.kit import read_manifest
+from gradmesh.provisioning.kit import load_kit, read_manifest
 from gradmesh.provisioning.preflight import JobPlan, check_job
 from gradmesh.provisioning.provision import write_kits
 from gradmesh.storage.files import create_directory, write_atomically
@@ -84,13 +85,21 @@ def _check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirec
     previous = run.read_record()
     with prefix_errors(job_path):
         shards = find_shards(job.data, job_path.parent)
-    added_shards = {link.resolve() for link in run.added_shards_directory.glob("*")}
-    shards = [shard for shard in shards if shard.resolve() not in added_shards]
-    record = _create_record(job_path, previous.job_document, shards, previous.files)
+    added_shards = _locate_added_shards(run, previous, job_path.parent, shards)
+    if job.data.holdout and (job_path.parent / job.data.holdout).resolve() in added_shards.values():
+        raise InputError(
+            f"{job_path}: data.holdout is the shard of an added worker; name other rows"
+        )
+    shards = [shard for shard in shards if shard.resolve() not in added_shards.values()]
+    former = load_kit(run.kits_directory).create_membership().former_members
+    names = _assign_shards(previous, [_get_name(job_path, shard) for shard in shards], former)
+    expected = previous if names is None else _rename_shards(previous, names)
+    shards = shards if names is None else [job_path.parent / name for name in names.values()]
+    record = _create_record(job_path, previous.job_document, shards, expected.files)
     manifest = read_manifest(run.kits_directory)
     differences = [
         *describe_job_changes(manifest, previous.job_document, job, document),
-        *_compare_shards(previous, record),
+        *_compare_shards(expected, record),
     ]
     if differences:
         raise InputError(
@@ -98,8 +107,63 @@ def _check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirec
             f"{'; '.join(differences[:_MAX_LISTED_DIFFERENCES])}. Undo the change to resume, or "
             "choose another output directory."
         )
+    all_names = dict(enumerate(previous.shards)) | (names or {})
+    record = msgspec.structs.replace(record, shards=list(all_names.values()))
+    for index, path in added_shards.items():
+        if path != run.find_shard(index):
+            run.link_shard(index, path)
     if record != previous:
         write_atomically(run.record_path, msgspec.json.encode(record))
+
+
+def _locate_added_shards(
+    run: RunDirectory, previous: RunRecord, job_directory: Path, shards: list[Path]
+) -> dict[int, Path]:
+    """They can move with the job file or with `shards`. Their workers verify their content."""
+    paths = {}
+    for link in run.added_shards_directory.glob("*"):
+        path = link.resolve()
+        candidates = [path, *(shard for shard in shards if shard.name == path.name)]
+        if path.is_relative_to(previous.job_directory):
+            candidates.insert(0, job_directory / path.relative_to(previous.job_directory))
+        paths[int(link.name)] = next(filter(Path.exists, candidates), path).resolve()
+    return paths
+
+
+def _assign_shards(
+    previous: RunRecord, names: list[str], former_indexes: Collection[int]
+) -> dict[int, str] | None:
+    """Return the shards to compare by worker index, or None if `names` has too few or too many."""
+    members = {i: name for i, name in enumerate(previous.shards) if i not in former_indexes}
+    former_names = set(previous.shards).difference(members.values())
+    names = [name for name in names if name not in former_names]
+    if len(names) > len(members):
+        # The shards of removed workers may have moved with the others.
+        former_names = {Path(name).name for name in former_names}
+        names = [name for name in names if Path(name).name not in former_names]
+    return dict(zip(members, names, strict=True)) if len(names) == len(members) else None
+
+
+def _rename_shards(previous: RunRecord, names: dict[int, str]) -> RunRecord:
+    """Return the record that is expected under `names`. A file that has moved is read again."""
+    old_names = {index: previous.shards[index] for index in names}
+    known_names = set(previous.shards)
+    renamed = {old: old if names[i] in known_names else names[i] for i, old in old_names.items()}
+    files = {}
+    for name, fingerprint in previous.files.items():
+        path = Path(name)
+        if shard := next((str(p) for p in (path, *path.parents) if str(p) in known_names), None):
+            if shard not in renamed:
+                continue
+            path = renamed[shard] / path.relative_to(shard)
+        modified_ns = fingerprint.modified_ns if str(path) == name else -1
+        files[str(path)] = msgspec.structs.replace(fingerprint, modified_ns=modified_ns)
+    return msgspec.structs.replace(previous, shards=list(renamed.values()), files=files)
+
+
+def _get_name(job_path: Path, path: Path) -> str:
+    directory = job_path.parent
+    return str(path.relative_to(directory) if path.is_relative_to(directory) else path)
 
 
 def _create_record(
@@ -113,11 +177,7 @@ def _create_record(
     Files that a directory shard has gained are left out: its worker validates them. Those that a
     table's log has removed, as in a compaction, keep their fingerprints.
     """
-    directory = job_path.parent
-
-    def get_name(path: Path) -> str:
-        return str(path.relative_to(directory) if path.is_relative_to(directory) else path)
-
+    directory, get_name = job_path.parent, partial(_get_name, job_path)
     files = {
         get_name(file): _fingerprint_file(file, known_files.get(get_name(file)))
         for shard in shards

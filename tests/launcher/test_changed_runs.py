@@ -1,0 +1,117 @@
+"""What `train` and `members` accept for an existing run."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+import gradmesh
+from gradmesh.client import stop
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.launcher.run_setup import open_run
+from gradmesh.provisioning.kit import load_kit
+from tests.workspace import TRAIN
+
+
+def list_shards(directory="."):
+    """Open the run as `train` does, and return the shard of each member."""
+    run = RunDirectory(Path(directory, "run"))
+    with open_run(Path(directory, "job.toml").absolute(), run):
+        members = load_kit(run.kits_directory).create_membership().members
+        return {i: str(run.find_shard(i).relative_to(Path.cwd())) for i in members}
+
+
+def edit_job(old, new):
+    Path("job.toml").write_text(Path("job.toml").read_text().replace(old, new))
+
+
+@pytest.fixture
+def amended_run(workspace):
+    workspace.create_weight_job([2] * 3, column_count=4)
+    list_shards()
+    workspace.write_unit_shard("shards/3.csv", 3, 4)
+    gradmesh.add_member("run", data_path="shards/3.csv")
+
+
+@pytest.mark.usefixtures("amended_run")
+def test_shards_may_move_but_not_change():
+    gradmesh.remove_member("run", 1)
+    Path("shards").rename("data")
+    edit_job("shards/*", "data/*")
+    assert list_shards() == {i: f"data/{i}.csv" for i in (0, 2, 3)}
+
+    Path("restored").mkdir()
+    for name in ("data", "run", "job.toml"):
+        shutil.move(name, "restored")
+    assert list_shards("restored") == {i: f"restored/data/{i}.csv" for i in (0, 2, 3)}
+
+    for name, target in (("data", "shards"), ("run", "run"), ("job.toml", "job.toml")):
+        Path("restored", name).rename(target)
+    edit_job("data/*", "shards/*")
+    shutil.copy2("shards/0.csv", "shards/2.csv")
+    with pytest.raises(gradmesh.InputError, match=r"the content of shards/2\.csv changed"):
+        list_shards()
+
+
+@pytest.mark.usefixtures("amended_run")
+def test_the_shard_of_a_removed_worker_may_be_deleted_or_added_again():
+    for index in (1, 2):
+        gradmesh.remove_member("run", index)
+    Path("shards/1.csv").unlink()
+    gradmesh.add_member("run", data_path="shards/2.csv")
+
+    assert list_shards() == {0: "shards/0.csv", 3: "shards/3.csv", 4: "shards/2.csv"}
+
+
+@pytest.mark.usefixtures("amended_run")
+def test_an_added_worker_refuses_a_copy_of_another_shard(workspace):
+    shutil.copy("shards/0.csv", "shards/3.csv")
+
+    assert "has files of worker 0" in workspace.run(*TRAIN, exit_code=2)
+
+
+@pytest.mark.usefixtures("amended_run")
+@pytest.mark.parametrize("action", ["delete", "allow"])
+def test_an_invalid_action_changes_nothing(action):
+    with pytest.raises(gradmesh.InputError, match='use "remove" or "revoke"'):
+        gradmesh.remove_member("run", 1, action)
+
+    assert len(load_kit(Path("run/kits")).signed_amendments) == 1
+
+
+def test_the_holdout_is_refused_as_a_shard(workspace):
+    workspace.create_fraud_job(2)
+    list_shards()
+    shutil.copy("holdout.parquet", "copy.parquet")
+
+    with pytest.raises(gradmesh.InputError, match=r"has rows of data\.holdout"):
+        gradmesh.add_member("run", data_path="copy.parquet")
+
+
+def test_setting_the_default_rounds_is_a_change(workspace):
+    workspace.create_fraud_job(2)
+    edit_job("rounds = 300", "# default")
+    list_shards()
+    edit_job("# default", f"rounds = {load_kit(Path('run/kits')).manifest.job.training.rounds}")
+
+    with pytest.raises(gradmesh.InputError, match="early_stopping was true and is now false"):
+        list_shards()
+
+
+def test_stop_fails_if_the_launcher_keeps_running(workspace, monkeypatch):
+    monkeypatch.setattr(stop, "_STOP_TIMEOUT_SECONDS", 0)
+    with (
+        open_run(workspace.create_weight_job([2]), RunDirectory(Path("run"))),
+        pytest.raises(gradmesh.GradmeshError, match="has not stopped"),
+    ):
+        gradmesh.stop_job("run")
+
+
+def test_a_damaged_file_history_counts_as_a_lost_one(workspace):
+    workspace.create_weight_job([2], rounds=20)
+    Path("shards/0").mkdir()
+    shutil.move("shards/0.csv", "shards/0")
+    list_shards()
+    workspace.write_file("run/workers/0/shard-files.json", '{"changes":{]}')
+
+    assert workspace.run_json(*TRAIN)["audit"]["passed"]
