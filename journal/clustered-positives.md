@@ -33,7 +33,6 @@ are stratified samples of stripes. Each epoch still holds each row once.
 The first start of a CSV shard encodes all of it: by extrapolation from 0.87M rows a second, over an
 hour for 400 GiB, where it took 0.7 s. Parquet below 6 GiB encoded needs a whole copy on disk, and larger
 Parquet at least 4 GiB. The order of batches on a large shard differs from that of earlier releases.
-A key that fills a few row groups of a shard in segments still reaches only a few segments.
 
 `tests/data/test_row_order.py` checks the label's share in each eighth of an epoch. Both jobs above
 now have a held-out log loss of 0.024, as on shuffled rows.

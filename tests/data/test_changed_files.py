@@ -1,5 +1,6 @@
 """An accepted file stays in use until it has a valid replacement, also across a restart."""
 
+import errno
 import gzip
 import shutil
 from functools import partial
@@ -145,3 +146,38 @@ def test_restart_refuses_an_emptied_directory(worker):
     (worker.path / "archive.csv").unlink()
     with pytest.raises(InputError, match="check that it is mounted"):
         worker.restart_shard()
+
+
+def test_file_is_read_again_after_an_io_error(worker, monkeypatch):
+    def raise_error(*_):
+        raise OSError(errno.EIO, "")
+
+    worker.restart_shard()
+    worker.append_bytes("new.csv", HEADER + format_rows(10, 20))
+    with monkeypatch.context() as patch:
+        patch.setattr("gradmesh.data.csv_files.open_decompressed", raise_error)
+        assert worker.read_rows(scan_count=4) == list(range(10))
+    assert worker.read_rows(scan_count=1) == list(range(20))
+    assert worker.events == ["file_rejected", "shard_changed"]
+
+
+def test_removal_and_compacted_file_take_effect_together(worker):
+    worker.append_bytes("kept.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    worker.read_rows(scan_count=1)
+    (worker.path / "archive.csv").rename(worker.path / "compacted.csv")
+    assert [worker.read_rows(scan_count=1) for _ in range(2)] == [list(range(20))] * 2
+
+
+@pytest.mark.parametrize("name", ["old.parquet", "new.parquet"])
+def test_compaction_of_a_shard_in_segments_keeps_all_rows(write_file, tmp_path, name):
+    columns = {"row": range(4000), "label": [0, 1] * 2000}
+    path = write_file("shard/old.parquet", columns, row_group_size=20)
+    create = partial(ShardSampler, path.parent, ENCODING, 100, 0, memory_bytes=8000)
+    shard = GrowingShard(path.parent, ENCODING, create, tmp_path, tmp_path / "cache", print)
+    shard.read_batch(0)
+    path.unlink()
+    write_file(f"shard/{name}", columns)
+    rows = [row for step in range(40, 80) for row in shard.read_batch(step).numeric[:, 0]]
+    shard.close()
+    assert sorted(rows) == list(range(4000))

@@ -4,9 +4,10 @@ from contextlib import closing
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gradmesh.data import segments
-from gradmesh.data.encoding import FeatureEncoding, NumericFeature
+from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
 from gradmesh.data.sampler import ShardSampler
 
 ROW_COUNT, BATCH_SIZE, INTERVAL_COUNT = 400_000, 1000, 8
@@ -68,3 +69,18 @@ def test_restart_reuses_the_plan_unless_it_may_be_wrong(write_file, monkeypatch,
     if change is None:
         monkeypatch.delattr(segments, "open_parquet")
     np.testing.assert_array_equal(read_rows(path, [500]), expected)
+
+
+@pytest.mark.parametrize("layout", ["sorted", "partitioned", "mixed"])
+def test_shard_sorted_by_a_key_mixes_all_keys(write_file, tmp_path, layout):
+    keys = ROWS % 200 if layout == "mixed" else ROWS // 2000
+    for index, rows in enumerate(np.split(ROWS, 200)):
+        columns = {"row": rows, "label": rows % 2, "mcc": keys[rows]}
+        directory = f"mcc={columns.pop('mcc')[0]}" if layout == "partitioned" else index
+        write_file(f"shard/{directory}/a.parquet", columns, row_group_size=1000)
+    feature = CategoricalFeature(name="mcc", bucket_count=1024)
+    arguments = replace(ENCODING, categorical_features=(feature,)), BATCH_SIZE, 0, tmp_path / "c"
+    with closing(ShardSampler(tmp_path / "shard", *arguments, memory_bytes=400_000)) as shard:
+        rows = np.concatenate([shard.read_batch(step).numeric[:, 0] for step in range(10)])
+    assert len(np.unique(keys[rows.astype(int)])) == 200
+    assert any(tmp_path.glob("c/row-groups*")) == (layout == "mixed")

@@ -38,15 +38,19 @@ class DataFile(Struct, frozen=True, gc=False):
         return self.table_entry.compute_digest() if self.table_entry else ""
 
 
-def parse_partition_values(path: str) -> dict[str, str | None]:
+def parse_partition_values(path: str, *, keeps_zeros: bool = False) -> dict[str, str | None]:
     """Return the values of the `key=value` directories in the file `path`, by normalized key.
 
-    `month=01` is the integer 1, as in Spark and PyArrow.
+    `month=01` is the integer 1, as in Spark and PyArrow, unless `keeps_zeros`.
     """
+
+    def parse_value(text: str) -> str:
+        return unquote(text) if keeps_zeros else _ZERO_PADDING.sub("", unquote(text))
+
     parts = (part.partition("=") for part in os.path.dirname(path).split("/"))
     return {
         normalize_name(unquote(key)): (
-            None if value in ("", _NULL_PARTITION) else _ZERO_PADDING.sub("", unquote(value))
+            None if value in ("", _NULL_PARTITION) else parse_value(value)
         )
         for key, separator, value in parts
         if key and separator

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from gradmesh.data.data_file import DataFile
+from gradmesh.data.files import ReadError
 from gradmesh.data.shards import list_data_files
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.storage.files import write_atomically
@@ -62,8 +63,10 @@ def read_file_version(file: DataFile) -> FileVersion | None:
     """Return None if `file` no longer exists."""
     try:
         status = os.stat(os.path.join(file.shard, file.name))
-    except OSError:
+    except FileNotFoundError:
         return None
+    except OSError as error:
+        raise ReadError(f"{file}: {error.strerror}; check its file system") from None
     return FileVersion(file.name, status.st_size, status.st_mtime_ns, file.compute_table_digest())
 
 

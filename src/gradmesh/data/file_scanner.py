@@ -19,7 +19,7 @@ from gradmesh.data.file_history import (
     list_file_versions,
     read_file_version,
 )
-from gradmesh.data.files import is_parquet, translate_read_errors
+from gradmesh.data.files import ReadError, is_parquet, translate_read_errors
 from gradmesh.data.reader import encode_file
 from gradmesh.errors import InputError
 
@@ -50,7 +50,7 @@ class FileScanner:
         self._report_rejection = report_rejection
         self._cancellation = cancellation
         self._previous_files: FileSet = frozenset()
-        self._verdicts: dict[tuple[FileVersion, bool], bool] = {}
+        self._verdicts: dict[FileVersion, InputError | None] = {}
         self._inodes: dict[FileVersion, int | None] = {}
 
     def list_files(self, accepted_files: FileSet = frozenset()) -> FileListing:
@@ -70,7 +70,7 @@ class FileScanner:
         """
         files = self.list_files(accepted_files)
         previous_files, self._previous_files = self._previous_files, frozenset(files)
-        self._verdicts = {key: value for key, value in self._verdicts.items() if key[0] in files}
+        self._verdicts = {key: value for key, value in self._verdicts.items() if key in files}
         accepted = {version.name: version for version in accepted_files}
         new_files = files.keys() - accepted_files
         skipped_files = {
@@ -82,6 +82,10 @@ class FileScanner:
         if any(version.table_digest for version in skipped_files):
             return None
         if new_files == skipped_files and accepted.keys() <= {file.name for file in files}:
+            return None
+        # A removal waits one scan for new names, which may hold its rows after a compaction.
+        names, previous_names = ({file.name for file in scan} for scan in (files, previous_files))
+        if (previous_names - names) & accepted.keys() and skipped_files - previous_files:
             return None
         for version in skipped_files:
             file = files.pop(version)
@@ -133,7 +137,7 @@ class FileScanner:
                     self._check_file(file, accepted.get(version.name))
                 restored[version] = file
             except InputError as error:
-                if version.name in accepted:
+                if version.name in accepted or isinstance(error, ReadError):
                     raise
                 problem = str(error)
         if not restored:
@@ -141,24 +145,16 @@ class FileScanner:
         return restored
 
     def _is_valid(self, version: FileVersion, file: DataFile, accepted: FileVersion | None) -> bool:
-        # A change of permissions does not change the version, but it can make the file valid.
-        key = (version, os.access(file.path, os.R_OK))
-        if key not in self._verdicts:
-            self._verdicts[key] = self._validate_file(file, accepted)
-        return self._verdicts[key] and version == read_file_version(file)
-
-    def _validate_file(self, file: DataFile, accepted: FileVersion | None) -> bool:
-        try:
-            self._check_file(file, accepted)
-        except InputError as error:
-            consequence = (
-                "No version of the table that has this file is used"
-                if file.table_entry
-                else "The file is not used until it changes"
-            )
-            self._report_rejection(f"{error}. {consequence}.")
-            return False
-        return True
+        if version not in self._verdicts or isinstance(self._verdicts[version], ReadError):
+            try:
+                self._check_file(file, accepted)
+                self._verdicts[version] = None
+            except InputError as error:
+                if str(error) != str(self._verdicts.get(version)):
+                    self._report_rejection(f"{error}. {_describe_consequence(file, error)}.")
+                # The traceback would retain the file's rows.
+                self._verdicts[version] = type(error)(str(error))
+        return self._verdicts[version] is None and version == read_file_version(file)
 
     def _check_file(self, file: DataFile, accepted: FileVersion | None) -> None:
         """A file with the size of its `accepted` version is not truncated, however it ends."""
@@ -171,7 +167,7 @@ class FileScanner:
         self._check_rows(file)
 
     def _has_valid_prefix(self, file: DataFile, size: int, prefix_size: int) -> bool:
-        with suppress(InputError):
+        try:
             if size == prefix_size or (
                 size > prefix_size
                 and not is_parquet(file.path)
@@ -179,12 +175,23 @@ class FileScanner:
             ):
                 self._check_rows(replace(file, byte_count=prefix_size))
                 return True
+        except InputError as error:
+            if isinstance(error, ReadError):
+                raise
         return False
 
     def _check_rows(self, file: DataFile) -> None:
         for _ in encode_file(file, self._encoding):
             if self._cancellation.is_set():
                 raise CancelledError
+
+
+def _describe_consequence(file: DataFile, error: InputError) -> str:
+    if isinstance(error, ReadError):
+        return "The file is read again in each scan"
+    if file.table_entry:
+        return "No version of the table that has this file is used"
+    return "The file is not used until it changes"
 
 
 def _has_line_break(file: DataFile, start: int, stop: int) -> bool:

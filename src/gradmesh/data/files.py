@@ -3,6 +3,7 @@
 PyArrow's messages quote row values, so they are replaced here and never chained.
 """
 
+import errno
 import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -21,20 +22,27 @@ from gradmesh.data.tables.records import decode_schema, decode_values
 from gradmesh.errors import InputError
 
 
+class ReadError(InputError):
+    """A failure of the file system, which says nothing about the file's content."""
+
+
 @contextmanager
 def translate_read_errors(file: Path) -> Iterator[None]:
     """Turn a failure to read `file` into an `InputError` without row values."""
     try:
         yield
     except FileNotFoundError:
-        raise InputError(f"{file}: the file is missing; copy it again") from None
+        raise ReadError(f"{file}: the file is missing; copy it again") from None
     except PermissionError:
-        raise InputError(f"{file}: permission denied; make the file readable") from None
+        raise ReadError(f"{file}: permission denied; make the file readable") from None
     except UnicodeEncodeError:
         raise InputError(f"{str(file)!a}: the path is not valid UTF-8; rename it") from None
     except MemoryError:
         raise
-    except (pa.ArrowException, OSError, UnicodeDecodeError):
+    except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
+        # EINVAL comes from an offset in a corrupt file.
+        if isinstance(error, OSError) and error.errno and error.errno != errno.EINVAL:
+            raise ReadError(f"{file}: {os.strerror(error.errno)}; check its file system") from None
         raise InputError(
             f"{file}: the file is corrupt, truncated, or not a valid Parquet or CSV file; "
             "copy or export it again"
@@ -67,7 +75,7 @@ def read_raw_chunks(
 ) -> Iterator[dict[str, Column]]:
     """As `read_chunks`, with the file's own types. A stored column overrides a partition value."""
     path = file.path
-    partitions = _select_partition_values(file, selection)
+    partitions = select_partition_values(file, selection)
     stored_selection = replace(
         selection,
         required=[name for name in selection.required if name not in partitions],
@@ -98,7 +106,7 @@ def simplify_types(chunk: dict[str, Column]) -> dict[str, Column]:
     }
 
 
-def _select_partition_values(
+def select_partition_values(
     file: DataFile, selection: ColumnSelection
 ) -> dict[str, tuple[pa.Scalar, bool]]:
     """Return each value, and whether its type is declared.

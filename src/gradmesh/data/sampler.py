@@ -148,7 +148,7 @@ class ShardSampler:
 
     def _plan_segments(self, files: Sequence[DataFile]) -> tuple[list[RowGroup], int]:
         plan = partial(
-            plan_segments, files, self._encoding.label, self._max_row_count, self._cancellation
+            plan_segments, files, self._encoding, self._max_row_count, self._cancellation
         )
         if self._cache_directory is None or not files:
             return plan()

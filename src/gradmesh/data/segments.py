@@ -16,7 +16,9 @@ from numpy.typing import NDArray
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import normalize_name
 from gradmesh.data.data_file import DataFile
+from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import is_parquet, read_chunks, translate_read_errors
+from gradmesh.data.key_ranges import is_sorted_by_key
 from gradmesh.data.parquet_files import count_stored_rows, open_parquet, split_deletion_mask
 from gradmesh.data.values import parse_labels
 
@@ -97,7 +99,7 @@ class SegmentPartition:
 
 
 def plan_segments(
-    files: Sequence[DataFile], label: str, max_row_count: int, cancellation: Event
+    files: Sequence[DataFile], encoding: FeatureEncoding, max_row_count: int, cancellation: Event
 ) -> tuple[list[RowGroup], int]:
     """Return the row groups and the segment count, which is 1 for a shard that is loaded whole."""
     if not all(is_parquet(file.path) for file in files):
@@ -120,8 +122,11 @@ def plan_segments(
     # Two segments are cached at a time.
     if segment_count <= 2:
         return [], 1
+    key_names = [feature.name for feature in encoding.categorical_features]
+    if is_sorted_by_key([group[:2] for group in groups if group[2]], key_names, segment_count):
+        return [], 1
     positive_counts = np.concatenate(
-        [_count_positives(file, label, row_counts[file]) for file in iterate_files()]
+        [_count_positives(file, encoding.label, row_counts[file]) for file in iterate_files()]
     )
     shares = [
         counts / max(counts.sum(), 1) for counts in (positive_counts, sizes - positive_counts)

@@ -3,10 +3,11 @@
 import glob
 import os
 import re
+from collections.abc import Iterable
 from pathlib import Path
 
 from gradmesh.data.config import DataConfig
-from gradmesh.data.data_file import DataFile
+from gradmesh.data.data_file import DataFile, parse_partition_values
 from gradmesh.data.tables.snapshot import TableEntry, detect_format, find_table, load_entries
 from gradmesh.errors import InputError
 
@@ -42,7 +43,10 @@ def list_data_files(shard: Path) -> list[DataFile]:
     """
     if not shard.exists():
         raise _build_missing_error(shard)
-    entries = _list_entries(shard)
+    links: list[str] = []
+    entries = _list_entries(shard, links)
+    if links:
+        entries = _drop_linked_duplicates(shard, entries)
     if not entries and shard.is_file():
         raise InputError(
             f"{shard}: the file is in a table's directory, but not in its current version; name "
@@ -51,31 +55,64 @@ def list_data_files(shard: Path) -> list[DataFile]:
     return [DataFile(shard, name, entry) for name, entry in entries]
 
 
-def _list_entries(path: Path) -> _Entries:
-    """Return names relative to `path`. `Path` objects would take most of the time."""
+def _drop_linked_duplicates(shard: Path, entries: _Entries) -> _Entries:
+    """Keep one name of each file: its own, if that is in `shard`."""
+    names: dict[str, str] = {}
+    root = os.path.realpath(shard)
+    for name, _ in entries:
+        real_path = os.path.realpath(path := os.path.join(root, name))
+        if real_path == path or real_path not in names:
+            names[real_path] = name
+    kept_names = set(names.values())
+    return [entry for entry in entries if entry[0] in kept_names]
+
+
+def _list_entries(path: Path, links: list[str]) -> _Entries:
+    """Return names relative to `path`, and append the symbolic links among them to `links`."""
     if (entries := _list_table_entries(path)) is not None:
         return entries
-    return [("", None)] if path.is_file() else _scan_directory(path)
+    return [("", None)] if path.is_file() else _scan_directory(path, links)
 
 
 def _list_table_entries(path: Path) -> _Entries | None:
     """Return None unless `path` is a table or a part of one."""
     if (table := find_table(path)) is None:
         return None
-    entries = load_entries(*table)
-    if (prefix := os.path.relpath(os.path.realpath(path), table[0])) in entries:
+    root, table_format = table
+    entries = load_entries(root.resolve(), table_format)
+    inner_path = path.resolve() if path.resolve().is_relative_to(root) else path
+    if (prefix := os.path.relpath(inner_path, root)) in entries:
         return [("", entries[prefix])]
     prefix = "" if prefix == "." else f"{prefix}/"
+    if path.is_dir():
+        _check_partition_is_complete(path, prefix, entries)
     names = sorted((name for name in entries if name.startswith(prefix)), key=compute_sort_key)
     return [(name.removeprefix(prefix), entries[name]) for name in names]
 
 
-def _scan_directory(directory: Path) -> _Entries:
+def _check_partition_is_complete(path: Path, prefix: str, names: Iterable[str]) -> None:
+    """Every file outside the directory must be in the directory of another partition."""
+    selected_values = parse_partition_values(prefix, keeps_zeros=True)
+    for name in names if selected_values else ():
+        values = parse_partition_values(name, keeps_zeros=True)
+        is_other = any(values.get(key, value) != value for key, value in selected_values.items())
+        if not (is_other or name.startswith(prefix)):
+            raise InputError(
+                f"{path}: rows of this partition may be in the table's file {name}, which is "
+                "outside its directory; name the whole table, or export the partition to Parquet"
+            )
+
+
+def _scan_directory(directory: Path, links: list[str]) -> _Entries:
     if not directory.is_dir():
         raise _build_missing_error(directory)
     try:
-        with os.scandir(directory) as children:
-            is_file = {child.name: child.is_file() for child in children}
+        with os.scandir(directory) as iterator:
+            children = list(iterator)
+        is_file = {child.name: child.is_file() for child in children}
+        links += (
+            child.path for child in children if child.is_symlink() and _is_data_name(child.name)
+        )
     except OSError as error:
         raise InputError(
             f"{directory}: {error.strerror}; check the directory's permissions"
@@ -87,7 +124,7 @@ def _scan_directory(directory: Path) -> _Entries:
             continue
         path = directory / name
         may_be_table = path.is_symlink() or detect_format(path)
-        nested = _list_entries(path) if may_be_table else _scan_directory(path)
+        nested = _list_entries(path, links) if may_be_table else _scan_directory(path, links)
         entries += ((f"{name}/{nested_name}", entry) for nested_name, entry in nested)
     return entries
 
@@ -100,7 +137,13 @@ def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
     if (base_directory / pattern).exists():
         return [base_directory / pattern]
     names = glob.glob(pattern, root_dir=base_directory, recursive=True)
-    paths = (base_directory / name for name in names)
+    # A wildcard does not match a directory such as Spark's `_temporary`.
+    literal_parts = set(Path(pattern).parts)
+    paths = (
+        base_directory / name
+        for name in names
+        if all(map(_is_data_name, set(Path(name).parts) - literal_parts))
+    )
     # A part of a table that has no current file is not a shard.
     matches = [
         path for path in paths if _is_data_name(path.name) and _list_table_entries(path) != []
@@ -125,7 +168,13 @@ def compute_sort_key(name: str) -> tuple[list[str | int], str]:
 
 def _check_disjoint(shards: list[Path], holdout: Path | None) -> None:
     """Reject rows that would be trained on twice, or both trained and evaluated on."""
-    paths = [path.resolve() for path in shards + ([holdout] if holdout else [])]
+    paths = []
+    for selected in shards + ([holdout] if holdout else []):
+        links: list[str] = []
+        if selected.is_dir() and find_table(selected) is None:
+            _scan_directory(selected, links)
+        targets = {selected.resolve(), *(Path(link).resolve() for link in links)}
+        paths += sorted(target for target in targets if targets.isdisjoint(target.parents))
     first_indices = {path: index for index, path in reversed(list(enumerate(paths)))}
     for index, path in enumerate(paths):
         if first_indices[path] != index or any(parent in first_indices for parent in path.parents):

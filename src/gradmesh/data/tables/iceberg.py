@@ -102,6 +102,13 @@ def _read_current_metadata(root: Path) -> TableMetadata:
             f"any of {', '.join(sorted(path.name for path in candidates))} can be its current "
             "version; run remove_orphan_files on the table, or write it to a new directory"
         )
+    # A catalog that registers a table with Hadoop's file names numbers its commits from 0 again.
+    for path, metadata in candidates.items():
+        if metadata.last_updated_ms > candidates[latest_path].last_updated_ms:
+            raise InputError(
+                f"{latest_path.name} has the highest version number, but {path.name} is newer; "
+                "move the metadata files of the earlier catalog out of the directory"
+            )
     return candidates[latest_path]
 
 

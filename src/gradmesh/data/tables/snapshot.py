@@ -77,9 +77,12 @@ def detect_format(directory: Path) -> TableFormat | None:
 
 
 def find_table(path: Path) -> tuple[Path, TableFormat] | None:
-    """Return the resolved root and the format of the table that is, or contains, `path`."""
-    path = Path(os.path.realpath(path))
-    for root in (path, *path.parents):
+    """Return the root and the format of the table that is, or contains, `path`.
+
+    The root is resolved, unless `path` leads out of it through a symbolic link.
+    """
+    real_path, absolute_path = Path(os.path.realpath(path)), Path(os.path.abspath(path))
+    for root in (real_path, *real_path.parents, *absolute_path.parents):
         if table_format := detect_format(root):
             return root, table_format
     return None

@@ -1,0 +1,74 @@
+"""Layouts in which a directory's listing differs from its rows."""
+
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from gradmesh.data.config import DataConfig
+from gradmesh.data.shards import find_shards
+from gradmesh.errors import InputError
+from tests.data import table_writers as writers
+from tests.data.rows import read_column
+from tests.data.table_writers import create_rows
+
+
+def test_delta_partition_with_files_elsewhere_is_refused(tmp_path):
+    write_deltalake(tmp_path, create_rows(0, 4), partition_by=["label"])
+    assert read_column(tmp_path / "label=1", "row") == [1, 3]
+    DeltaTable(tmp_path).alter.set_table_properties({"delta.columnMapping.mode": "name"})
+    write_deltalake(tmp_path, create_rows(4, 8), mode="append")
+    with pytest.raises(InputError, match="outside its directory"):
+        read_column(tmp_path / "label=1", "row")
+
+
+def test_iceberg_partition_behind_a_link_has_its_current_rows(tmp_path):
+    table = writers.create_iceberg_table(root := tmp_path / "table")
+    (tmp_path / "disk").mkdir()
+    (root / "data").symlink_to(tmp_path / "disk")
+    table.update_spec().add_identity("label").commit()
+    table.append(create_rows(0, 6))
+    table.delete("row == 1")
+    assert read_column(root / "data/label=1", "row") == [3, 5]
+
+
+def test_iceberg_table_whose_highest_version_is_outdated_is_refused(tmp_path):
+    table = writers.create_iceberg_table(root := tmp_path / "table")
+    table.append(create_rows(0, 4))
+    min(root.glob("metadata/*.metadata.json")).rename(root / "metadata/v9.metadata.json")
+    with pytest.raises(InputError, match="is newer"):
+        read_column(root, "row")
+
+
+@pytest.mark.parametrize("cause", ["subdirectory", "bootstrap"])
+def test_hudi_table_that_the_library_misreads_is_refused(tmp_path, cause):
+    generator = "org.apache.hudi.keygen.SimpleKeyGenerator"
+    overrides = {"table.partition.fields": "label", "table.keygenerator.class": generator}
+    writers.create_hudi_table(tmp_path, overrides)
+    instant = writers.commit_hudi_file(tmp_path, 0, "a-0", create_rows(0, 1), partition="0")
+    if cause == "subdirectory":
+        (tmp_path / "0/.snapshot").mkdir()
+    else:
+        for path in list(tmp_path.rglob(f"*{instant}*")):
+            path.rename(path.with_name(path.name.replace(instant, "00000000000001")))
+    with pytest.raises(InputError, match=cause):
+        read_column(tmp_path, "row")
+
+
+def test_link_within_a_shard_does_not_double_rows(write_file, tmp_path):
+    write_file("shard/day/a.parquet", create_rows(0, 2))
+    (tmp_path / "shard/current").symlink_to("day")
+    (tmp_path / "shard/other.parquet").symlink_to(write_file("b.parquet", create_rows(2, 4)))
+    assert read_column(tmp_path / "shard", "row") == [0, 1, 2, 3]
+    assert find_shards(DataConfig(shards="shard"), tmp_path) == [tmp_path / "shard"]
+
+
+def test_link_from_the_holdout_to_a_shard_is_refused(write_file, tmp_path):
+    (tmp_path / "holdout").mkdir()
+    (tmp_path / "holdout/a.parquet").symlink_to(write_file("shard/a.parquet", create_rows(0, 2)))
+    with pytest.raises(InputError, match="more than once"):
+        find_shards(DataConfig(shards="shard", holdout="holdout"), tmp_path)
+
+
+def test_wildcard_skips_temporary_directories(write_file, tmp_path):
+    path = write_file("_data/site/a.csv", "label\n1\n")
+    write_file("_data/_temporary/0/a.csv", "label\n1\n")
+    assert find_shards(DataConfig(shards="_data/**/*.csv"), tmp_path) == [path]
