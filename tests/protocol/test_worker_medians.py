@@ -15,7 +15,16 @@ from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import QuadraticSource, create_topology, create_weight_test
 from tests.protocol.cluster import create_settings
-from tests.protocol.parents import ROSTER, SETTINGS, VERSION, create_push
+from tests.protocol.parents import (
+    LIAR,
+    PARENT,
+    ROSTER,
+    SETTINGS,
+    SIZE,
+    VERSION,
+    Parent,
+    create_push,
+)
 from tests.protocol.test_spot_checks import CheckedAggregator
 
 LIMIT = InfluenceConfig().limit
@@ -105,3 +114,11 @@ def test_false_medians_do_not_make_an_honest_sum_invalid(band_count, value):
     summed = sum_pushes(create_push(0, 0), replace(sum_workers(range(1, 30)), medians=medians))
     encoded = msgspec.msgpack.encode(summed.medians)
     assert msgspec.msgpack.decode(encoded, type=WorkerMedians) == summed.medians
+
+
+@pytest.mark.parametrize(
+    "fields", [{"medians": WorkerMedians((0.0,) * 6, 0, 0, 0)}, {"unused_blocks": bytes(SIZE)}]
+)
+def test_a_push_with_oversized_fields_is_refused(fields):
+    with pytest.raises(ValueError, match="a push has more"):
+        Parent(PARENT).receive_push(replace(create_push(LIAR, PARENT), **fields))

@@ -12,6 +12,9 @@ from numpy.typing import NDArray
 
 from gradmesh.arrays import Buffer, FloatVector
 
+# The number and the size of the blocks that an optimizer skips without a gradient, for each tensor.
+BlockShapes = tuple[tuple[int, int], ...]
+
 
 @dataclass(frozen=True, slots=True)
 class GradientTask:
@@ -115,6 +118,10 @@ class ExactStepOptimizer(Protocol):
 
 def get_exact_indexes(optimizer: RootOptimizer) -> NDArray[np.intp]:
     return getattr(optimizer, "exact_indexes", np.zeros(0, np.intp))
+
+
+def get_block_shapes(optimizer: RootOptimizer) -> BlockShapes:
+    return getattr(optimizer, "block_shapes", ())
 
 
 class RestartableOptimizer(Protocol):

@@ -13,10 +13,14 @@ from numpy.typing import NDArray
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.buffers import allocate_like
 from gradmesh.kernels.matrices import blend_vectors
+from gradmesh.protocol.defense.sparsity import iterate_unused_blocks
+from gradmesh.protocol.learning import BlockShapes
 from gradmesh.protocol.settings import ProtocolSettings
 
 # The average covers at most this fraction of the remaining rounds.
 _HORIZON_FRACTION = 0.25
+# Below this, a change of the horizon would multiply a value that is carried to the next round.
+_MIN_CARRY_HORIZON = 2
 # The item size and the length of the mean in a root's state.
 _STATE_HEADER = struct.Struct("<QQ")
 
@@ -82,6 +86,20 @@ class SmoothingInverter:
         blend_vectors(gradient, previous, mean, horizon)
         gradient[exact_indexes] = mean[exact_indexes]
         return gradient
+
+    def clear_unused_blocks(
+        self, gradient: FloatVector, horizon: float, mask: bytes, shapes: BlockShapes
+    ) -> None:
+        """Zero the blocks in `mask` of the result of `invert_mean`, and add them to the next one.
+
+        A slow worker's average has another rate, so a part of its gradient arrives in later rounds.
+        """
+        assert self.previous is not None
+        for is_unused, views in iterate_unused_blocks(mask, shapes, gradient, self.previous):
+            blocks, previous = views
+            if horizon >= _MIN_CARRY_HORIZON:
+                previous[is_unused] -= blocks[is_unused] / (horizon - 1)
+            blocks[is_unused] = 0
 
     def join_state(self, optimizer_state: Buffer | None) -> Buffer | None:
         """Return the state for the next term's roots, whose first round needs the mean too."""

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.protocol.actions import Compute, Log
+from gradmesh.protocol.defense.metric import count_bands
 from gradmesh.protocol.exchange.acceptance import (
     SAMPLE_SIZE,
     check_push,
@@ -83,9 +84,8 @@ class Acceptor:
         check_push(push, sender, self._inbox.index, self._roster, self._inbox.version)
         if not self._roster.is_defended:
             self._inbox.add_push(push, now)
-        elif push.share and push.share[0] > compute_sum_bits(self._settings.tracking.share_bits):
-            raise ValueError(f"a push has mantissas of {push.share[0]} bits, more than the job's")
         elif sender not in self._faulty_senders:
+            self._check_size(push)
             self._queue_push(push, sender)
 
     def receive_inputs(self, batch: InputBatch, sender: int) -> None:
@@ -107,6 +107,16 @@ class Acceptor:
     @cached_property
     def _sampler(self) -> Random:
         return create_sampler(self._signer, self._term)
+
+    def _check_size(self, push: Push) -> None:
+        """A parent must be able to pass its inputs on, to a spot check or to a co-signer."""
+        size = len(self._inbox.version.state.model)
+        if push.share and push.share[0] > compute_sum_bits(self._settings.tracking.share_bits):
+            raise ValueError(f"a push has mantissas of {push.share[0]} bits, more than the job's")
+        if push.medians and len(push.medians.energies) > count_bands(self._settings.tensors, size):
+            raise ValueError("a push has more medians.energies than the model has bands")
+        if len(push.unused_blocks) > size // 8 + 1:
+            raise ValueError(f"a push has more unused_blocks than the model's {size} parameters")
 
     def _queue_push(self, push: Push, sender: int) -> None:
         self._deferred_sums.pop(sender, None)

@@ -20,6 +20,7 @@ from gradmesh.kernels.sketches import sketch_share
 from gradmesh.protocol.actions import Compute
 from gradmesh.protocol.defense.calibration import is_calibration_due
 from gradmesh.protocol.defense.smoothing import GradientSmoother, compute_horizon
+from gradmesh.protocol.defense.sparsity import encode_unused_blocks
 from gradmesh.protocol.exchange.blocks import (
     compute_dither,
     compute_padded_size,
@@ -29,7 +30,7 @@ from gradmesh.protocol.exchange.blocks import (
 from gradmesh.protocol.exchange.stopping import is_validation_due
 from gradmesh.protocol.exchange.totals import EncodedTotal, Total
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, Version, VersionId
-from gradmesh.protocol.learning import Gradient, GradientSource, GradientTask
+from gradmesh.protocol.learning import BlockShapes, Gradient, GradientSource, GradientTask
 from gradmesh.protocol.settings import ProtocolSettings
 
 # The totals of the largest possible job then have a sum that fits in 64 bits.
@@ -57,6 +58,7 @@ class Contributor:
         index: int,
         source: GradientSource,
         exact_indexes: NDArray[np.intp],
+        block_shapes: BlockShapes = (),
     ) -> None:
         self._settings = settings
         self._index = index
@@ -65,6 +67,7 @@ class Contributor:
         self._calibration: EncodedTotal | None = None
         self._has_calibrated = False
         self._smoother = GradientSmoother(exact_indexes)
+        self._block_shapes = block_shapes
         self._latest_version_id = INITIAL_VERSION_ID
         self._task_version_id: VersionId | None = None
         self._step_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
@@ -156,7 +159,7 @@ class Contributor:
         self._step_durations.append((now - started_at) / step_count)
         seconds = statistics.median_low(self._step_durations) * self._settings.local_steps
         total = msgspec.structs.replace(result.gradient.total, seconds=seconds)
-        self._latest = EncodedTotal(total, result.gradient.share)
+        self._latest = msgspec.structs.replace(result.gradient, total=total)
         self._latest_version_id, self._task_version_id = version_id, None
         self._has_calibrated = result.calibration is not None
         # A worker that is too slow for a calibration round repeats its previous vector for it.
@@ -173,7 +176,7 @@ class Contributor:
         self, task: GradientTask, number: int, is_calibrating: bool
     ) -> ComputedTotals:
         first_task = replace(task, step_index=max(task.step_index, self.first_step_index))
-        calibration, horizon = None, 1.0
+        calibration, horizon, unused_blocks = None, 1.0, b""
         if is_calibrating:
             zeroed = replace(first_task, step_count=1, needs_validation=False, has_zero_labels=True)
             # A ranking loss needs both labels. Any other error recurs with the true labels.
@@ -182,12 +185,16 @@ class Contributor:
                 calibration = self._encode_total(gradient, task, number, horizon)
         gradient, local_steps = self._compute_gradient(first_task), self._settings.local_steps
         if self.is_defended and gradient.values is not None:
+            unused_blocks = encode_unused_blocks(gradient.values, self._block_shapes)
             steps = range(task.step_index, task.step_index + task.step_count)
             limit = compute_horizon(self._settings, task.position) * local_steps
             advances_position = gradient.next_step_index != task.step_index
             count = self._smoother.smooth_gradient(gradient.values, steps, limit, advances_position)
             horizon = count / local_steps
-        return ComputedTotals(self._encode_total(gradient, task, number, horizon), calibration)
+        encoded = self._encode_total(gradient, task, number, horizon)
+        return ComputedTotals(
+            EncodedTotal(encoded.total, encoded.share, unused_blocks), calibration
+        )
 
     def _compute_gradient(self, task: GradientTask, attempt_count: int = _MAX_ATTEMPTS) -> Gradient:
         """Skip non-finite gradients. Skipping large ones would change the objective."""

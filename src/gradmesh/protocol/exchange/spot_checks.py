@@ -19,7 +19,7 @@ MAX_CHECK_INTERVAL = 15
 # The sums that can be on their way when the aggregator gets a request.
 MAX_OVERTAKING_SUMS = 3
 _MAX_ARCHIVED_SUMS = 8
-# The mantissa widths of one batch add up to at most this, which fits in a message with a push.
+# The bits for each parameter in one batch add up to at most this, which fits in a message.
 _MAX_BATCH_BITS = 224
 
 
@@ -98,5 +98,8 @@ class InputArchive:
         if request is None or not known.get(request.signature):
             return None
         inputs = self._requested[request.signature] = known[request.signature]
-        count = _MAX_BATCH_BITS // max(push.share[0] if push.share else 1 for push in inputs)
+        widths = (
+            (push.share[0] if push.share else 1) + bool(push.unused_blocks) for push in inputs
+        )
+        count = _MAX_BATCH_BITS // max(widths)
         return InputBatch(request, inputs[request.start :][:count])

@@ -30,6 +30,7 @@ from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.summing import (
     compute_mean_gradient,
     encode_clip_factors,
+    find_unused_blocks,
     is_conserved,
 )
 from gradmesh.protocol.exchange.tally import (
@@ -48,7 +49,12 @@ from gradmesh.protocol.exchange.versions import (
     Version,
     apply_delta,
 )
-from gradmesh.protocol.learning import ExactStepOptimizer, RootOptimizer, get_exact_indexes
+from gradmesh.protocol.learning import (
+    ExactStepOptimizer,
+    RootOptimizer,
+    get_block_shapes,
+    get_exact_indexes,
+)
 from gradmesh.protocol.membership.roster import create_mask, encode_mask
 from gradmesh.protocol.messages import compute_max_state_bytes
 from gradmesh.protocol.settings import ProtocolSettings
@@ -158,7 +164,7 @@ class Stepper:
                 mean, totals.values(), parent.state.model, exact_indexes
             )
         elif closed.roster.is_defended:
-            mean = self._invert_smoothing(mean, totals)
+            mean = self._invert_smoothing(mean, totals, find_unused_blocks(closed.pushes))
             calibration = refresh_calibration(parent, get_exact_indexes(self.optimizer))
         if not is_calibrating or target is not None:
             step, exact_step = self._compute_step(parent, mean, position, target)
@@ -179,10 +185,15 @@ class Stepper:
         )
         return delta, root_input
 
-    def _invert_smoothing(self, mean: FloatVector, totals: dict[int, Total]) -> FloatVector:
+    def _invert_smoothing(
+        self, mean: FloatVector, totals: dict[int, Total], unused_blocks: bytes
+    ) -> FloatVector:
         horizon = statistics.median_low(total.horizon for total in totals.values() if total.weight)
         horizon = min(max(horizon, 1.0), compute_horizon(self.settings, 0))
-        return self.inverter.invert_mean(mean, horizon, get_exact_indexes(self.optimizer))
+        gradient = self.inverter.invert_mean(mean, horizon, get_exact_indexes(self.optimizer))
+        shapes = get_block_shapes(self.optimizer)
+        self.inverter.clear_unused_blocks(gradient, horizon, unused_blocks, shapes)
+        return gradient
 
     def _compute_step(
         self, parent: Version, gradient: FloatVector, position: int, target: FloatVector | None

@@ -22,6 +22,7 @@ from gradmesh.kernels.sketches import compute_checksum, compute_sketch
 from gradmesh.protocol.defense.calibration import is_calibration_due
 from gradmesh.protocol.defense.clipping import ClipInput, compute_clip
 from gradmesh.protocol.defense.medians import WorkerMedians
+from gradmesh.protocol.defense.sparsity import intersect_masks
 from gradmesh.protocol.exchange.blocks import compute_dither, compute_padded_size, compute_sum_bits
 from gradmesh.protocol.exchange.totals import (
     CLIP_DENOMINATOR,
@@ -149,7 +150,12 @@ def compute_sum(
     numerators, medians = compute_numerators(pushes, version, roster, settings)
     dither = compute_dither(own.index, own.version.number)
     push = merge_pushes(pushes, numerators, len(version.state.model), bits, dither)
-    return replace(push, clip_version=version.id, medians=medians)
+    unused_blocks = find_unused_blocks(pushes)
+    return replace(push, clip_version=version.id, medians=medians, unused_blocks=unused_blocks)
+
+
+def find_unused_blocks(pushes: Sequence[Push]) -> bytes:
+    return intersect_masks([push.unused_blocks for push in pushes if push.share])
 
 
 def compute_mean_gradient(

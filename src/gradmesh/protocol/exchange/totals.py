@@ -57,6 +57,7 @@ class Total(Struct, frozen=True, array_like=True):
 class EncodedTotal(Struct, frozen=True, array_like=True):
     total: Total
     share: Buffer | None
+    unused_blocks: bytes = b""
 
 
 class Entry(Struct, frozen=True, array_like=True):
@@ -100,6 +101,7 @@ class Push(Struct, frozen=True, array_like=True):
         clip_version: The version at which an aggregator clipped its inputs.
         signature: The sender's, in a defended job.
         medians: Those of the workers in an aggregator's sum, in a defended job.
+        unused_blocks: The mask of `defense.sparsity`.
     """
 
     entries: Annotated[tuple[Entry, ...], Meta(min_length=1)]
@@ -112,6 +114,7 @@ class Push(Struct, frozen=True, array_like=True):
     clip_version: VersionId | None = None
     signature: bytes = b""
     medians: WorkerMedians | None = None
+    unused_blocks: bytes = b""
 
     def has_calibration(self) -> bool:
         return any(entry.total and entry.total.is_calibration for entry in self.entries)
