@@ -34,7 +34,7 @@ def asked_indexes(monkeypatch):
         return msgspec.msgpack.encode(Answer(Status(index if address is None else address)))
 
     monkeypatch.setattr(queries, "query_worker", answer_query)
-    monkeypatch.setattr(queries, "_decode_answer", msgspec.msgpack.Decoder(Answer).decode)
+    monkeypatch.setattr(queries, "decode_answer", msgspec.msgpack.Decoder(Answer).decode)
     monkeypatch.setattr(queries, "_STRAGGLER_SECONDS", 1e6)
     return indexes
 

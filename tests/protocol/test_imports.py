@@ -21,7 +21,7 @@ ROUNDS = 400
 FINISHED = ROUNDS + 1
 
 
-def create_imported_simulator(topology, numbers, accepts_imports=True):
+def create_imported_simulator(topology, numbers, accepts_imports=True, **options):
     """`numbers` has the round of each worker with a stored model."""
     worker_count = len(TOPOLOGIES[topology][1])
 
@@ -42,7 +42,7 @@ def create_imported_simulator(topology, numbers, accepts_imports=True):
         return WorkerCore(settings, membership, state, *arguments)
 
     settings = msgspec.structs.replace(create_settings(ROUNDS), accepts_imports=accepts_imports)
-    return create_simulator(topology, settings=settings, core_type=create_core)
+    return create_simulator(topology, settings=settings, core_type=create_core, **options)
 
 
 @pytest.mark.parametrize("topology", ["flat", "outbound_only", "six_sites", "chain"])

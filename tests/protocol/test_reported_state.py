@@ -3,11 +3,21 @@
 import numpy as np
 import pytest
 
+from gradmesh.monitoring.history import read_history
+from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import create_state, import_model, select_typical_state
+from gradmesh.simulation.faults import DiskCorruption, DiskLoss, PowerLoss, Stall
+from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology
-from tests.protocol.cluster import create_simulator, run_to_position, run_until
+from tests.protocol.cluster import (
+    create_simulator,
+    find_leader,
+    list_cores,
+    run_to_position,
+    run_until,
+)
 from tests.protocol.test_imports import FINISHED, create_imported_simulator
-from tests.protocol.test_recovery import NETWORK, amend_job, start_job
+from tests.protocol.test_recovery import NETWORK, amend_job, start_job, start_workers, stop_workers
 
 
 def test_a_member_that_was_added_after_the_end_is_missing():
@@ -47,3 +57,78 @@ def test_the_typical_import_has_the_missing_workers_of_the_majority():
         return import_model(state, model, {index, 1, 2}, number=9, position=9, is_final=True)
 
     assert select_typical_state(list(map(create_import, range(3)))).owner.index == 1
+
+
+def list_unreachable_workers(simulator):
+    statuses = filter(None, (worker.get_status() for worker in simulator.workers.values()))
+    return {tuple(m.index for m in s.members if m.state == "unreachable") for s in statuses}
+
+
+@pytest.mark.parametrize("topology", [create_topology([12]), "chain"])
+def test_a_long_round_shows_only_dead_workers_as_unreachable(topology):
+    simulator = create_simulator(topology, 10_000, network=NETWORK)
+    run_to_position(simulator, 10)
+    indexes = tuple(simulator.workers)
+    simulator.inject_fault(Stall(workers=indexes, operation="gradients", end=1.0))
+
+    for _ in range(10):
+        simulator.queue.run_for(0.3)
+        assert list_unreachable_workers(simulator) == {()}
+    stop_workers(simulator, victims := [max({*indexes} - {find_leader(simulator)})])
+    simulator.queue.run_for(2)
+    assert list_unreachable_workers(simulator) == {tuple(victims)}
+
+
+def test_a_worker_that_dies_without_a_quorum_becomes_unreachable():
+    simulator = start_job(9)
+    for first_index in (4, 2):
+        stop_workers(simulator, range(first_index, 9))
+        simulator.queue.run_for(4)
+        assert list_unreachable_workers(simulator) == {tuple(range(first_index, 9))}
+
+
+@pytest.mark.parametrize("fault_type", [DiskLoss, DiskCorruption])
+def test_a_finding_survives_a_power_loss(fault_type):
+    simulator = start_job(3)
+    for position, fault in ((30, fault_type), (60, PowerLoss)):
+        stop_workers(simulator, [1], fault)
+        start_workers(simulator, [1])
+        run_to_position(simulator, position)
+        run_until(simulator, simulator.workers[1].get_position)
+
+    assert {finding.worker for finding in simulator.workers[1].get_status().findings} == {1}
+
+
+def test_a_restarted_finished_worker_lingers_for_one_that_has_lost_its_disk():
+    simulator = start_job(3, rounds=30)
+    run_until(simulator, lambda: not list_cores(simulator))
+    simulator.workers[0].kill(is_power_loss=False)
+    stop_workers(simulator, [1], DiskLoss)
+    simulator.queue.run_for(10)
+
+    start_workers(simulator, [1])
+
+    run_until(simulator, simulator.workers[1].has_final_model, 10)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_late_workers_get_a_model_from_workers_with_different_imports(seed):
+    numbers = dict.fromkeys(range(6), 100) | dict.fromkeys(range(3), FINISHED)
+    timing = Timing(jitter=0.9, restart_seconds=0.005)
+    simulator = create_imported_simulator("flat", numbers, seed=seed, timing=timing)
+
+    run_until(simulator, lambda: all(w.has_final_model() for w in simulator.workers.values()), 10)
+
+
+def test_the_history_is_written_although_no_round_ends(tmp_path, monkeypatch):
+    simulator = start_job(3)
+    worker = simulator.workers[0]
+    monkeypatch.setattr("gradmesh.monitoring.recorder._WRITE_INTERVAL_SECONDS", 0)
+    recorder = HistoryRecorder(tmp_path, "job", worker.get_status)
+    recorder.record_if_due(round_number := worker.get_status().round)
+    stop_workers(simulator, [1, 2])
+    simulator.queue.run_for(2)
+
+    recorder.record_if_due(round_number)
+
+    assert read_history(tmp_path, "job").status.audit.missing_workers == (1, 2)

@@ -45,6 +45,9 @@ class RecordingWorker:
     def handle_disconnection(self, peer):
         self.disconnected_peer = peer
 
+    def handle_unexpected_worker(self, index, address):
+        pass
+
     def handle_link_failure(self, peer, reason):
         self.failures.put_nowait((peer, reason))
 

@@ -78,6 +78,7 @@ def audit_durable_states(
         if is_wrong or not is_conserved(root_input, root_input.sketch.checksum):
             number = root_input.parent.number + 1
             violations.append(f"the input of version {number} is not the sum of the logged pushes")
+    stored_findings = (finding for state in states.values() for finding in state.list_findings())
     is_incomplete = missing or altered_sums
     verdict: Verdict = "failed" if violations else "incomplete" if is_incomplete else "passed"
     return AuditReport(
@@ -86,7 +87,7 @@ def audit_durable_states(
         relative_error=relative_error,
         missing_workers=tuple(sorted(missing)),
         violations=tuple(violations),
-        findings=findings,
+        findings=tuple(dict.fromkeys((*findings, *stored_findings))),
         altered_sums=altered_sums,
         applied_weights=summary.applied_weights,
         underweighted_workers=list_underweighted_workers(summary.applied_weights),

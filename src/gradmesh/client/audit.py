@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict, astuple, replace
 
 from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.replay import audit_durable_states
@@ -17,9 +17,16 @@ from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_states, read_findings
 from gradmesh.client.status import select_corroborated, select_view
-from gradmesh.protocol import AuditVerdict, Finding, WorkerStatus, count_attackers
+from gradmesh.protocol import (
+    AuditVerdict,
+    Finding,
+    WorkerStatus,
+    count_attackers,
+    has_valid_signature,
+)
 from gradmesh.storage.lock import is_directory_locked
 from gradmesh.worker.query_handler import Answer, Query
+from gradmesh.worker.signer import CertificateSigner
 
 DEFAULT_WAIT_SECONDS = 10.0
 _POLL_SECONDS = 0.2
@@ -50,7 +57,9 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
         )
         outdated = list_outdated_workers(cluster, answers)
         if not (is_waiting or outdated) or time.monotonic() >= deadline:
-            findings = tuple(f for answer in answers for f in _list_own_findings(answer))
+            # Any one worker may have a finding, another final model or too few amendments.
+            answers = _add_all_answers(cluster, answers, Query(attachment="findings"))
+            findings = _collect_findings(cluster, answers)
             report = convert_verdict(verdict, _find_dead_workers(cluster), findings)
             if violations := _list_disagreements(cluster, answers):
                 violations = (*report.violations, *violations)
@@ -77,20 +86,18 @@ def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
 
 
 def _collect_answers(cluster: Cluster) -> list[Answer]:
-    """Ask a few workers, and all of them if liars alone could have reported a failure.
-
-    Any worker may differ from the others in its final model or in its amendments.
-    """
+    """Ask a few workers, and all of them if liars alone could have reported a failure."""
     result = cluster.query_members()
     if not result.answers and cluster.run is None:
         raise create_unreachable_error(result)
     answers = result.answers
     failure_count = sum(answer.status.audit.verdict == "failed" for answer in answers)
     is_disputed = 0 < failure_count <= count_attackers(len(cluster.membership.members))
-    has_final = any(answer.status.final_digest for answer in answers)
-    if not (is_disputed or has_final or list_outdated_workers(cluster, answers)):
-        return answers
-    result = query_all_workers(cluster.kit, cluster.get_addresses(), Query())
+    return _add_all_answers(cluster, answers, Query()) if is_disputed else answers
+
+
+def _add_all_answers(cluster: Cluster, answers: Sequence[Answer], query: Query) -> list[Answer]:
+    result = query_all_workers(cluster.kit, cluster.get_addresses(), query)
     # A worker that has exited since the first query keeps its vote.
     latest = {answer.status.index: answer for answer in (*answers, *result.answers)}
     return list(latest.values())
@@ -127,8 +134,15 @@ def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerS
     return select_view([s for s in statuses if s.audit.verdict != "failed"], cluster)
 
 
-def _list_own_findings(answer: Answer) -> list[Finding]:
-    return [finding for finding in answer.status.findings if finding.worker == answer.status.index]
+def _collect_findings(cluster: Cluster, answers: Sequence[Answer]) -> tuple[Finding, ...]:
+    """A finding counts only from the worker that it names, or with its signature."""
+    findings = {f for a in answers for f in a.status.findings if f.worker == a.status.index}
+    if relayed := {signed for answer in answers for signed in answer.neighbor_findings}:
+        kit = cluster.kit
+        signer = CertificateSigner(kit.manifest.job_id, kit.credentials, cluster.membership)
+        valid = (signed for signed in relayed if has_valid_signature(signer, signed.worker, signed))
+        findings.update(Finding(signed.worker, "lost_commits", signed.message) for signed in valid)
+    return tuple(sorted(findings, key=astuple))
 
 
 def _has_unreachable_member(answer: Answer) -> bool:

@@ -9,12 +9,11 @@ from itertools import islice
 
 import msgspec
 
-from gradmesh.decoding import create_checked_decoder
 from gradmesh.provisioning.kit import Kit
 from gradmesh.transport.control import query_worker
 from gradmesh.transport.errors import LinkError
 from gradmesh.transport.handshake import Address
-from gradmesh.worker.query_handler import Answer, Query
+from gradmesh.worker.query_handler import Answer, Query, decode_answer
 
 # Each worker knows the whole cluster, so a few answers are enough.
 _FIRST_BATCH_SIZE = 5
@@ -25,9 +24,6 @@ _HEDGED_BATCH_SIZE = 9
 _TIMEOUT_SECONDS = 5.0
 # After the first answer, a paused or cut-off worker may delay the result by this much.
 _STRAGGLER_SECONDS = 0.5
-
-
-_decode_answer = create_checked_decoder(msgspec.msgpack.Decoder(Answer))
 
 
 @dataclass
@@ -93,7 +89,7 @@ async def _query_batch(
                 reply = await query_worker(
                     address, index, kit.credentials, hello, payload, _TIMEOUT_SECONDS
                 )
-            answer = _decode_answer(reply)
+            answer = decode_answer(reply)
             if answer.status.index != index:
                 raise msgspec.ValidationError(f"it has the index {answer.status.index}")
             result.answers.append(answer)

@@ -56,7 +56,7 @@ def _read_authentic_states(
 
 
 def read_findings(run: RunDirectory, indexes: Iterable[int]) -> tuple[Finding, ...]:
-    """A worker keeps its findings only in its event log."""
+    """A commit log has only the latest findings, and none of releases up to 0.4.0."""
     return tuple(
         Finding(index, "lost_commits", message)
         for index in sorted(indexes)

@@ -45,8 +45,8 @@ class HistoryRecorder:
     def record_if_due(self, reported_round: int | None) -> None:
         if (reported_round or 0) >= self._due_round:
             self._record_status(self._get_status())
-            if time.monotonic() - self._written_at >= _WRITE_INTERVAL_SECONDS:
-                self.write_history()
+        if time.monotonic() - self._written_at >= _WRITE_INTERVAL_SECONDS:
+            self.write_history()
 
     def create_history(self) -> History:
         return History(
@@ -57,9 +57,9 @@ class HistoryRecorder:
         )
 
     def write_history(self) -> None:
+        self._written_at = time.monotonic()
         # A worker that has not joined knows less than the stored status does.
         if (history := self.create_history()).status.round is not None:
-            self._written_at = time.monotonic()
             # Training does not depend on the file, and the next commit reports a failing disk.
             with suppress(OSError):
                 write_atomically(self._path, msgspec.msgpack.encode(history))

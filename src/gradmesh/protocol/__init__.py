@@ -55,13 +55,14 @@ from gradmesh.protocol.settings import (
     TensorProfile,
     TrackingConfig,
 )
-from gradmesh.protocol.signatures import SIGNATURE_SIZE, Signer, compute_digest
+from gradmesh.protocol.signatures import SIGNATURE_SIZE, Signer, compute_digest, has_valid_signature
 from gradmesh.protocol.status import (
     LIMITED_WEIGHT,
     AuditVerdict,
     Finding,
     FindingKind,
     MemberStatus,
+    SignedFinding,
     TermStatus,
     Verdict,
     WaitReason,
@@ -109,6 +110,7 @@ __all__ = [
     "RootOptimizer",
     "Roster",
     "Send",
+    "SignedFinding",
     "Signer",
     "Site",
     "StateVerifier",
@@ -133,6 +135,7 @@ __all__ = [
     "create_status",
     "decode_message",
     "encode_message",
+    "has_valid_signature",
     "import_model",
     "is_conserved",
     "is_quorum_of",

@@ -29,7 +29,7 @@ from gradmesh.protocol.membership.departure import Departure
 from gradmesh.protocol.membership.links import Link
 from gradmesh.protocol.membership.members import Membership
 from gradmesh.protocol.membership.reports import StateReport
-from gradmesh.protocol.membership.roster import Rosters, encode_mask, format_term
+from gradmesh.protocol.membership.roster import Rosters, format_term
 from gradmesh.protocol.messages import Message
 from gradmesh.protocol.outbox import Outbox
 from gradmesh.protocol.push_node import PushNode
@@ -94,6 +94,8 @@ class WorkerCore:
         if not self._departure:
             # An earlier process may have led this term, so this one does not.
             control.start_term(now, may_lead=False)
+        if state.findings:
+            control.announce_finding(state.findings[-1])
         if state.final:
             self._handle_final(state.final, now)
 
@@ -131,7 +133,6 @@ class WorkerCore:
         if not self._is_stopping:
             self._is_stopping = True
             self.committer.write_version(self.relay.version)
-            self.committer.write(finished=encode_mask(self.control.completion.finished_mask))
 
     def handle_amendments(self, signed_amendments: Iterable[bytes], now: float) -> None:
         """Apply an operator's amendments. Raise ValueError as `apply_amendments` does."""
@@ -425,7 +426,10 @@ class WorkerCore:
             durations.append(now - self._node.inbox.started_at)
             self._round_seconds = sorted(durations)[len(durations) // 4]
         self._node.start_round(version, self._round_seconds, now)
-        self._add_action(self.admission.handle_version(version))
+        if log := self.admission.handle_version(version):
+            self._add_action(log)
+            self.committer.write(findings=self.committer.pending.join_findings(log.message))
+            self.control.announce_finding(log.message)
         self.control.handle_version(self._round_seconds, now)
         self._outbox.note_version()
         if self.cosigner:

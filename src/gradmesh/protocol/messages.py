@@ -4,8 +4,10 @@ There is one kind of message. It states what its sender has, and attaches what t
 so any message may be lost, duplicated or reordered.
 """
 
+from typing import Annotated
+
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from gradmesh.arrays import Buffer
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks, encode_payload
@@ -28,7 +30,7 @@ from gradmesh.protocol.membership.certificates import (
 from gradmesh.protocol.membership.members import Mask, WorkerIndex
 from gradmesh.protocol.membership.reports import StateReport
 from gradmesh.protocol.settings import Count, Unsigned
-from gradmesh.protocol.status import WaitReason
+from gradmesh.protocol.status import SignedFinding, WaitReason
 
 # Eight float32 vectors, and the defence's previous mean.
 _MAX_STATE_BYTES_PER_PARAMETER = 36
@@ -39,6 +41,7 @@ _MAX_STATE_BYTES = 7 * 2**29
 # The snapshots of a version and two pushes of 64 bits can be in one message with a state.
 _MAX_VECTOR_BYTES_PER_PARAMETER = 32
 _MAX_CONTROL_BYTES = 2**23
+MAX_HOP_COUNT = 16
 
 Path = tuple[WorkerIndex, ...] | None
 
@@ -60,6 +63,8 @@ class LinkState(Struct, frozen=True, array_like=True):
         lagging: `DelayMonitor.lagging_mask`, if the receiver is the sender's push parent.
         is_busy: `DelayMonitor.is_subtree_busy` for that parent, and `is_tree_busy` for a dialer.
         is_waiting: Whether the leader keeps the round open for a late worker.
+        reachable: The result of `compute_reachable_masks`, while the sender waits.
+        finding: The sender's latest one. The audit cannot ask a worker without an address.
         required: The absent workers without whose state the leader cannot continue.
         reports: Those of `term`, until that has a version.
     """
@@ -81,6 +86,8 @@ class LinkState(Struct, frozen=True, array_like=True):
     lagging: Mask = b""
     is_busy: bool = False
     is_waiting: bool = False
+    reachable: Annotated[tuple[Mask, ...], Meta(max_length=MAX_HOP_COUNT)] = ()
+    finding: SignedFinding | None = None
     required: Mask = b""
     reports: tuple[StateReport, ...] = ()
 

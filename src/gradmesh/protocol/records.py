@@ -23,11 +23,13 @@ from gradmesh.protocol.exchange.versions import (
     encode_version,
 )
 from gradmesh.protocol.membership.certificates import FinalCertificate, TermCertificate
+from gradmesh.protocol.status import Finding
 
 # A checkpoint replaces the records once they have this many times the size of the model.
 _MODELS_PER_SEGMENT = 8
 _MIN_SEGMENT_BYTES = 15_000
 _RECORD_OVERHEAD_BYTES = 16
+_MAX_FINDING_COUNT = 4
 
 
 class Owner(Struct, frozen=True):
@@ -57,8 +59,8 @@ class Record(Struct, frozen=True, omit_defaults=True):
     version: EncodedVersion | None = None
     root_input: RootInput | None = None
     final: FinalCertificate | None = None
-    finished: bytes | None = None
     is_incomplete: bool | None = None
+    findings: tuple[str, ...] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,8 +74,8 @@ class DurableState:
         totals: The latest total that a version has applied, for the offline audit, and any later.
         root_input: That of the latest step that it took as a leader.
         final: Set only together with the final version.
-        finished: The workers that it knew to have the final model when it exited.
         is_incomplete: Whether it began on an empty or corrupt log, and no version has listed it.
+        findings: The latest messages about commits that its disk had lost at a start.
     """
 
     owner: Owner
@@ -85,8 +87,14 @@ class DurableState:
     totals: tuple[EncodedTotal, ...] = ()
     root_input: RootInput | None = None
     final: FinalCertificate | None = None
-    finished: bytes = b""
     is_incomplete: bool = False
+    findings: tuple[str, ...] = ()
+
+    def list_findings(self) -> tuple[Finding, ...]:
+        return tuple(Finding(self.owner.index, "lost_commits", text) for text in self.findings)
+
+    def join_findings(self, message: str) -> tuple[str, ...]:
+        return (*self.findings, message)[-_MAX_FINDING_COUNT:]
 
     def limit_round(self, committed_round: int) -> int:
         """Return the round that it may publish, given one that a quorum has synced."""
@@ -98,7 +106,7 @@ class DurableState:
         return self.totals[-1].total.loss if self.totals else 0.0
 
 
-_REPLACED_FIELDS = ("amendments", "certificate", "root_input", "final", "finished", "is_incomplete")
+_REPLACED_FIELDS = ("amendments", "certificate", "root_input", "final", "is_incomplete", "findings")
 
 decode_record = msgspec.msgpack.Decoder(Record).decode
 

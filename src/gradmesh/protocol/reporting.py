@@ -45,7 +45,7 @@ def create_status(core: WorkerCore) -> WorkerStatus:
         clock=header.progress.position,
         model_membership_version=header.membership_version,
         final_digest=header.digest if core.is_finished and not header.is_imported else b"",
-        findings=core.admission.findings,
+        findings=core.committer.pending.list_findings(),
         term=TermStatus(
             format_term(election.term),
             election.leader,
@@ -81,14 +81,12 @@ def _list_members(core: WorkerCore) -> tuple[MemberStatus, ...]:
     members, control = core.membership.members, core.control
     tally = resize_tally(core.relay.version.state.tally, core.membership.index_count)
     weights, _, clipped = summarize_weights(tally, members)
-    rows = tally[["presence", "round", "loss", "total_count"]].tolist()
-    # Without a quorum, the latest version says nothing about who is reachable now.
-    reachable_mask = control.find_reachable_workers() if control.wait_reason else None
+    rows = tally[["round", "loss", "total_count"]].tolist()
+    connected_mask = control.find_connected_workers()
     statuses = []
     for index, member in sorted(members.items()):
-        presence, round_number, loss, total_count = rows[index]
-        is_present = presence if reachable_mask is None else reachable_mask >> index & 1
-        state: WorkerStateName = "training" if is_present else "unreachable"
+        round_number, loss, total_count = rows[index]
+        state: WorkerStateName = "training" if connected_mask >> index & 1 else "unreachable"
         if index == core.index:
             state, round_number = _get_own_state(core), core.reported_round or 0
         elif control.completion.finished_mask >> index & 1:

@@ -1,8 +1,10 @@
 """What a worker reports about itself and the cluster."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
+
+from gradmesh.protocol.signatures import SIGNATURE_SIZE
 
 WorkerStateName = Literal["recovering", "training", "unreachable", "stopped", "finished"]
 # No connected quorum; members that have not started; absent workers that may have newer rounds; the
@@ -62,6 +64,14 @@ class Finding(Struct, frozen=True):
     worker: int
     kind: FindingKind
     message: str
+
+
+class SignedFinding(Struct, frozen=True, array_like=True):
+    """A "lost_commits" finding that other workers can relay."""
+
+    worker: int
+    message: Annotated[str, Meta(max_length=1000)]
+    signature: Annotated[bytes, Meta(max_length=SIGNATURE_SIZE)] = b""
 
 
 class TermStatus(Struct, frozen=True):

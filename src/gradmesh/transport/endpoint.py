@@ -21,7 +21,7 @@ from gradmesh.errors import GradmeshError, InputError
 from gradmesh.transport.certificates import Credentials, Identity, create_ssl_context, get_identity
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.control import MAX_CONTROL_FRAME_BYTES
-from gradmesh.transport.errors import LinkError, RefusedError, describe_failure
+from gradmesh.transport.errors import LinkError, RefusedError, UnexpectedPeerError, describe_failure
 from gradmesh.transport.framing import FrameTooLargeError
 from gradmesh.transport.handshake import Address, Handshake, Hello, connect_socket
 from gradmesh.transport.pool import ConnectionPool
@@ -40,6 +40,9 @@ class Handler(Protocol):
 
     def handle_link_failure(self, peer: int, reason: str) -> None:
         """A dial failed, a dialed connection broke, or a connection from `peer` was refused."""
+
+    def handle_unexpected_worker(self, index: int, address: Address) -> None:
+        """Worker `index` has answered at the address of another. A link failure follows."""
 
     def handle_disconnection(self, peer: int) -> None:
         """A connection from `peer` broke, and no newer one has replaced it."""
@@ -182,6 +185,8 @@ class Endpoint:
             await connection.serve(handle_reply, limits.idle_seconds, handle_partial_reply)
             return
         except LinkError as error:
+            if isinstance(error, UnexpectedPeerError) and error.index is not None and address:
+                self._handler.handle_unexpected_worker(error.index, address)
             is_refusal = isinstance(error, RefusedError)
             delay = limits.redial_after_refusal_seconds if is_refusal else limits.redial_seconds
             self._redial_times[peer] = time.monotonic() + (0 if is_established else delay)

@@ -11,5 +11,13 @@ class RefusedError(LinkError):
     """The handshake failed for a reason that a retry does not remove."""
 
 
+class UnexpectedPeerError(RefusedError):
+    """Another kit of the job has answered. `index` is None for the operator's."""
+
+    def __init__(self, message: str, index: int | None = None) -> None:
+        super().__init__(message)
+        self.index = index
+
+
 def describe_failure(peer: int, address: tuple[str, int], reason: LinkError | str) -> str:
     return f"Worker {peer} at {address[0]}:{address[1]}: {reason}"

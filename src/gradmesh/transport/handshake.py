@@ -20,7 +20,7 @@ from gradmesh.transport.certificates import (
     get_identity,
 )
 from gradmesh.transport.connection import Connection
-from gradmesh.transport.errors import LinkError, RefusedError
+from gradmesh.transport.errors import LinkError, RefusedError, UnexpectedPeerError
 from gradmesh.transport.resolver import resolve_host
 
 Address = tuple[str, int]
@@ -127,9 +127,10 @@ class Handshake:
         try:
             identity = get_identity(await connection.wait_for_certificate())
             if identity.index != expected_index:
-                raise RefusedError(
+                raise UnexpectedPeerError(
                     f"Expected worker {expected_index}, but {identity} answered. Correct the "
-                    "addresses in the job file, or start each kit at its own address."
+                    "addresses in the job file, or start each kit at its own address.",
+                    identity.index,
                 )
             if not self.is_member(identity):
                 raise _create_revocation_error(identity, "this worker")

@@ -23,7 +23,7 @@ class CertificateWatcher:
     def __init__(
         self, kit: Kit, apply_credentials: Callable[[Credentials], None], event_log: EventLog
     ) -> None:
-        self._credentials = kit.credentials
+        self.credentials = kit.credentials
         self._path = kit.directory and kit.directory / CERTIFICATE_FILE_NAME
         self._apply_credentials = apply_credentials
         self._event_log = event_log
@@ -51,7 +51,7 @@ class CertificateWatcher:
         if content == self._last_content:
             return
         self._last_content = content
-        credentials = dataclasses.replace(self._credentials, certificate_pem=content)
+        credentials = dataclasses.replace(self.credentials, certificate_pem=content)
         try:
             check_credentials(credentials)
         except GradmeshError as error:
@@ -59,7 +59,7 @@ class CertificateWatcher:
             self._event_log.write_event("certificate_refused", message, logging.WARNING)
             return
         self._apply_credentials(credentials)
-        self._credentials, self.expiry_time = credentials, get_expiry_time(credentials)
+        self.credentials, self.expiry_time = credentials, get_expiry_time(credentials)
         self._event_log.write_event("certificate_renewed", f"valid until {self.expiry_time}")
 
     def _warn_of_expiry(self) -> None:

@@ -19,6 +19,7 @@ from gradmesh.protocol import (
     encode_message,
 )
 from gradmesh.transport.certificates import Identity
+from gradmesh.transport.handshake import Address
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.endpoint_driver import EndpointDriver
 from gradmesh.worker.events import ChangeDetector, describe_result, write_log
@@ -26,6 +27,7 @@ from gradmesh.worker.kit_amendments import KitAmendmentWriter
 from gradmesh.worker.persistence import persist_record, report_disk_errors
 from gradmesh.worker.publication import TrainedModel, WorkerProgress, describe_version
 from gradmesh.worker.query_handler import answer_query
+from gradmesh.worker.successors import SuccessorClient
 
 # journal/worker-process.md has the measurements behind this limit.
 _MAX_INLINE_SECONDS = 0.005
@@ -51,6 +53,9 @@ class WorkerDriver(EndpointDriver):
         }
         self._write_event = partial(write_log, components.event_log)
         self._kit_writer = KitAmendmentWriter(components.kit, components.event_log)
+        self._successors = SuccessorClient(
+            components.kit.manifest.create_hello(), self.apply_amendments
+        )
         self._changes = ChangeDetector(self._core)
         self._is_poll_scheduled = False
         self.result: TrainedModel | None = None
@@ -83,6 +88,9 @@ class WorkerDriver(EndpointDriver):
             self.components.event_log.write_peer_warning("link_failure", peer, reason)
         self._core.handle_link_failure(peer, is_dialed=True)
         self._advance_core()
+
+    def handle_unexpected_worker(self, index: int, address: Address) -> None:
+        self._successors.request_amendments(index, address, self.certificate_watcher.credentials)
 
     def handle_disconnection(self, peer: int) -> None:
         self._core.handle_link_failure(peer, is_dialed=False)
@@ -187,6 +195,9 @@ class WorkerDriver(EndpointDriver):
         for log in self._changes.list_changes():
             self._write_event(log)
         self.components.observer.observe_status(round_number := core.reported_round)
+        # A job that waits has no commits. During one, the disk may be stalled.
+        if core.committer.is_idle:
+            self.components.history_recorder.record_if_due(round_number)
         if round_number is not None:
             version = core.relay.version
             progress = WorkerProgress(

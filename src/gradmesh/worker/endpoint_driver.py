@@ -6,7 +6,9 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable
 from typing import Any
 
+from gradmesh.errors import InputError
 from gradmesh.protocol import WorkerStatus
+from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, read_amendments
 from gradmesh.transport.endpoint import Endpoint
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.certificate_watcher import CertificateWatcher
@@ -48,6 +50,7 @@ class EndpointDriver(ABC):
         try:
             self.certificate_watcher.start()
             await self._start_listening()
+            self._read_kit_amendments()
             self._advance_core()
             await self._outcome
         finally:
@@ -93,6 +96,14 @@ class EndpointDriver(ABC):
         member = self.components.membership.members.get(self.components.index)
         if member and member.is_dialable and (address := host.get_listen_address(member)):
             host.report_port(await self._endpoint.listen(*address))
+
+    def _read_kit_amendments(self) -> None:
+        """`gradmesh members` could not reach this worker while it loaded its shard."""
+        if directory := self.components.kit.directory:
+            try:
+                self.apply_amendments(read_amendments(directory))
+            except ValueError as error:
+                raise InputError(f"{directory / AMENDMENTS_FILE_NAME}: {error}") from None
 
     def _report_invalid_message(self, peer: int, error: ValueError) -> None:
         problem = f"worker {peer}: {error}"

@@ -16,18 +16,17 @@ from gradmesh.storage.segments import CorruptLogError
 from gradmesh.worker.observer import Observer
 
 
-def _recover_records(
-    log: CommitLog, observer: Observer, write_event: Callable[[Log], None]
-) -> Sequence[Buffer]:
-    """A corrupt log is set aside, and counts as empty."""
+def _recover_records(log: CommitLog, observer: Observer) -> tuple[Sequence[Buffer], str | None]:
+    """A corrupt log is set aside, and counts as empty. The second value then describes it."""
+    records: Sequence[Buffer] = []
+    problem = None
     try:
-        records: Sequence[Buffer] = UnpackedRecords(log.recover())
+        records = UnpackedRecords(log.recover())
     except CorruptLogError as error:
-        write_event(Log("lost_commits", f"its log is corrupt: {error}", is_warning=True))
+        problem = f"its log is corrupt: {error}"
         log.discard()
-        records = []
     observer.observe_start(records)
-    return records
+    return records, problem
 
 
 def _check_owner(stored_job_id: str, stored_index: int, job_id: str, index: int) -> None:
@@ -57,8 +56,10 @@ def load_durable_state(
     decode_records: Callable[[Sequence[Buffer]], DurableState] = recover_state,
 ) -> DurableState:
     """The intact part of a corrupt log is an old disk, which every start must expect anyway."""
-    records, salvage = _recover_records(log, observer, write_event), None
-    is_incomplete = not records
+    records, problem = _recover_records(log, observer)
+    if problem:
+        write_event(Log("lost_commits", problem, is_warning=True))
+    is_incomplete, salvage = not records, None
     if not records and (salvage := log.salvage()):
         records = UnpackedRecords(salvage.records)
     state = decode_records(records) if records else None
@@ -68,4 +69,5 @@ def load_durable_state(
         initial = create_state(job_id, index, create_model())
         state = replace(state, version=initial.version) if state else initial
     state = replace(state, is_incomplete=is_incomplete or state.is_incomplete)
+    state = replace(state, findings=state.join_findings(problem)) if problem else state
     return replace(state, round=max(state.round, salvage.watermark)) if salvage else state

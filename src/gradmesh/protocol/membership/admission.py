@@ -2,7 +2,6 @@
 
 from gradmesh.protocol.actions import Log
 from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.status import Finding
 
 # Set in the nonce of a process whose log was empty or corrupt, until a version lists that nonce.
 INCOMPLETE_LOG_FLAG = 1 << 63
@@ -17,7 +16,6 @@ class Admission:
     Attributes:
         nonce: The value for the process's entries, which is 0 once it has caught up.
         committed_round: The highest one that it has seen since then.
-        findings: Evidence that the disk had lost commits when the process started.
     """
 
     def __init__(
@@ -25,7 +23,6 @@ class Admission:
     ) -> None:
         self._index = index
         self._recovered_round: int | None = recovered_round
-        self.findings: tuple[Finding, ...] = ()
         self.nonce = nonce | INCOMPLETE_LOG_FLAG * is_incomplete
         self.committed_round: int | None = None
         self._listing_term: int | None = None
@@ -54,5 +51,4 @@ class Admission:
         if (pushed_round := int(tally["round"][self._index])) <= recovered_round:
             return None
         message = f"it pushed in round {pushed_round}, but its log ended in round {recovered_round}"
-        self.findings = (Finding(self._index, "lost_commits", message),)
         return Log("lost_commits", message, is_warning=True)

@@ -20,14 +20,12 @@ class Completion:
         notice_mask: Their signers.
     """
 
-    def __init__(
-        self, index: int, network: NetworkConfig, signer: Signer, finished_mask: int
-    ) -> None:
+    def __init__(self, index: int, network: NetworkConfig, signer: Signer) -> None:
         self._index = index
         self._network = network
         self._signer = signer
         self.final: FinalCertificate | None = None
-        self.finished_mask = finished_mask & ~(1 << index)
+        self.finished_mask = 0
         self.notices: dict[int, FinishNotice] = {}
         self.notice_mask = 0
         self.exit_at = self._expires_at = math.inf

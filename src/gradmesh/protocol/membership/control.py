@@ -20,6 +20,7 @@ from gradmesh.protocol.membership.handover import Handover
 from gradmesh.protocol.membership.leader_timer import LeaderTimer
 from gradmesh.protocol.membership.links import Link, LinkTable
 from gradmesh.protocol.membership.omissions import OmissionCounter
+from gradmesh.protocol.membership.reachability import compute_reachable_masks
 from gradmesh.protocol.membership.reports import StateReport, merge_reports
 from gradmesh.protocol.membership.roster import (
     TERMS_PER_VERSION,
@@ -29,10 +30,11 @@ from gradmesh.protocol.membership.roster import (
 )
 from gradmesh.protocol.membership.routes import Router
 from gradmesh.protocol.membership.terms import Election
-from gradmesh.protocol.messages import LinkState, Message
+from gradmesh.protocol.messages import MAX_HOP_COUNT, LinkState, Message
 from gradmesh.protocol.records import DurableState
 from gradmesh.protocol.settings import ProtocolSettings
-from gradmesh.protocol.status import WaitReason
+from gradmesh.protocol.signatures import sign_struct
+from gradmesh.protocol.status import SignedFinding, WaitReason
 
 TICKS_PER_TIMEOUT = 8
 # A large job collects changes for a while, or every complaint would cost a message on every link.
@@ -70,14 +72,15 @@ class ControlPlane:
         self.router = Router(index, self.links)
         self.delays = DelayMonitor(index, self.links, self.router)
         self.handover = Handover(index, self.election, self.links)
-        finished_mask = decode_mask(state.finished)
-        self.completion = Completion(index, settings.network, verifier.signer, finished_mask)
+        self.completion = Completion(index, settings.network, verifier.signer)
         self.leader_timer = LeaderTimer(settings.network, relay.version, now)
         self.is_leading = False
         self.wait_reason: WaitReason | None = None
         self.required_mask = 0
         self.reports: tuple[StateReport, ...] = ()
         self._signer = verifier.signer
+        self._reachable: tuple[bytes, ...] = ()
+        self._finding: SignedFinding | None = None
         self._exclusions = Exclusions()
         self._leader_site_mask = 0
         self._kept_links: list[Link] = []
@@ -170,6 +173,10 @@ class ControlPlane:
         if len(self.reports) > len(held):
             self.links.update_open_links(self.links.open_links)
 
+    def announce_finding(self, message: str) -> None:
+        self._finding = sign_struct(self._signer, SignedFinding(self._index, message))
+        self._has_changed = True
+
     def resign(self) -> None:
         self.is_leading, self._has_changed = False, True
 
@@ -221,6 +228,11 @@ class ControlPlane:
             is_leading=self.is_leading,
         )
         self._update_leadership(root, now)
+        if not self.wait_reason:
+            self._reachable = ()
+        elif is_tick:
+            own_mask, previous = router.subtree_mask, self._reachable
+            self._reachable = compute_reachable_masks(own_mask, links.recent_links, previous)
         self._update_source(root, now, is_retry=is_check)
         self._update_open_links(needs_probes=is_tick or is_check)
         self.completion.update_exit_time(self.election.roster.mask, now)
@@ -247,6 +259,8 @@ class ControlPlane:
             if link.is_dialed
             else encode_mask(self._exclusions.compute_mask(link.peer)),
             is_pulling=link is router.pull.parent or link is self._source.link,
+            reachable=self._reachable,
+            finding=self._finding,
             is_handing_over=self.handover.is_active(link),
             required=b"" if link.is_dialed else encode_mask(self.required_mask),
             reports=self.reports,
@@ -255,6 +269,14 @@ class ControlPlane:
             is_busy=is_parent and delays.is_subtree_busy if link.is_dialed else delays.is_tree_busy,
             is_waiting=not link.is_dialed and delays.is_leader_waiting,
         )
+
+    def find_connected_workers(self) -> int:
+        """Return the workers that `status` shows as running. Complete masks take some ticks."""
+        if len(self._reachable) == MAX_HOP_COUNT:
+            return decode_mask(self._reachable[-1])
+        if self.wait_reason in ("quorum", "start", "recovery"):
+            return self.find_reachable_workers()
+        return get_listed_mask(self._relay.version.state.tally)
 
     def find_reachable_workers(self) -> int:
         """Return the workers that this one has heard from recently, directly or in this term."""
@@ -357,7 +379,7 @@ class ControlPlane:
         own_id, offers = relay.received_id, []
         if final := self.completion.final:
             if relay.version.header.digest != final.header.digest:
-                offers = sources.list_final_sources(links)
+                offers = sources.list_final_sources(links, final.header)
                 self.completion.expire_final(now, has_source=bool(offers))
             if not self.completion.final:
                 relay.require_digest(None)

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterable
 
 from gradmesh.protocol.exchange.aggregator import HOLD_ROUNDS
-from gradmesh.protocol.exchange.versions import VersionId
+from gradmesh.protocol.exchange.versions import Header, VersionId
 from gradmesh.protocol.membership.links import Link
 from gradmesh.protocol.membership.roster import decode_mask
 
@@ -15,8 +15,10 @@ from gradmesh.protocol.membership.roster import decode_mask
 _MIN_LAG_ROUNDS = 2
 
 
-def list_final_sources(links: Iterable[Link]) -> list[Link]:
-    return [link for link in links if decode_mask(link.state.finished) >> link.peer & 1]
+def list_final_sources(links: Iterable[Link], header: Header) -> list[Link]:
+    """Each worker that finished under a release up to 0.3.0 has imported a version of its own."""
+    finished = (link for link in links if decode_mask(link.state.finished) >> link.peer & 1)
+    return [link for link in finished if link.version_id == header.id or not header.is_imported]
 
 
 def list_inherited_sources(links: Iterable[Link], own_id: VersionId, term: int) -> list[Link]:
