@@ -33,9 +33,14 @@ The floor uses what the job knows in advance: the size of one row's gradient. Be
 Wrong guess: one floor suits every length of job. The rate falls with the root of the rounds, so at 8,000 rounds rare keys
 reached half of their positives. `beta2` now averages over a tenth of the job, up to 1,000 rounds, and the floor falls with it.
 
+A floor of `0.35 / B` was still too high for tables. With 20,000 keys and a strong effect of each, it cost 4.7% in 300 rounds. With merchants of
+six positive rows and `l2 = 1e-7`, it cost 27% in 2,000 rounds and 48% in 300. A floor of 0.15 times that, with ten times the memory,
+gives -0.3%, 1.7% and 14%, and the ten keys above get 0.83 of their positives. The merchants remain a cost. The lower floor also underweights
+a key's first positives, the third and fourth by 9%, which is far below their sampling error.
+
 ## The fix
 
-The last row, with that `beta2`. The clip remains only in steps without momentum, where the weight test needs it. Workers derive the floor
+The last row, with those two changes. The clip remains only in steps without momentum, where the weight test needs it. Workers derive the floor
 from the manifest, so a job that was provisioned earlier gets it too. Such a job keeps its `local_steps` and `beta2`.
 
 A large shard with a rare label and few workers now takes up to 32 times the minibatches in a round. The floor does not scale

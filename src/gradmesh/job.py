@@ -61,6 +61,7 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             rounds=self.training.rounds,
             local_steps=self.training.min_local_steps,
             validation_rounds=self.training.validation_rounds,
+            validation_warmup_rounds=self.training.validation_warmup_rounds,
             seed=self.training.seed,
             network=self.network,
             tracking=self.tracking,

@@ -62,10 +62,12 @@ def test_rare_gradients_cancel_frequent_ones_of_the_same_sum(shape, value):
     layout = ParameterLayout([TensorSpec("tensor", shape)])
     optimizer = create_root_optimizer(layout, config, ["tensor"] if shape == (1, 1) else [])
     model, steps = np.zeros(layout.parameter_count, np.float32), []
-    for position in range(2000):
+    # A table has a low floor, and is unbiased only once its second moment has several positives.
+    start = 5000 if shape == (1, 1) else 1000
+    for position in range(start + 1000):
         residual = 1 / 500 - (position % 500 == 250)
         steps.append(optimizer.compute_step(model, model + value * residual / 1024, position).sum())
-    assert abs(sum(steps[1000:])) < 0.02 * np.abs(steps[1000:]).sum()
+    assert abs(sum(steps[start:])) < 0.02 * np.abs(steps[start:]).sum()
 
 
 @pytest.mark.parametrize(

@@ -85,6 +85,11 @@ class GrowingShard:
     def known_row_count(self) -> int:
         return self._selection.sampler.known_row_count if self._selection else 0
 
+    @property
+    def file_set(self) -> FileSet | None:
+        """The files that the latest batch was drawn from. The object changes only with them."""
+        return self._selection.files if self._selection else None
+
     def read_batch(self, step_index: int) -> Batch:
         self._step_index = step_index
         if self._next_selection is not None or step_index not in self._selected_steps:

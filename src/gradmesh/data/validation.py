@@ -13,20 +13,22 @@ import xxhash
 from numpy.typing import NDArray
 
 from gradmesh.data.batch import Batch, BatchSource
+from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.row_cache import Rows, pack_rows, unpack_rows
+from gradmesh.data.row_index import RowIndex
 from gradmesh.kernels.hashing import generate_integers
 from gradmesh.storage.files import write_atomically
 
 _FILE_NAME = "validation-rows.bin"
 _CHECKSUM_BYTES = 8
-_MAX_SAMPLE_ROW_COUNT = 1 << 16
+DEFAULT_SAMPLE_ROW_COUNT = 1 << 16
 _MAX_REPLACEMENT_BATCHES = 64
 
 
 class CountedSource(BatchSource, Protocol):
     @property
     def known_row_count(self) -> int:
-        """A lower bound of the row count that is available without waiting."""
+        """The rows in the epoch of the latest batch."""
         ...
 
 
@@ -39,45 +41,74 @@ class _Selection(NamedTuple):
 
 
 def split_shard(
-    shard: CountedSource, fraction: float, state_directory: Path | None
+    shard: CountedSource,
+    fraction: float,
+    state_directory: Path | None,
+    encoding: FeatureEncoding | None = None,
+    sample_row_count: int = DEFAULT_SAMPLE_ROW_COUNT,
 ) -> tuple[BatchSource, Batch]:
     """Return the training rows and the validation rows, which can be none."""
     path = state_directory / _FILE_NAME if state_directory else None
     selection = _load_selection(path) if path else None
     if selection is None:
-        selection = _select_rows(shard, fraction)
+        selection = _select_rows(shard, fraction, sample_row_count)
         if path and len(selection.rows):
             content = safetensors.numpy.save(selection._asdict())
             write_atomically(path, xxhash.xxh3_64_digest(content) + content, 0o600)
     validation_rows = unpack_rows(selection.rows, int(selection.numeric_count))
     if len(selection.excluded_hashes) == 0:
         return shard, validation_rows
-    return _TrainingRows(shard, selection), validation_rows
+    return _TrainingRows(shard, selection, encoding), validation_rows
 
 
 class _TrainingRows:
-    def __init__(self, shard: BatchSource, selection: _Selection) -> None:
+    """Withholds each excluded row, until one epoch shows that the shard has further copies."""
+
+    def __init__(
+        self, shard: CountedSource, selection: _Selection, encoding: FeatureEncoding | None
+    ) -> None:
         self._shard = shard
-        self._excluded_hashes = selection.excluded_hashes
-        self._multipliers = generate_integers(0, selection.rows.shape[1])
+        hashes = _hash_rows(selection.rows, generate_integers(0, selection.rows.shape[1]))
+        excluded = np.flatnonzero(np.isin(hashes, selection.excluded_hashes))
+        rows = unpack_rows(selection.rows, int(selection.numeric_count), excluded)
+        self._index = RowIndex(rows, encoding)
+        self._copy_counts = np.bincount(self._index.find_matches(rows)[1], minlength=len(excluded))
+        self._is_withheld = np.ones(len(excluded), np.bool_)
+        # For each row: the latest epoch that had it, and its positions in that epoch.
+        self._occurrences: dict[int, tuple[int, set[int]]] = {}
+        self._file_set: object = None
 
     def read_batch(self, step_index: int) -> Batch:
         # A batch without rows means an empty shard, so the next one replaces it.
-        for offset in range(_MAX_REPLACEMENT_BATCHES):
-            batch = self._shard.read_batch(step_index + offset)
-            rows = pack_rows(batch)
-            hashes = _hash_rows(rows, self._multipliers)
-            matches = self._excluded_hashes.searchsorted(hashes)
-            kept = np.flatnonzero(self._excluded_hashes.take(matches, mode="clip") != hashes)
-            if len(kept) or len(rows) == 0:
+        for index in range(step_index, step_index + _MAX_REPLACEMENT_BATCHES):
+            batch = self._shard.read_batch(index)
+            is_kept = np.ones(len(batch.labels), np.bool_)
+            offsets, rows = self._index.find_matches(batch)
+            self._count_copies(index * len(is_kept) + offsets, rows)
+            is_kept[offsets[self._is_withheld[rows]]] = False
+            if is_kept.any() or len(is_kept) == 0:
                 break
-        return unpack_rows(rows, batch.numeric.shape[1], kept)
+        return unpack_rows(pack_rows(batch), batch.numeric.shape[1], np.flatnonzero(is_kept))
+
+    def _count_copies(self, positions: NDArray[np.intp], rows: NDArray[np.intp]) -> None:
+        """An epoch has each row once, but other files are shuffled in another order."""
+        if (file_set := getattr(self._shard, "file_set", None)) is not self._file_set:
+            self._file_set, self._occurrences = file_set, {}
+        row_count = self._shard.known_row_count
+        for position, row in zip(positions.tolist(), rows.tolist(), strict=True):
+            epoch, epoch_positions = self._occurrences.get(row, (-1, set()))
+            if epoch != position // row_count:
+                self._occurrences[row] = position // row_count, (epoch_positions := set())
+            if len(epoch_positions - {position}) < self._copy_counts[row]:
+                epoch_positions.add(position)
+            else:
+                self._is_withheld[row] = False
 
 
-def _select_rows(shard: CountedSource, fraction: float) -> _Selection:
+def _select_rows(shard: CountedSource, fraction: float, sample_row_count: int) -> _Selection:
     """Select by position: a selection by content would withhold all copies of a frequent row."""
     batch_size, numeric_count = (first_batch := shard.read_batch(0)).numeric.shape
-    sample_size = min(shard.known_row_count, _MAX_SAMPLE_ROW_COUNT)
+    sample_size = min(shard.known_row_count, sample_row_count)
     is_selected = np.diff(np.floor(fraction * np.arange(sample_size + 1))) > 0
     parts, hashes = [pack_rows(first_batch)[:0]], np.empty(sample_size, np.uint64)
     multipliers = generate_integers(0, parts[0].shape[1])

@@ -31,8 +31,8 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         momentum: The decay of the first moment, for every optimizer but "sgd".
         beta2: The decay of Adam's second moment.
         epsilon: Added to the root of Adam's second moment.
-        gradient_floor: The least root of the second moment of "soap", for a table with one value
-            a key. A worker replaces None with a default for the rows in a round.
+        gradient_floor: The least root of the second moment of "soap", for a linear model's
+            inputs. A worker replaces None with a default for the rows in a round.
         weight_decay: The decoupled decay of "adamw". It is not part of the objective.
         seed: Selects the initial model, the minibatch order and the routing.
         early_stopping: Whether the validation loss ends the job, with `rounds` as the limit. It
@@ -69,3 +69,9 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     def validation_rounds(self) -> int:
         """The rounds between two validations, or 0 for a job that runs in full."""
         return _VALIDATION_ROUNDS if self.early_stopping else 0
+
+    @property
+    def validation_warmup_rounds(self) -> int:
+        """The first rounds, whose versions are usually too little trained to be the result."""
+        warmup_rounds = self.warmup_fraction * self.rounds * (self.schedule != "constant")
+        return min(round(warmup_rounds), 2 * _VALIDATION_ROUNDS)

@@ -40,8 +40,9 @@ _RESTART_WARMUP_STEPS = 4
 _SUMMARY_HORIZON_ROUNDS = 16
 # SOAP's momentum averages over at most this fraction of the remaining rounds.
 _MOMENTUM_HORIZON_FRACTION = 0.05
-# A table's input is 1, but a standardized one reaches 10, as that of a rare flag does.
-_DENSE_FLOOR_FACTOR = 10
+# A table's rare keys need large steps. So its second moment has a lower floor, and a longer memory.
+_TABLE_FLOOR_FACTOR = 1 / 64
+_TABLE_HORIZON_FACTOR = 10
 _VECTOR_RULES: dict[str, type[UpdateRule]] = {
     "momentum": Momentum,
     "adam": Adam,
@@ -117,7 +118,7 @@ class _Optimizer:
         floor, width_root = config.gradient_floor or 0.0, math.sqrt(_compute_width(shapes))
         self._gradient_floors = [
             floor
-            * (1 if tensor.name in table_names else _DENSE_FLOOR_FACTOR)
+            * (_TABLE_FLOOR_FACTOR if tensor.name in table_names else 1)
             / (1 if index in self._offset_tables else width_root)
             for index, tensor in enumerate(layout.tensors)
         ]
@@ -217,7 +218,12 @@ class _Optimizer:
             horizon = _MOMENTUM_HORIZON_FRACTION * (config.rounds - position)
             momentum = min(momentum, 1 - 1 / max(horizon, 1))
         first = compute_unbiased_decay(momentum, count)
-        second = compute_unbiased_decay(config.beta2, count, self._summary_weight.item())
+        dense_decay, table_decay = (
+            compute_unbiased_decay(
+                1 - (1 - config.beta2) / x, count, self._summary_weight.item() / x
+            )
+            for x in (1, _TABLE_HORIZON_FACTOR if config.optimizer == "soap" else 1)
+        )
         pairs = zip(self._rules, self._split_parts(gradient), strict=True)
         tensors = self._layout.tensors
         mean_squares = np.zeros(len(tensors))
@@ -225,6 +231,7 @@ class _Optimizer:
             mean_squares[index] += sum_squares(view) / math.prod(tensors[index].shape)
             if config.width_scaling and index in self._offset_tables:
                 factor *= self.get_rate_factor(position)
+            second = table_decay if tensors[index].name in self._table_factors else dense_decay
             epsilon, floor = config.epsilon, self._gradient_floors[index]
             settings = StepSettings(count, phase, factor * rate, first, second, epsilon, floor)
             view[:] = rule.compute_step(view.astype(np.float32, copy=False), settings)

@@ -66,6 +66,8 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
 
     Attributes:
         validation_rounds: The rounds between two validations, or 0 for a job that runs in full.
+        validation_warmup_rounds: A version up to this position needs more evidence to stay best.
+        validation_tolerance: The rise of the weighted sum of validation losses that is noise.
         tensors: The parts of the model, in order. Without any, the clip's norm is Euclidean.
         positive_rate: The job's label rate, or 0 if its `GradientSource` cannot replace labels.
         runs_all_rounds: Validation selects the result, but skips no round that a fault may name.
@@ -75,6 +77,8 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     rounds: int
     local_steps: int = 1
     validation_rounds: int = 0
+    validation_warmup_rounds: int = 0
+    validation_tolerance: float = 0.0
     tensors: tuple[TensorProfile, ...] = ()
     positive_rate: float = 0.0
     runs_all_rounds: bool = False

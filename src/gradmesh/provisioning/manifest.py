@@ -11,6 +11,7 @@ from gradmesh.decoding import create_checked_decoder
 from gradmesh.job import Job
 from gradmesh.migration.jobs import convert_manifest
 from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site, TensorProfile
+from gradmesh.training.validation_limits import ShardSummary, compute_loss_tolerance
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
 
@@ -27,6 +28,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
         runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
+        loss_scale: The ratio of a custom model's validation loss to the log loss.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
 
@@ -43,6 +45,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     bucket_frequencies: dict[int, float] = {}
     runs_all_rounds: bool = False
     shard_fingerprints: tuple[ShardFingerprint, ...] = ()
+    loss_scale: float = 1.0
     gossip_job: dict[str, Any] | None = None
 
     def create_protocol_settings(self) -> ProtocolSettings:
@@ -51,7 +54,28 @@ class Manifest(Struct, frozen=True, kw_only=True):
             runs_all_rounds=self.runs_all_rounds,
             accepts_imports=self.gossip_job is not None,
             tensors=self.tensors,
+            validation_tolerance=self._compute_validation_tolerance(),
             positive_rate=self.encoding.positive_rate,
+        )
+
+    def summarize_shards(self) -> list[ShardSummary]:
+        """Describe each provisioned shard that has rows."""
+        rate, weights = self.encoding.positive_rate, self.compute_objective_weights().values()
+        return [
+            ShardSummary(weight, row_count, min(max(rate + member.label_deviation / weight, 0), 1))
+            for member, weight, row_count in zip(
+                self.members, weights, self.row_counts, strict=True
+            )
+            if row_count
+        ]
+
+    def _compute_validation_tolerance(self) -> float:
+        training, model = self.job.training, self.job.model
+        if not training.early_stopping:
+            return 0.0
+        is_convex = model.kind == "logistic" and model.factory is None
+        return self.loss_scale * compute_loss_tolerance(
+            self.summarize_shards(), training.validation_fraction, is_convex=is_convex
         )
 
     def create_hello(self) -> Hello:

@@ -39,6 +39,7 @@ from gradmesh.training.defaults import resolve_local_steps
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_trainer
 from gradmesh.training.regularization import resolve_l2
 from gradmesh.training.trainer import Trainer
+from gradmesh.training.validation_limits import measure_loss_scale
 
 
 @dataclass(frozen=True)
@@ -109,6 +110,8 @@ def check_job(
         model_layout=layout.compute_fingerprint(),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),
     )
+    if job.model.factory and job.training.early_stopping:
+        manifest = replace(manifest, loss_scale=measure_loss_scale(trainer, encoding))
     manifest = add_profiles(manifest, shards, layout)
     if statistics_directory is None and job.data.holdout is not None:
         with prefix_errors(f"{job_path}: data.holdout"):

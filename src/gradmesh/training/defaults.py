@@ -18,8 +18,10 @@ _AVERAGING_RATE_FACTOR = 2
 _RARE_LABEL_ROWS_PER_ROUND = 16
 _MAX_EPOCH_COUNT = 4
 _MAX_LOCAL_STEPS = 64
-# The floor is the second moment that this many rows with a gradient of 1 give within its horizon.
+# The floor is the second moment that this many rows give within its horizon, if each has the
+# largest standardized input, as a rare flag does.
 _FLOOR_ROW_COUNT = 25
+_MAX_INPUT = 10
 
 
 def resolve_training_defaults(
@@ -77,7 +79,7 @@ def resolve_gradient_floor(
         return config
     worker_count = _count_effective_workers(row_counts, weighting)
     round_row_count = worker_count * config.min_local_steps * config.batch_size
-    mean_square = _FLOOR_ROW_COUNT * (1 - config.beta2)
+    mean_square = _FLOOR_ROW_COUNT * _MAX_INPUT**2 * (1 - config.beta2)
     return replace(config, gradient_floor=math.sqrt(mean_square) / round_row_count)
 
 

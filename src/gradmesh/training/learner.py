@@ -10,7 +10,8 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
-from gradmesh.data.validation import CountedSource, split_shard
+from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.validation import DEFAULT_SAMPLE_ROW_COUNT, CountedSource, split_shard
 from gradmesh.optimizers import create_root_optimizer
 from gradmesh.optimizers.wrapper import OptimizerWrapper
 from gradmesh.protocol import (
@@ -53,16 +54,21 @@ def create_gradient_source(
     objective_weight: float,
     training_config: TrainingConfig,
     state_directory: Path | None = None,
+    encoding: FeatureEncoding | None = None,
+    sample_row_count: int = DEFAULT_SAMPLE_ROW_COUNT,
 ) -> GradientSource:
     """Create the gradient source of a worker whose term of the objective has `objective_weight`.
 
     Args:
         batch_source: Must be a `CountedSource` if the job has a `validation_fraction`.
         state_directory: Stores the validation rows, so that a changed shard keeps them.
+        sample_row_count: The most rows of which the validation fraction is taken.
     """
     if not (fraction := training_config.validation_fraction):
         return _create_training_source(trainer, batch_source, objective_weight, training_config)
-    batch_source, rows = split_shard(cast(CountedSource, batch_source), fraction, state_directory)
+    batch_source, rows = split_shard(
+        cast(CountedSource, batch_source), fraction, state_directory, encoding, sample_row_count
+    )
     source = _create_training_source(trainer, batch_source, objective_weight, training_config)
     return _ValidatingSource(source, trainer, rows, training_config.batch_size)
 

@@ -22,6 +22,7 @@ from gradmesh.training.defaults import resolve_gradient_floor
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.learner import create_gradient_source, create_optimizer
 from gradmesh.training.trainer import Trainer
+from gradmesh.training.validation_limits import count_sample_rows
 from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.host import WorkerHost
@@ -133,7 +134,10 @@ def create_worker_learner(
     state_directory: Path | None = None,
 ) -> Learner:
     weight, training = manifest.compute_objective_weight(row_count), manifest.job.training
-    source = create_gradient_source(trainer, sampler, weight, training, state_directory)
+    sample_row_count = count_sample_rows(manifest.summarize_shards(), training.validation_fraction)
+    source = create_gradient_source(
+        trainer, sampler, weight, training, state_directory, manifest.encoding, sample_row_count
+    )
     training = resolve_gradient_floor(training, manifest.row_counts, manifest.job.data.weighting)
     return source, create_optimizer(trainer, training)
 

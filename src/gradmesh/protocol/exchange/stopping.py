@@ -1,8 +1,8 @@
 """Early stopping on the validation loss, which the leader merges from the workers' entries.
 
-A job whose loss has stopped falling skips through the rest of its schedule, so every job ends at
-its last position, with a decayed learning rate. There the best version replaces a worse last one.
-journal/early-stopping.md compares the alternatives.
+A job whose loss has risen by more than noise skips through the rest of its schedule, so every job
+ends at its last position, with a decayed learning rate. There the best version replaces a last one
+that is worse by more than noise. journal/early-stopping.md compares the alternatives.
 """
 
 from typing import NamedTuple
@@ -19,6 +19,9 @@ from gradmesh.protocol.settings import ProtocolSettings
 
 # After this many validations without a better loss, each further one halves the remaining rounds.
 _PLATEAU_VALIDATION_COUNT = 5
+# A barely trained version wins by chance if the validation rows have few positives. So a later one
+# replaces it, unless that is worse by this many tolerances.
+_WARMUP_TOLERANCE_FACTOR = 4
 # The part of the loss that equal weights are worth. Absences can cost the result no more.
 _WEIGHT_ERROR_PENALTY = 0.01
 # One worker's change of loss is clipped at a size that this many workers for each attacker reach.
@@ -51,14 +54,18 @@ def judge_version(settings: ProtocolSettings, closed: ClosedRound, budget: Budge
     if is_result or not is_validation_due(settings, progress.position):
         return Validation()
     losses, weights = _collect_losses(closed)
-    change, outlier_change = _compare_losses(
-        closed, budget, losses, weights, is_final=not remaining_rounds
-    )
+    change, outlier_change = _compare_losses(settings, closed, budget, losses, weights)
+    tolerance, margin = settings.validation_tolerance, 0.0
+    if progress.best_position <= settings.validation_warmup_rounds:
+        tolerance = margin = _WARMUP_TOLERANCE_FACTOR * tolerance
     if not remaining_rounds:
-        return Validation(Delta(losses.tobytes(), restores_best=change + outlier_change > 0))
+        return Validation(
+            Delta(losses.tobytes(), restores_best=change + outlier_change > tolerance)
+        )
     # Outliers can only keep the best version here. Otherwise liars could worsen it step by step.
-    delta = Delta(losses.tobytes(), keeps_parent=change + max(0.0, outlier_change) <= 0)
-    if change <= 0 or settings.runs_all_rounds or not is_plateau(settings, progress):
+    delta = Delta(losses.tobytes(), keeps_parent=change + max(0.0, outlier_change) <= margin)
+    is_worse = change + min(0.0, outlier_change) > tolerance
+    if not is_worse or settings.runs_all_rounds or not is_plateau(settings, progress):
         return Validation(delta)
     skippable_rounds = max(0, remaining_rounds - RECOVERY_ROUNDS)
     return Validation(delta, skippable_rounds // (2 * interval) * interval)
@@ -66,10 +73,14 @@ def judge_version(settings: ProtocolSettings, closed: ClosedRound, budget: Budge
 
 @np.errstate(invalid="ignore")
 def sum_loss_changes(
-    losses: NDArray[np.float64], best_losses: NDArray[np.float64], attacker_count: int
+    losses: NDArray[np.float64],
+    best_losses: NDArray[np.float64],
+    attacker_count: int,
+    weights: NDArray[np.float64] | float = 1.0,
 ) -> tuple[float, float]:
-    """Return the sum of the clipped changes, and the bounded sum of what the clip has removed.
+    """Return the weighted sum of the clipped changes, and the bounded one of what was clipped.
 
+    The weights apply after the clip, so that a heavy shard is no outlier.
     A version that neglects one of n workers is slightly better for all others. So that worker's
     change counts in full up to 2 / n of a typical loss, which is 2 / n**2 of the objective.
     """
@@ -79,7 +90,10 @@ def sum_loss_changes(
     rank = min(_CLIPPED_WORKERS_PER_ATTACKER * attacker_count, len(changes) // 2)
     limit = np.sort(np.abs(changes))[-1 - rank]
     outlier_limit = max(limit, 2 * np.median(np.abs(best_losses[is_compared])) / len(losses))
-    change, wide_change = (float(changes.clip(-x, x).sum()) for x in (limit, outlier_limit))
+    weights = np.broadcast_to(weights, losses.shape)[is_compared]
+    change, wide_change = (
+        float((weights * changes.clip(-x, x)).sum()) for x in (limit, outlier_limit)
+    )
     return change, wide_change - change if limit < outlier_limit else 0.0
 
 
@@ -96,19 +110,19 @@ def _collect_losses(closed: ClosedRound) -> tuple[NDArray[np.float32], NDArray[n
 
 @np.errstate(invalid="ignore")
 def _compare_losses(
+    settings: ProtocolSettings,
     closed: ClosedRound,
     budget: Budget,
     losses: NDArray[np.float32],
     weights: NDArray[np.float64],
-    *,
-    is_final: bool,
 ) -> tuple[float, float]:
     best, tally, roster = closed.parent.best, budget.tally.copy(), closed.roster
-    if best is None or not closed.parent.header.progress.best_position:
+    progress = closed.parent.header.progress
+    if best is None or not progress.best_position:
         return 0.0, 0.0
     tally["validation_loss"], attacker_count = losses, roster.attacker_count * roster.is_defended
     is_off, is_best_off = (
-        closed.compute_error_ratios(rows, is_final=is_final) > 1
+        closed.compute_error_ratios(rows, is_final=progress.position == settings.rounds) > 1
         for rows in (tally, restore_tally(tally, best.tally))
     )
     best_losses = np.full(len(tally), np.nan)
@@ -118,5 +132,5 @@ def _compare_losses(
         # The best version lacks an honest worker for good, and was judged by the others alone.
         return 0.0, 0.0
     penalty = _WEIGHT_ERROR_PENALTY * (int(is_off.any()) - int(is_best_off.any()))
-    best_losses *= weights * (1 - penalty * np.sign(best_losses))
-    return sum_loss_changes(weights * losses, best_losses, attacker_count)
+    best_losses *= 1 - penalty * np.sign(best_losses)
+    return sum_loss_changes(losses.astype(float), best_losses, attacker_count, weights)

@@ -1,0 +1,57 @@
+"""Which rows count as a validation row: copies outside the sample, and rewritten values."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.data.encoding import NumericFeature
+from gradmesh.data.sampler import ShardSampler
+from gradmesh.data.validation import split_shard
+from tests.data.test_validation import ENCODING, list_values, open_shard, read_values, write_values
+
+
+def test_copies_outside_the_sample_are_trained_on(tmp_path):
+    write_values(tmp_path, "a.parquet", np.arange(2**16).repeat(4))
+    with open_shard(tmp_path, 1024) as shard:
+        source, validation = split_shard(shard, 0.05, None)
+        values = [value for step in range(256) for value in list_values(source.read_batch(step))]
+    assert np.bincount(values + list_values(validation)).min() == 4
+
+
+def test_repeated_steps_and_new_files_reveal_no_copy(tmp_path):
+    write_values(tmp_path, "a.parquet", range(1000))
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path)
+        values = set()
+        for index in range(20):
+            values |= read_values(source, range(3 * index, 3 * index + 5))
+            write_values(tmp_path, f"{index}.parquet", [1000 + index])
+            shard.scan_directory()
+            shard.scan_directory()
+        assert shard.row_count > 1010
+    assert values.isdisjoint(list_values(validation))
+
+
+@pytest.mark.parametrize(
+    ("mean", "settings"),
+    [
+        (0.5, {"center": 0.5, "scale": 0.3}),
+        (450, {"center": 450, "scale": 0.3}),
+        (20, {"center": 3.7, "scale": 0.02, "asinh_scale": 1.0}),
+    ],
+)
+def test_validation_rows_stay_withheld_after_a_rewrite_as_float32(tmp_path, mean, settings):
+    features = (
+        NumericFeature(name="index", has_null_indicator=True),
+        NumericFeature(name="value", **settings),
+    )
+    encoding, path = replace(ENCODING, numeric_features=features), tmp_path / "rows.parquet"
+    values, indexes = np.random.default_rng(0).normal(mean, 0.3, 400), np.arange(400)
+    for dtype in (np.float64, np.float32):
+        columns = {"index": indexes, "value": values.astype(dtype), "label": indexes % 2}
+        pq.write_table(pa.table(columns), path)
+        shard = ShardSampler(path, encoding, 512, 0)
+        source, validation = split_shard(shard, 0.1, tmp_path, encoding)
+        assert sorted(list_values(source.read_batch(0)) + list_values(validation)) == [*indexes]

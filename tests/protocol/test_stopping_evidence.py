@@ -1,0 +1,85 @@
+"""Early stopping discards a later version only for a significant rise of the weighted loss."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.protocol.exchange.stopping import sum_loss_changes
+from gradmesh.provisioning.preflight import check_job
+from gradmesh.simulation.job_simulation import simulate_job
+from gradmesh.training.validation_limits import (
+    ShardSummary,
+    compute_loss_tolerance,
+    count_sample_rows,
+    measure_loss_scale,
+)
+from gradmesh.worker.job_worker import create_checked_trainer
+from tests.protocol import test_stopping
+from tests.protocol.cluster import create_settings, get_final_header
+from tests.protocol.test_stopping import ROUNDS, get_final_bytes, run_job
+
+
+@pytest.mark.parametrize(
+    ("lucky_position", "gain", "expected_position"),
+    [(40, 0.9, ROUNDS), (40, 1.1, 40), (20, 3.9, ROUNDS), (20, 4.1, 20)],
+)
+def test_earlier_version_needs_a_significant_gain_after_the_warmup(
+    monkeypatch, lucky_position, gain, expected_position
+):
+    settings = replace(create_settings(ROUNDS), validation_tolerance=6, validation_warmup_rounds=20)
+    monkeypatch.setattr(test_stopping, "create_settings", lambda _: settings)
+    simulator, models = run_job(lambda _, position: -gain * (position == lucky_position))
+    assert get_final_bytes(simulator) == models[expected_position]
+    assert bool(get_final_header(simulator).progress.skipped_rounds) == (expected_position < ROUNDS)
+
+
+def test_heavy_shards_outweigh_many_light_ones_in_a_defended_job():
+    weights = np.array([10.4] * 2 + [0.01] * 19)
+    changes = np.array([-0.03] * 2 + [0.005] * 19)
+    assert sum_loss_changes(0.2 + changes, np.full(21, 0.2), 1, weights)[0] < -0.1
+    changes[-1] = 1e30
+    assert sum(sum_loss_changes(0.2 + changes, np.full(21, 0.2), 1, weights)) < -0.1
+
+
+def write_job(directory, row_count, seed=0):
+    generator = np.random.default_rng(0)
+    features = generator.normal(size=(8, row_count))
+    columns = {f"x{index}": values for index, values in enumerate(features)}
+    labels = 0.4 * features.sum(axis=0) - 7.5 > generator.logistic(size=row_count)
+    pq.write_table(pa.table(columns | {"label": labels}), directory / "shard.parquet")
+    (directory / "job.toml").write_text(f'data.shards = "shard.parquet"\ntraining.seed = {seed}')
+    return directory / "job.toml"
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_few_positives_do_not_discard_a_converged_linear_model(tmp_path, seed):
+    assert simulate_job(write_job(tmp_path, 100_000, seed), None).best_round is None
+
+
+def test_loss_scale_follows_a_custom_loss(tmp_path):
+    manifest = check_job(write_job(tmp_path, 10_000)).manifest
+    trainer = create_checked_trainer(manifest)
+    assert measure_loss_scale(trainer, manifest.encoding) == 1
+    compute_loss = trainer.compute_loss
+    trainer.compute_loss = lambda *arguments: 250 * compute_loss(*arguments)
+    assert measure_loss_scale(trainer, manifest.encoding) == 250
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "rate", "expected"),
+    [(1, 0.001, 2e6), (4, 0.999, 5e5), (900, 0.001, 2**16), (1, 0.2, 2**16), (1, 1e-6, 2**21)],
+)
+def test_sample_has_enough_rows_of_the_rarer_label(worker_count, rate, expected):
+    shards = [ShardSummary(1.0, 10**8, rate)] * worker_count
+    assert count_sample_rows(shards, 0.05) == pytest.approx(expected, abs=1)
+
+
+def test_tolerance_follows_the_shard_that_has_the_positives():
+    shards = [
+        ShardSummary(1.0, 10**6, 0.0),
+        ShardSummary(1.0, 3000, 0.05),
+        ShardSummary(1.0, 30, 0),
+    ]
+    assert compute_loss_tolerance(shards, 0.05, is_convex=True) == pytest.approx(8 / 150, rel=0.01)
