@@ -120,6 +120,41 @@ def resolve_defaults(job: Job, document: dict[str, Any]) -> Job:
     return replace(job, training=training)
 
 
+def check_key_effects(job: Job, document: dict[str, Any], worker_count: int) -> None:
+    """Refuse a new job with an ignored key. Earlier releases started such runs, which resume."""
+    optimizer, is_defended = job.training.optimizer, job.influence.enabled
+    with_adam = optimizer not in ("sgd", "momentum"), 'set training.optimizer = "adam"'
+    with_momentum = optimizer != "sgd", 'set training.optimizer = "momentum"'
+    with_defense = is_defended, "set influence.enabled = true"
+    conditions = {
+        "training.momentum": with_momentum,
+        "training.width_scaling": with_momentum,
+        "training.beta2": with_adam,
+        "training.epsilon": with_adam,
+        "training.gradient_floor": (optimizer == "soap", 'set training.optimizer = "soap"'),
+        "training.warmup_fraction": (
+            job.training.schedule != "constant",
+            'set training.schedule = "linear"',
+        ),
+        "training.scheduler_rounds": (
+            job.model.factory is not None or job.model.kind == "external",
+            "use your own PyTorch scheduler",
+        ),
+        "tracking.smoothing": with_defense,
+        "influence.limit": with_defense,
+        "influence.allowances": with_defense,
+    }
+    for name, (has_effect, remedy) in conditions.items():
+        table, key = name.split(".")
+        if key in document.get(table, {}) and not has_effect:
+            raise InputError(f"{name} has no effect; remove it, or {remedy}")
+    if (index := max(job.influence.allowances, default=-1)) >= worker_count:
+        raise InputError(
+            f"influence.allowances names worker {index}, but the last worker is "
+            f"{worker_count - 1}; correct it, or use `gradmesh members allow` for an added worker"
+        )
+
+
 def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
     """Map the message of each rule to whether `job` violates it. An ignored key is a violation."""
     model_keys, network = document.get("model", {}), job.network

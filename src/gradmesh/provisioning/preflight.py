@@ -20,7 +20,7 @@ from gradmesh.data.statistics import (
     merge_statistics,
 )
 from gradmesh.errors import InputError, prefix_errors
-from gradmesh.job import Job, load_job, parse_job
+from gradmesh.job import Job, check_key_effects, load_job, parse_job
 from gradmesh.protocol import Member, Roster, Site
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
@@ -76,11 +76,14 @@ def check_job(
     allow_factory_import(job.model.factory, job_path.parent)
     with prefix_errors(job_path):
         if job.model.kind == "external":
-            return _check_external_job(job, needs_addresses=needs_addresses)
+            plan = _check_external_job(job, needs_addresses=needs_addresses)
+            check_key_effects(job, document, len(plan.manifest.members))
+            return plan
         if statistics_directory is None:
             paths = find_shards(job.data, job_path.parent)
         else:
             paths = find_statistics_files(statistics_directory)
+        check_key_effects(job, document, len(paths))
         sites, members = _check_topology(job, len(paths), needs_addresses=needs_addresses)
         if statistics_directory is not None:
             shards = [read_statistics(path, job.data) for path in paths]

@@ -1,0 +1,17 @@
+# Short jobs and `sgd` end unconverged
+
+A review of this journal suspected a wrong model that is reported as right. Lockstep simulations on four public and four generated sets
+confirm the gap. Cells are the range of the held-out loss above that of `soap` after 256 rounds, in percent.
+
+| Job | Logistic regression | MLP |
+|---|---|---|
+| `soap`, 20 rounds | 0.3 to 4.2 | 1.0 to 48 |
+| `soap`, 64 rounds | -0.1 to 3.0 | -0.5 to 23 |
+| `sgd`, 256 rounds | 1.1 to 15 | 4.5 to 41 |
+| `sgd`, 2,000 rounds | 0.0 to 6.1 | 0.2 to 13 |
+
+It is no fault of the cluster, and the objective is right. On real processes with uneven shards, an `sgd` job gives the parameters of central gradient descent
+with the documented schedule: unconverged after 20 rounds, and at the optimum after 1,000. `tests/launcher/test_sgd_reference.py` shows both.
+
+The code is unchanged. Both cases need an explicit `rounds` or `optimizer`, and running more steps or other ones would break what those keys promise.
+No test of the gradient's norm tells a slow direction from a converged one without the curvature. docs/models.md states the limit.
