@@ -10,6 +10,7 @@ from gradmesh.protocol import Amendment, Member
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
+from gradmesh.worker.events import ChangeDetector
 from tests.protocol.cluster import (
     TOPOLOGIES,
     create_settings,
@@ -141,3 +142,27 @@ def test_a_returned_worker_has_its_result_although_the_rates_are_unknown():
     simulator.run_until_finished()
     np.testing.assert_allclose(get_model(simulator), get_model(simulator).max(), rtol=0.02)
     assert simulator.audit().verdict == "passed"
+
+
+@pytest.mark.xfail(strict=True, reason="rates that a loop sets count as constant")
+def test_a_short_absence_before_an_unknown_drop_of_the_rate_is_repaired():
+    scenario = create_simulator("flat", 1500, [create_kill(1, 0.1, 0.102)]).scenario
+
+    def create_learner(index):
+        source, optimizer = scenario.create_learner(index)
+        optimizer.get_rate_factor = lambda position: 1.0
+        optimizer.compute_step = lambda _, mean, position: mean * (0.05 if position < 155 else 5e-4)
+        return source, optimizer
+
+    simulator = Simulator(dataclasses.replace(scenario, create_learner=create_learner))
+    simulator.run_until_finished()
+    np.testing.assert_allclose(get_model(simulator), get_model(simulator).max(), rtol=0.02)
+
+
+def test_a_rollback_is_logged():
+    simulator = create_simulator("flat", 300, [create_kill(1, 0.3, 0.5)])
+    run_to_position(simulator, 10)
+    detector = ChangeDetector(simulator.workers[0].core)
+    run_to_position(simulator, 200)
+    assert [log.event for log in detector.list_changes()] == ["repeat"]
+    assert not detector.list_changes()

@@ -20,13 +20,18 @@ class ChangeDetector:
         self._core = core
         self._membership_version = core.membership.version
         self._failed_number = 0
+        self._repeated_rounds = core.relay.version.header.progress.repeated_rounds
         self._wait_reason: WaitReason | None = None
 
     def list_changes(self) -> list[Log]:
         """Return an event for each change since the previous call."""
         core, logs = self._core, []
         version, reason = core.membership.version, core.control.wait_reason
-        failed_number = core.relay.version.header.progress.failed_number
+        progress = core.relay.version.header.progress
+        failed_number = progress.failed_number
+        if (count := progress.repeated_rounds - self._repeated_rounds) > 0:
+            message = f"the schedule went back by {count} rounds to restore the workers' weights"
+            logs.append(Log("repeat", f"{message}; its position is {progress.position}"))
         if version != self._membership_version:
             message = f"version {version} has {len(core.membership.members)} members"
             logs.append(Log("membership", message))
@@ -37,7 +42,7 @@ class ChangeDetector:
             is_warning = reason in ("quorum", "recovery")
             logs.append(Log("waiting", _WAIT_MESSAGES[reason], is_warning=is_warning))
         self._membership_version, self._wait_reason = version, reason
-        self._failed_number = failed_number
+        self._failed_number, self._repeated_rounds = failed_number, progress.repeated_rounds
         return logs
 
 
