@@ -29,6 +29,7 @@ from gradmesh.protocol.exchange.blocks import (
 )
 from gradmesh.protocol.exchange.stopping import is_validation_due
 from gradmesh.protocol.exchange.totals import EncodedTotal, Total
+from gradmesh.protocol.exchange.validation_offset import measure_validation_offset
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, Version, VersionId
 from gradmesh.protocol.learning import BlockShapes, Gradient, GradientSource, GradientTask
 from gradmesh.protocol.settings import ProtocolSettings
@@ -66,6 +67,7 @@ class Contributor:
         self._latest: EncodedTotal | None = None
         self._calibration: EncodedTotal | None = None
         self._has_calibrated = False
+        self._validation_offset: float | None = None
         self._smoother = GradientSmoother(exact_indexes)
         self._block_shapes = block_shapes
         self._latest_version_id = INITIAL_VERSION_ID
@@ -129,7 +131,7 @@ class Contributor:
         task = GradientTask(version.state.model, step_index, step_count, position, needs_validation)
         self._task_version_id = version.id
         self._task_deadline = now + _MAX_SLOWDOWN * max(self._step_durations, default=0.0)
-        run = partial(self._compute_totals, task, version.id.number, self._is_calibrating(version))
+        run = partial(self._compute_totals, task, version, self._is_calibrating(version))
         finish = partial(self._finish_gradient, version.id, step_count, now)
         return Compute("gradients", run, finish)
 
@@ -173,10 +175,14 @@ class Contributor:
         return self.is_defended and is_calibration_due(self._settings, version)
 
     def _compute_totals(
-        self, task: GradientTask, number: int, is_calibrating: bool
+        self, task: GradientTask, version: Version, is_calibrating: bool
     ) -> ComputedTotals:
         first_task = replace(task, step_index=max(task.step_index, self.first_step_index))
-        calibration, horizon, unused_blocks = None, 1.0, b""
+        number, calibration, horizon, unused_blocks = version.id.number, None, 1.0, b""
+        if task.needs_validation and self._validation_offset is None:
+            self._validation_offset = measure_validation_offset(
+                self._source, first_task, version, self._index
+            )
         if is_calibrating:
             zeroed = replace(first_task, step_count=1, needs_validation=False, has_zero_labels=True)
             # A ranking loss needs both labels. Any other error recurs with the true labels.
@@ -229,6 +235,6 @@ class Contributor:
         share = encode_vector(values, bits, dither, gradient.weight)
         checksum = sketch_share(share, compute_padded_size(len(values))).checksum
         # A signature covers the encoding, which differs between an int and a float.
-        loss = gradient.validation_loss
-        losses = float(gradient.loss), 0.0, None if loss is None else float(loss)
+        loss, offset = gradient.validation_loss, self._validation_offset or 0.0
+        losses = float(gradient.loss), 0.0, None if loss is None else float(loss) + offset
         return EncodedTotal(create_total(float(gradient.weight), checksum, *losses, horizon), share)
