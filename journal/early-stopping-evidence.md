@@ -14,6 +14,8 @@ most 3,276 validation rows, whatever its label rate.
 - Skipping and replacing need a significant rise. A difference of summed log losses is a log-likelihood ratio: if the later model is
   right, it exceeds `t` with a probability of at most `exp(-t)`, even without a positive row. So the limit needs only row counts, which
   the signed manifest has. Standard errors from the workers would be too small without positives, and open to lies.
+- A skip takes four times that limit. At the limit itself, step noise ended an MLP job with 0.1% positives after 581 rounds, with a flag's
+  log risk ratio at 0.28 where the solver's was 0.68.
 - The sample grows until the job validates on about 100 rows of the rarer label.
 - A version from the warm-up stays the best only if later ones are worse by four times the limit. Excluding it, as the table's last
   column does, was as accurate on these sets. But an MLP with batches of 8,192 rows and no penalty is best in round 40, and lost 76%.

@@ -10,4 +10,4 @@ The clip now applies to the unweighted changes, and the weights after it. Parent
 manifest's. A liar's influence on the selection is thus proportional to its weight, as that on the gradient is. The gain of a clipped
 worker can now also prevent a skip.
 
-`test_heavy_shards_outweigh_many_light_ones_in_a_defended_job` in `tests/protocol/test_stopping_evidence.py` shows the bug.
+`test_defended_job_follows_the_validation_loss_of_its_heavy_shards` in `tests/protocol/test_stopping_evidence.py` shows the bug.

@@ -22,6 +22,9 @@ _PLATEAU_VALIDATION_COUNT = 5
 # A barely trained version wins by chance if the validation rows have few positives. So a later one
 # replaces it, unless that is worse by this many tolerances.
 _WARMUP_TOLERANCE_FACTOR = 4
+# A skip only saves time, and its abrupt decay leaves rare features noisy. Step noise at a high rate
+# can exceed the tolerance without any overfitting, so a skip takes this many tolerances.
+_SKIP_TOLERANCE_FACTOR = 4
 # The part of the loss that equal weights are worth. Absences can cost the result no more.
 _WEIGHT_ERROR_PENALTY = 0.01
 # One worker's change of loss is clipped at a size that this many workers for each attacker reach.
@@ -64,7 +67,8 @@ def judge_version(settings: ProtocolSettings, closed: ClosedRound, budget: Budge
         )
     # Outliers can only keep the best version here. Otherwise liars could worsen it step by step.
     delta = Delta(losses.tobytes(), keeps_parent=change + max(0.0, outlier_change) <= margin)
-    is_worse = change + min(0.0, outlier_change) > tolerance
+    skip_tolerance = _SKIP_TOLERANCE_FACTOR * settings.validation_tolerance
+    is_worse = change + min(0.0, outlier_change) > skip_tolerance
     if not is_worse or settings.runs_all_rounds or not is_plateau(settings, progress):
         return Validation(delta)
     skippable_rounds = max(0, remaining_rounds - RECOVERY_ROUNDS)
