@@ -18,7 +18,7 @@ TIMEOUT_SECONDS = 120
 class RecordingWorker:
     def __init__(self, addresses):
         self.addresses = addresses
-        self.endpoint = None
+        self.endpoint = self.exceeded_limit = None
         self.is_echoing = True
         self.revoked_indexes = set()
         self.address_lookups = []
@@ -50,6 +50,9 @@ class RecordingWorker:
 
     def handle_link_failure(self, peer, reason):
         self.failures.put_nowait((peer, reason))
+
+    def handle_connection_limit(self, total_count):
+        self.exceeded_limit = total_count
 
     def is_authorized(self, peer):
         return peer not in self.revoked_indexes

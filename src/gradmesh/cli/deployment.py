@@ -99,6 +99,9 @@ def run_worker_command(
     """Run one worker of a provisioned job."""
     import logging
 
+    from gradmesh.worker.stop_signals import exit_on_stop_signals
+
+    exit_on_stop_signals()
     from gradmesh.worker.kit_worker import run_kit_worker
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")

@@ -9,12 +9,13 @@ from typer.core import TyperGroup
 
 from gradmesh.cli import deployment, inspection, members, models, training
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.threads import exit_if_blocked
 
 
 class _ErrorReportingGroup(TyperGroup):
     def invoke(self, ctx: Any) -> Any:
         try:
-            return super().invoke(ctx)
+            result = super().invoke(ctx)
         except GradmeshError as error:
             message, exit_code = str(error), error.exit_code
         except OSError as error:
@@ -22,7 +23,11 @@ class _ErrorReportingGroup(TyperGroup):
                 raise
             message = f"{error.filename}: {error.strerror}; check the path and its permissions"
             exit_code = InputError.exit_code
+        else:
+            exit_if_blocked(0)
+            return result
         print(f"error: {message}", file=sys.stderr)
+        exit_if_blocked(exit_code)
         raise typer.Exit(exit_code)
 
 

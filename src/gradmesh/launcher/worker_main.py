@@ -6,6 +6,7 @@ from pathlib import Path
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.launcher.process_faults import create_fault_injector
 from gradmesh.launcher.processes import run_local_worker
+from gradmesh.threads import exit_if_blocked
 from gradmesh.worker.lifecycle import create_null_observer
 
 
@@ -29,4 +30,6 @@ def run_worker_command(run_path: str, job_path: str, faults_path: str, index: st
 
 
 if __name__ == "__main__":
-    sys.exit(run_worker_command(*sys.argv[1:]))
+    exit_code = run_worker_command(*sys.argv[1:])
+    exit_if_blocked(exit_code)
+    sys.exit(exit_code)

@@ -26,6 +26,12 @@ from gradmesh.transport.framing import FrameTooLargeError
 from gradmesh.transport.handshake import Address, Handshake, Hello, connect_socket
 from gradmesh.transport.pool import ConnectionPool
 
+_MAX_DESCRIPTOR_LIMIT = 65_536
+# At the descriptor limit, only this many unauthenticated connections displace authenticated ones.
+_RESERVED_TRANSIENT_COUNT = 16
+# A connection that the protocol uses carries a probe several times in a liveness timeout.
+_IN_USE_SECONDS = 2.0
+
 
 class Handler(Protocol):
     def get_address(self, peer: int) -> Address | None:
@@ -47,10 +53,26 @@ class Handler(Protocol):
     def handle_disconnection(self, peer: int) -> None:
         """A connection from `peer` broke, and no newer one has replaced it."""
 
+    def handle_connection_limit(self, total_count: int) -> None:
+        """A connection in use was closed, to stay within `Limits.total_count`."""
+
     def is_authorized(self, peer: int) -> bool:
         """Asked at each handshake. After a revocation, call `Endpoint.disconnect`."""
 
     def handle_control(self, identity: Identity, payload: bytes) -> bytes: ...
+
+
+def raise_descriptor_limit() -> None:
+    """Raise the soft limit: a worker of a neutral zone has a connection from every member."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    soft_limit = max(soft_limit, min(hard_limit, _MAX_DESCRIPTOR_LIMIT))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+
+
+def _count_connection_descriptors() -> int:
+    """The other descriptors are for files."""
+    limit = _get_descriptor_limit()
+    return max(limit // 2, limit - max(64, limit // 16))
 
 
 def _get_descriptor_limit() -> int:
@@ -59,10 +81,11 @@ def _get_descriptor_limit() -> int:
 
 @dataclass(frozen=True)
 class Limits:
-    """By default, connections use at most 7/8 of the process's descriptor limit."""
+    """`total_count` limits the sum of the three kinds of connection."""
 
+    total_count: int = field(default_factory=_count_connection_descriptors)
     outbound_count: int = field(default_factory=lambda: min(_get_descriptor_limit() // 4, 256))
-    inbound_count: int = field(default_factory=lambda: _get_descriptor_limit() * 3 // 8)
+    inbound_count: int = field(default_factory=_count_connection_descriptors)
     # Accepted connections that are in their handshake or carry control queries.
     transient_count: int = field(default_factory=lambda: min(_get_descriptor_limit() // 4, 1024))
     # The kernel completes a TCP connection, but a handshake needs CPU time at both processes.
@@ -133,6 +156,7 @@ class Endpoint:
         if connection is None:
             connection = self.create_connection(self._client_context, self._max_frame_bytes)
             task = asyncio.create_task(self._run_outbound(peer, connection))
+            self._reserve_descriptor()
             self._outbound.add(connection, task, peer)
         connection.send_frame(payload)
 
@@ -163,6 +187,20 @@ class Endpoint:
     def create_connection(self, context: ssl.SSLContext, max_frame_bytes: int) -> Connection:
         """Override this to use a subclass of `Connection`."""
         return Connection(context, max_frame_bytes)
+
+    def _reserve_descriptor(self) -> None:
+        """Close a connection if a further one would exceed `Limits.total_count`."""
+        pools, total_count = (self._inbound, self._outbound), self._limits.total_count
+        if sum(map(len, pools)) + len(self._transient) < total_count:
+            return
+        if len(self._transient) >= min(_RESERVED_TRANSIENT_COUNT, total_count):
+            self._transient.close_least_recent()
+            return
+        pool = min(pools, key=ConnectionPool.find_min_active_time)
+        is_in_use = time.monotonic() < pool.find_min_active_time() + _IN_USE_SECONDS
+        pool.close_least_recent()
+        if is_in_use:
+            asyncio.get_running_loop().call_soon(self._handler.handle_connection_limit, total_count)
 
     def _check_size(self, payload: bytes | Chunks) -> None:
         if len(payload) > self._max_frame_bytes:
@@ -199,6 +237,7 @@ class Endpoint:
     def _accept_connection(self) -> Connection:
         context = create_ssl_context(self._credentials, is_server=True)
         connection = self.create_connection(context, self._max_frame_bytes)
+        self._reserve_descriptor()
         self._transient.add(connection, asyncio.create_task(self._run_inbound(connection)))
         return connection
 

@@ -1,6 +1,7 @@
 """A bounded set of connections, with at most one for each peer."""
 
 import asyncio
+import math
 
 from gradmesh.transport.connection import Connection
 
@@ -13,6 +14,9 @@ class ConnectionPool:
         self._entries: dict[Connection, tuple[asyncio.Task[None], int | None]] = {}
         self._connections_by_peer: dict[int, Connection] = {}
 
+    def __len__(self) -> int:
+        return len(self._entries)
+
     def get_connection(self, peer: int) -> Connection | None:
         return self._connections_by_peer.get(peer)
 
@@ -24,10 +28,14 @@ class ConnectionPool:
             self.close_peer(peer)
             self._connections_by_peer[peer] = connection
         if len(self._entries) >= self._max_count:
-            self._close_connection(
-                min(self._entries, key=lambda candidate: candidate.last_active_time)
-            )
+            self.close_least_recent()
         self._entries[connection] = (task, peer)
+
+    def close_least_recent(self) -> None:
+        self._close_connection(min(self._entries, key=lambda candidate: candidate.last_active_time))
+
+    def find_min_active_time(self) -> float:
+        return min((c.last_active_time for c in self._entries), default=math.inf)
 
     def transfer(self, connection: Connection, destination: "ConnectionPool", peer: int) -> None:
         task, _ = self._entries[connection]

@@ -41,9 +41,9 @@ class WorkerDriver(EndpointDriver):
     def __init__(self, components: WorkerComponents) -> None:
         super().__init__(components)
         self._core = components.core
-        self._commits = self._create_executor("commits", _MAX_INLINE_SECONDS)
+        # Any commit or gradient may stall, on a disk or in the user's code, so none is inline.
+        self._commits = self._create_executor("commits", -1.0)
         self._queue_executors = {
-            # Any gradient may stall in the user's code or on the shard's disk, so none is inline.
             "gradients": self._create_executor("gradients", -1.0),
             "vectors": self._create_executor("vectors", _MAX_INLINE_SECONDS),
             "optimizer": self._create_executor("optimizer", self.max_inline_step_seconds),

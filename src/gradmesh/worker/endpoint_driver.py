@@ -9,7 +9,7 @@ from typing import Any
 from gradmesh.errors import InputError
 from gradmesh.protocol import WorkerStatus
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, read_amendments
-from gradmesh.transport.endpoint import Endpoint
+from gradmesh.transport.endpoint import Endpoint, raise_descriptor_limit
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.certificate_watcher import CertificateWatcher
 from gradmesh.worker.components import WorkerComponents
@@ -30,11 +30,12 @@ class EndpointDriver(ABC):
         self._read_time = components.clock.read_time
         self._loop = asyncio.get_running_loop()
         self._outcome: asyncio.Future[None] = self._loop.create_future()
+        raise_descriptor_limit()
         self._endpoint = self.create_endpoint()
         self.certificate_watcher = CertificateWatcher(
             components.kit, self._endpoint.replace_credentials, components.event_log
         )
-        self._executors: list[AdaptiveExecutor] = []
+        self._executors: dict[str, AdaptiveExecutor] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         self._membership_version = components.membership.version
@@ -56,8 +57,9 @@ class EndpointDriver(ABC):
         finally:
             self.certificate_watcher.close()
             self._endpoint.close()
-            for executor in self._executors:
-                executor.close()
+            for name, executor in self._executors.items():
+                # The state directory must stay locked until a write has ended.
+                executor.close(may_abandon=name != "commits")
 
     @abstractmethod
     def request_stop(self) -> None: ...
@@ -75,6 +77,13 @@ class EndpointDriver(ABC):
             return None
         return self.components.host.get_address(membership.members[peer])
 
+    def handle_connection_limit(self, total_count: int) -> None:
+        message = (
+            f"the limit on open files allows only {total_count} connections, so one in use was "
+            "closed; raise the hard limit (ulimit -Hn, or LimitNOFILE) and restart this worker"
+        )
+        self.components.event_log.write_peer_warning("link_failure", self.components.index, message)
+
     def is_authorized(self, peer: int) -> bool:
         """Admit an unknown index too: its first messages carry the amendment that adds it."""
         return peer not in self.components.membership.revoked_indexes
@@ -88,7 +97,7 @@ class EndpointDriver(ABC):
 
     def _create_executor(self, name: str, max_inline_seconds: float) -> AdaptiveExecutor:
         executor = AdaptiveExecutor(name, max_inline_seconds, self.components.clock.load_meter)
-        self._executors.append(executor)
+        self._executors[name] = executor
         return executor
 
     async def _start_listening(self) -> None:

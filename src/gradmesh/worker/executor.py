@@ -4,9 +4,12 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
+from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
+from gradmesh.threads import DaemonExecutor
 from gradmesh.worker.load import LoadMeter
 
 ResultType = TypeVar("ResultType")
@@ -30,7 +33,7 @@ class AdaptiveExecutor:
         self._max_inline_seconds = max_inline_seconds
         self._mean_seconds = math.inf
         self._loop = asyncio.get_running_loop()
-        self._thread = ThreadPoolExecutor(1, name)
+        self._thread = DaemonExecutor(name)
         self._load_meter = load_meter
         self._is_closed = False
         self.is_inline = False
@@ -46,18 +49,25 @@ class AdaptiveExecutor:
         slowdown = min(self._load_meter.slowdown, _MAX_SLOWDOWN)
         self.is_inline = self._mean_seconds <= slowdown * self._max_inline_seconds
         if not self.is_inline:
-            future = self._thread.submit(self._time_call, function)
-            # A callback that named `future` would form a cycle, and keep the result in memory.
-            future.add_done_callback(
-                lambda done: self._loop.call_soon_threadsafe(lambda: handle_result(done.result()))
-            )
+            future = self._thread.submit(partial(self._time_call, function))
+            future.add_done_callback(partial(self._deliver_result, handle_result))
         else:
             self._loop.call_soon(self._run_inline, function, handle_result)
 
-    def close(self) -> None:
-        """Wait for the call in progress, and skip one that has not begun."""
+    def close(self, *, may_abandon: bool = False) -> None:
+        """Wait for the call in progress, only briefly if `may_abandon`. Skip an inline one."""
         self._is_closed = True
-        self._thread.shutdown()
+        if may_abandon:
+            self._thread.close_or_abandon()
+        else:
+            self._thread.close(timeout_seconds=None)
+
+    def _deliver_result(
+        self, handle_result: Callable[[ResultType], None], future: Future[ResultType]
+    ) -> None:
+        # The loop is closed if the call was abandoned.
+        with suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(lambda: handle_result(future.result()))
 
     def _run_inline(
         self, function: Callable[[], ResultType], handle_result: Callable[[ResultType], None]

@@ -3,7 +3,7 @@
 import dataclasses
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,6 +18,7 @@ from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_partial_profiles
 from gradmesh.provisioning.shard_identity import check_own_shard, save_shard_record
+from gradmesh.threads import DaemonExecutor
 from gradmesh.training.defaults import resolve_gradient_floor
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.learner import create_gradient_source, create_optimizer
@@ -77,7 +78,8 @@ def run_worker(
             accept_new_data=accept_new_data,
         )
         create = partial(create_sampler, manifest, index, data_path, may_fork=may_fork)
-        with closing(_open_shard(manifest, create, data_path, state_directory, event_log)) as shard:
+        shard = _open_shard(manifest, create, data_path, state_directory, event_log)
+        with _close_on_thread(shard):
             # A shard that does not fit the encoding must fail before the worker joins.
             shard.read_batch(step_index)
             if (row_count := kit.get_row_count(index)) and not shard.row_count:
@@ -150,6 +152,17 @@ def limit_threads(thread_count: int) -> None:
     # OpenMP's limit holds for the calling thread only. PyTorch applies its own to every new thread.
     if torch := sys.modules.get("torch"):
         torch.set_num_threads(thread_count)
+
+
+@contextmanager
+def _close_on_thread(shard: ShardSampler | GrowingShard) -> Iterator[None]:
+    """`shard.close` waits for reads, which never return on a hung mount."""
+    try:
+        yield
+    finally:
+        executor = DaemonExecutor("close-shard")
+        executor.submit(shard.close)
+        executor.close_or_abandon()
 
 
 def _open_shard(

@@ -1,5 +1,6 @@
 """The signals that ask a launcher or a worker to stop."""
 
+import os
 import signal
 import threading
 from collections.abc import Iterator
@@ -10,6 +11,26 @@ def list_stop_signals() -> list[signal.Signals]:
     """Return none outside the main thread, where Python cannot set a handler."""
     is_main_thread = threading.current_thread() is threading.main_thread()
     return [signal.SIGINT, signal.SIGTERM] if is_main_thread else []
+
+
+def exit_on_stop_signals() -> None:
+    """Exit with 0 at a stop signal, until an event loop replaces the wakeup descriptor.
+
+    A starting worker has nothing to sync. A thread exits, since the main one may hang in a read.
+    """
+    read_descriptor, write_descriptor = os.pipe()
+    os.set_blocking(write_descriptor, False)
+    signal.set_wakeup_fd(write_descriptor)
+    os.register_at_fork(after_in_child=lambda: signal.set_wakeup_fd(-1))
+    for number in (numbers := list_stop_signals()):
+        signal.signal(number, lambda *_: os._exit(0))
+
+    def wait_for_signal() -> None:
+        while os.read(read_descriptor, 1)[0] not in numbers:
+            pass
+        os._exit(0)
+
+    threading.Thread(target=wait_for_signal, name="stop-signals", daemon=True).start()
 
 
 @contextmanager

@@ -1,0 +1,88 @@
+"""Real workers whose gradient, start or sync does not return."""
+
+import resource
+import subprocess
+import sys
+from functools import partial
+
+from tests.provisioning.test_deployment import start_worker
+from tests.worker.jobs import provision_weight_job, wait_for_status
+from tests.workspace import wait_until
+
+WORKER_ARGUMENTS = [
+    "worker",
+    "kits/worker-0",
+    "--data",
+    "shards/0.csv",
+    "--state-directory",
+    "state",
+]
+BLOCKING_SOURCE = """
+import os, time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+def block_on_request(function):
+    def call_function(*arguments):
+        if Path("block").exists():
+            Path("is_blocked").touch()
+            ThreadPoolExecutor(1).submit(time.sleep, 3600).result()
+        return function(*arguments)
+    return call_function
+"""
+
+
+def wrap_trainer_method(workspace, name):
+    with (workspace.path / "unit_trainers.py").open("a") as file:
+        file.write(
+            f"{BLOCKING_SOURCE}\nMeanTrainer.{name} = block_on_request(MeanTrainer.{name})\n"
+        )
+
+
+def block_calls(workspace):
+    wait_for_status(workspace, lambda status: status.workers[0].round)
+    workspace.write_file("block", "")
+    wait_until((workspace.path / "is_blocked").exists)
+
+
+def test_sigterm_ends_a_worker_whose_gradient_hangs(workspace):
+    provision_weight_job(workspace, 1, rounds=100_000)
+    wrap_trainer_method(workspace, "compute_gradient")
+    worker = start_worker(workspace, 0)
+    block_calls(workspace)
+    worker.terminate()
+    assert worker.wait(60) == 0
+    assert "exit: at round" in worker.stderr.read()
+
+
+def test_sigterm_ends_a_starting_worker_with_exit_code_0(workspace):
+    provision_weight_job(workspace, 1, rounds=100)
+    wrap_trainer_method(workspace, "create_parameters")
+    workspace.write_file("block", "")
+    worker = start_worker(workspace, 0)
+    wait_until((workspace.path / "is_blocked").exists)
+    worker.terminate()
+    assert worker.wait(60) == 0
+
+
+def test_a_worker_answers_while_a_sync_hangs(workspace):
+    provision_weight_job(workspace, 1, rounds=100_000)
+    source = BLOCKING_SOURCE + "os.fdatasync = block_on_request(int)\nimport gradmesh.__main__"
+    with subprocess.Popen([sys.executable, "-c", source, *WORKER_ARGUMENTS]) as worker:
+        try:
+            workspace.set_step_seconds(0.001)
+            wait_for_status(workspace, lambda status: (status.workers[0].round or 0) > 50)
+            block_calls(workspace)
+            assert "1 of the 1 workers" in workspace.run("check", "kits")
+        finally:
+            worker.kill()
+
+
+def test_a_worker_raises_its_descriptor_limit(workspace):
+    provision_weight_job(workspace, 1, rounds=100_000)
+    set_limits = partial(resource.setrlimit, resource.RLIMIT_NOFILE, (128, 1000))
+    worker = workspace.start(*WORKER_ARGUMENTS, preexec_fn=set_limits)
+    wait_for_status(workspace, lambda status: status.workers[0].round)
+    limits = resource.prlimit(worker.pid, resource.RLIMIT_NOFILE)
+    worker.kill()
+    assert limits == (1000, 1000)
