@@ -176,6 +176,7 @@ class WorkerCore:
         if message.final and not control.completion.final:
             self._receive_final(message.final, now)
         control.completion.receive_notices(message.notices)
+        control.failures.receive_notices(message.state.failures)
         if message.version:
             self._receive_version(link, message.version)
         self._node.receive_message(link, message, now)
@@ -342,6 +343,11 @@ class WorkerCore:
             self.cosigner = Cosigner(reviewer, self.relay.version, self._add_action, now)
         # An aggregator needs an own entry, and must not wait for its own gradient.
         self._log_push(NO_VERSION_ID, None)
+        if not self.root:
+            # Nor for its disk. This entry is no vote and has no total, so it needs no sync.
+            round_number, nonce = self.committer.durable.round, self.admission.nonce
+            entry = Entry(self.index, self._term, NO_VERSION_ID, round_number, nonce, None)
+            self._node.inbox.add_push(Push((entry,), None), now)
         if election.certificate.complaints and election.certificate.term == self._term:
             message = f"worker {election.leader} leads term {format_term(self._term)}"
             self._add_action(Log("election", message))

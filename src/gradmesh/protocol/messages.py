@@ -27,6 +27,7 @@ from gradmesh.protocol.membership.certificates import (
     FinishNotice,
     TermCertificate,
 )
+from gradmesh.protocol.membership.failures import FailureNotice
 from gradmesh.protocol.membership.members import Mask, WorkerIndex
 from gradmesh.protocol.membership.reports import StateReport
 from gradmesh.protocol.settings import Count, Unsigned
@@ -90,6 +91,7 @@ class LinkState(Struct, frozen=True, array_like=True):
     finding: SignedFinding | None = None
     required: Mask = b""
     reports: tuple[StateReport, ...] = ()
+    failures: tuple[FailureNotice, ...] = ()
 
 
 class Message(Struct, array_like=True, omit_defaults=True):

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any, get_args
 
 from gradmesh.arrays import Buffer
+from gradmesh.errors import DivergenceError, InputError
 from gradmesh.packing import pack_payload, unpack_payload
 from gradmesh.protocol import (
     Compute,
@@ -162,10 +163,29 @@ class WorkerDriver(EndpointDriver):
 
     def _start_computation(self, action: Compute[Any]) -> None:
         self._queue_executors[action.queue].submit(
-            partial(self.run_computation, action), partial(self._finish_computation, action.queue)
+            partial(self._try_computation, action), partial(self._finish_computation, action.queue)
         )
 
+    def _try_computation(self, action: Compute[Any]) -> Any:
+        """Return, instead of raising it, an error that other workers are likely to have too."""
+        try:
+            return self.run_computation(action)
+        except (DivergenceError, InputError) as error:
+            if isinstance(error, DivergenceError) or action.queue == "optimizer":
+                return error
+            raise
+
+    def _announce_failure(self, error: DivergenceError | InputError) -> None:
+        """End `run` with `error`, once the neighbors have had a link timeout to learn of it."""
+        self._core.control.announce_failure(is_divergence=isinstance(error, DivergenceError))
+        seconds = self._core.settings.network.link_timeout_seconds
+        self._loop.call_later(seconds, self._handle_exception, self._loop, {"exception": error})
+        self._advance_core()
+
     def _finish_computation(self, name: QueueName, result: Any) -> None:
+        if isinstance(result, DivergenceError | InputError):
+            self._announce_failure(result)
+            return
         queue = self._queues[name]
         queue.popleft().finish(result, self._read_time())
         if queue and not self._outcome.done():

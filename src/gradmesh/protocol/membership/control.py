@@ -16,6 +16,8 @@ from gradmesh.protocol.membership.certificates import FinalCertificate, Verifier
 from gradmesh.protocol.membership.completion import Completion
 from gradmesh.protocol.membership.delays import DelayMonitor
 from gradmesh.protocol.membership.deliveries import DeliveryMonitor
+from gradmesh.protocol.membership.discovery import MemberSearch
+from gradmesh.protocol.membership.failures import FailureTracker
 from gradmesh.protocol.membership.handover import Handover
 from gradmesh.protocol.membership.leader_timer import LeaderTimer
 from gradmesh.protocol.membership.links import Link, LinkTable
@@ -74,6 +76,9 @@ class ControlPlane:
         self.handover = Handover(index, self.election, self.links)
         self.completion = Completion(index, settings.network, verifier.signer)
         self.leader_timer = LeaderTimer(settings.network, relay.version, now)
+        self.failures = FailureTracker(index, verifier.signer)
+        self._network = settings.network
+        self._search: MemberSearch | None = None
         self.is_leading = False
         self.wait_reason: WaitReason | None = None
         self.required_mask = 0
@@ -184,6 +189,10 @@ class ControlPlane:
         if exclusions != self._exclusions:
             self._exclusions, self._has_changed = exclusions, True
 
+    def announce_failure(self, *, is_divergence: bool) -> None:
+        self.failures.sign_notice(self._relay.version, is_divergence=is_divergence)
+        self._has_changed = True
+
     def announce_wait(self, is_waiting: bool) -> None:
         """Tell all workers whether this leader keeps the round open for a late worker."""
         if is_waiting != self.delays.is_leader_waiting:
@@ -211,6 +220,8 @@ class ControlPlane:
             links.answer_partial_messages(now)
             self._update_presence()
             self._probe_peers(now)
+            self._search_members(now)
+            self._check_failures()
         awaited_mask = root.awaited_mask if root else None
         is_check = self.deliveries.poll(self._relay.version, awaited_mask, now)
         router.update_routes(now, is_leading=self.is_leading)
@@ -264,6 +275,7 @@ class ControlPlane:
             is_handing_over=self.handover.is_active(link),
             required=b"" if link.is_dialed else encode_mask(self.required_mask),
             reports=self.reports,
+            failures=tuple(self.failures.notices.values()),
             awaited=b"" if link.is_dialed else encode_mask(self.deliveries.awaited_mask),
             lagging=encode_mask(delays.lagging_mask) if is_parent else b"",
             is_busy=is_parent and delays.is_subtree_busy if link.is_dialed else delays.is_tree_busy,
@@ -315,6 +327,25 @@ class ControlPlane:
         present_mask = 0 if self.leader_timer.has_expired else self._present_mask
         reached_mask = completion.finished_mask if completion.final else present_mask
         self.router.probe_peers(~reached_mask, now)
+
+    def _search_members(self, now: float) -> None:
+        if self.wait_reason != "quorum" and not self.completion.is_finished:
+            self._search = None
+            return
+        peers, reachable_mask = self.router.dialable_peers, self.find_reachable_workers()
+        self._search = self._search or MemberSearch(peers, self.links, self._network, now)
+        known_mask = (
+            self.completion.finished_mask if self.completion.is_finished else reachable_mask
+        )
+        self._search.probe_members(~known_mask, reachable_mask.bit_count(), now)
+
+    def _check_failures(self) -> None:
+        if self.failures.notices:
+            self.failures.expire_notices(self._relay.version)
+            if self.wait_reason == "quorum":
+                neighbor_mask = create_mask(link.peer for link in self.links.recent_links)
+                running_mask = neighbor_mask | 1 << self._index
+                self.failures.check_remaining_members(self.election.roster, running_mask)
 
     def _update_leadership(self, root: Root | None, now: float) -> None:
         """Resign without a quorum, and if an earlier process has signed versions of this term."""

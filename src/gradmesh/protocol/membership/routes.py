@@ -140,6 +140,7 @@ class Router:
         self._search_order: Iterator[int] = iter(())
         self._probe_order: Iterator[int] = iter(())
         self._searched_peers: list[int] = []
+        self.dialable_peers: list[int] = []
         self.parents: list[Link] = []
         self.has_parents = False
         self.children: set[int] = set()
@@ -152,6 +153,7 @@ class Router:
             # Each worker has its own order, so that together they soon try every peer.
             peers.sort(key=lambda peer: hash((index, peer)))
             self._search_order, self._probe_order = cycle(peers), cycle(peers)
+            self.dialable_peers = peers
         self._term, self._roster = term, roster
         self.push, self.pull = self._plan_routes(term, present_mask)
         self._planned_peers = self._list_peers(term, [self.push, self.pull])

@@ -119,7 +119,8 @@ class WorkerChecker:
             message = f"sent to {push.peer} the entry of worker {entry.index} to {entry.parent}"
             self._add_finding("authenticity", message)
         is_durable = entry.total is None or entry.total in self._durable_totals
-        if not is_durable or entry.term > durable.term or entry.round > durable.round:
+        is_vote = entry.total is not None or any(entry.version)
+        if not is_durable or (is_vote and entry.term > durable.term) or entry.round > durable.round:
             self._add_finding("push_durability", f"pushed in round {entry.round} before its sync")
         if entry.term < durable.term:
             message = f"pushed in term {entry.term} after it synced term {durable.term}"

@@ -1,0 +1,97 @@
+"""Faults of a few workers that must neither stop the others nor end their term."""
+
+import pytest
+
+from gradmesh.errors import DivergenceError
+from gradmesh.protocol import NetworkConfig
+from gradmesh.protocol.membership.failures import FailureNotice
+from gradmesh.protocol.membership.leader_timer import LeaderTimer
+from gradmesh.simulation.faults import Kill, Stall
+from gradmesh.simulation.weight_test import create_topology
+from tests.protocol.cluster import (
+    create_simulator,
+    get_term,
+    list_cores,
+    run_to_position,
+    run_until,
+)
+
+CHAIN = create_topology([2, 1, 4], {0: [0], 1: [0], 2: [1]})
+
+
+def test_a_gateway_whose_sync_hangs_forwards_its_subtree_in_later_terms():
+    simulator = create_simulator(CHAIN, 10_000, network={"reroute_rounds": 10})
+    run_to_position(simulator, 5)
+    simulator.inject_fault(Stall(workers=(2,), operation="sync"))
+    run_to_position(simulator, 100)
+    assert get_term(simulator.workers[0].core) >= 10
+
+
+def test_a_long_gradient_on_half_of_the_workers_ends_no_term():
+    simulator = create_simulator("pair", 10_000)
+    run_to_position(simulator, 5)
+    terms = list(map(get_term, list_cores(simulator)))
+    simulator.inject_fault(fault := Stall(workers=(0,), operation="gradients"))
+    simulator.queue.run_for(60)
+    simulator.remove_fault(fault)
+    run_to_position(simulator, 20)
+    assert list(map(get_term, list_cores(simulator))) == terms
+
+
+def test_a_wait_for_the_start_is_not_charged_between_polls():
+    simulator = create_simulator("single")
+    run_to_position(simulator, 1)
+    timer = LeaderTimer(NetworkConfig(), simulator.workers[0].core.relay.version, 0.0)
+    for seconds in range(35):
+        timer.set_computing(False, seconds)
+        timer.poll("start", seconds)
+        assert seconds > 20 or not timer.is_late
+    assert timer.has_expired
+
+
+def test_a_late_worker_finds_the_one_finished_worker_that_runs():
+    late_indexes = [1, 2, 3, 4]
+    faults = [{"kind": "kill", "workers": late_indexes, "start": 0.1}]
+    network = {"linger_seconds": 5.0, "start_timeout_seconds": 2.0}
+    simulator = create_simulator(create_topology([60], None, [0]), 8, faults, network=network)
+    run_to_position(simulator, 8)
+    run_until(simulator, lambda: not list_cores(simulator))
+    simulator.schedule.is_held_down = lambda _: False
+    for index in late_indexes:
+        simulator.workers[0].last_status = None
+        simulator.workers[0].schedule_start()
+        simulator.workers[index].schedule_start()
+        simulator.queue.run_for(12)
+        assert simulator.workers[index].has_final_model()
+
+
+def fail_workers(simulator, indexes):
+    for index in indexes:
+        simulator.workers[index].core.control.announce_failure(is_divergence=True)
+    simulator.queue.run_for(1)
+    simulator.inject_fault(fault := Kill(workers=indexes))
+    return fault
+
+
+def test_workers_exit_only_once_divergences_leave_them_no_quorum():
+    simulator = create_simulator(create_topology([5]), 100_000)
+    run_to_position(simulator, 5)
+    fail_workers(simulator, (0, 1))
+    run_to_position(simulator, 500)
+    fail_workers(simulator, (2,))
+    with pytest.raises(DivergenceError, match=r"diverged at workers \[0, 1, 2\]"):
+        simulator.queue.run_for(10)
+
+
+def test_outdated_and_forged_notices_end_no_worker():
+    simulator = create_simulator(create_topology([3]), 100_000)
+    run_to_position(simulator, 5)
+    for index in (0, 1):
+        simulator.remove_fault(fail_workers(simulator, (index,)))
+        simulator.queue.run_for(4)
+    failures = simulator.workers[1].core.control.failures
+    failures.notices = {i: FailureNotice(i, 10**6, True, bytes(64)) for i in (0, 1)}
+    simulator.queue.run_for(1)
+    simulator.inject_fault(Kill(workers=(0, 1)))
+    simulator.queue.run_for(10)
+    assert simulator.workers[2].core.control.wait_reason == "quorum"

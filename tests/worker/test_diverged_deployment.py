@@ -1,0 +1,14 @@
+"""A divergence ends a deployed job on every worker."""
+
+from tests.provisioning.test_deployment import start_worker, wait_for_members
+from tests.worker.jobs import provision_weight_job
+
+
+def test_a_worker_without_a_quorum_exits_with_the_diverged_ones(workspace):
+    provision_weight_job(workspace, 3, rounds=100_000)
+    workers = [start_worker(workspace, index) for index in range(3)]
+    wait_for_members(workspace, [0, 1, 2])
+    for index in (0, 1):
+        workspace.write_file(f"diverge-{index}", "")
+        assert "non-finite" in workspace.finish(workers[index], exit_code=4)
+    assert "diverged at workers [0, 1]" in workspace.finish(workers[2], exit_code=4)
