@@ -10,6 +10,6 @@ exited with `socket.gaierror` after 11 s.
 **Fix.** Each host has at most one lookup in progress, on a daemon thread of its own, and dials share it. The host's addresses are
 then tried in turn, each with a part of the timeout. Before, a first address that did not answer used all of it.
 
-**Cost.** One short-lived thread for each dial.
+**Cost.** One short-lived thread for each dial of a host name.
 
 **Test.** `tests/transport/test_host_names.py`.

@@ -13,7 +13,6 @@ from tests.protocol.cluster import (
     get_term,
     list_cores,
     run_to_position,
-    run_until,
 )
 
 CHAIN = create_topology([2, 1, 4], {0: [0], 1: [0], 2: [1]})
@@ -49,20 +48,21 @@ def test_a_wait_for_the_start_is_not_charged_between_polls():
     assert timer.has_expired
 
 
-def test_a_late_worker_finds_the_one_finished_worker_that_runs():
-    late_indexes = [1, 2, 3, 4]
-    faults = [{"kind": "kill", "workers": late_indexes, "start": 0.1}]
-    network = {"linger_seconds": 5.0, "start_timeout_seconds": 2.0}
-    simulator = create_simulator(create_topology([60], None, [0]), 8, faults, network=network)
-    run_to_position(simulator, 8)
-    run_until(simulator, lambda: not list_cores(simulator))
-    simulator.schedule.is_held_down = lambda _: False
-    for index in late_indexes:
-        simulator.workers[0].last_status = None
-        simulator.workers[0].schedule_start()
-        simulator.workers[index].schedule_start()
-        simulator.queue.run_for(12)
-        assert simulator.workers[index].has_final_model()
+def test_a_lone_worker_dials_every_member_within_half_of_the_linger_time():
+    faults = [{"kind": "kill", "workers": list(range(1, 300))}]
+    simulator, peers = create_simulator(create_topology([300]), faults=faults), set()
+    simulator.schedule.is_held_down = bool
+    simulator.queue.run_for(30)
+    transmit = simulator.transmit
+
+    def record_peer(sender, receiver, *arguments):
+        assert sender == 0
+        peers.add(receiver)
+        transmit(sender, receiver, *arguments)
+
+    simulator.transmit = record_peer
+    simulator.queue.run_for(15)
+    assert len(peers) == 299
 
 
 def fail_workers(simulator, indexes):

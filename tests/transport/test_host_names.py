@@ -18,7 +18,7 @@ async def test_hung_lookups_are_shared_and_delay_no_other_host(mesh, monkeypatch
     is_released, hung_hosts = threading.Event(), []
 
     def get_address_infos(host, *_, **__):
-        if host != HOST:
+        if host != "localhost":
             hung_hosts.append(host)
             is_released.wait()
             raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
@@ -26,8 +26,9 @@ async def test_hung_lookups_are_shared_and_delay_no_other_host(mesh, monkeypatch
 
     dialer = await mesh.start_worker(0, limits=Limits(connect_seconds=1.0))
     await mesh.start_worker(1)
+    mesh.addresses[1] = ("localhost", mesh.addresses[1][1])
     monkeypatch.setattr(socket, "getaddrinfo", get_address_infos)
-    hosts = {peer: f"127.0.0.{peer}" for peer in range(2, 10)}
+    hosts = {peer: f"worker-{peer}.localhost" for peer in range(2, 10)}
     mesh.addresses.update({peer: (host, mesh.addresses[1][1]) for peer, host in hosts.items()})
     for _ in range(2):
         for peer in hosts:
@@ -47,7 +48,7 @@ async def test_each_address_of_a_host_is_tried(mesh, monkeypatch):
     dialer, _ = await mesh.start_worker(0), await mesh.start_worker(1)
     infos = create_address_infos("127.0.0.2", HOST)
     monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: infos)
-    mesh.addresses[1] = ("127.0.0.2", mesh.addresses[1][1])
+    mesh.addresses[1] = ("localhost", mesh.addresses[1][1])
     dialer.endpoint.send_request(1, b"echo")
     while dialer.replies.empty():
         assert dialer.failures.empty()

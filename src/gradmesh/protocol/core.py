@@ -272,6 +272,8 @@ class WorkerCore:
         self._add_action(contributor.start_gradient(version, self._round_seconds, round_start, now))
         control.leader_timer.set_computing(contributor.is_computing, now)
         control.delays.has_slow_gradient = contributor.has_slow_gradient(now)
+        is_overdue = control.wait_reason == "gradients" and contributor.is_computing_at(version)
+        control.delays.has_overdue_gradient = is_overdue
         key, total = (self._term, version.id, self.admission.nonce), contributor.get_total(version)
         is_new = key != self._report_key or total is not self._reported_total
         if is_new and contributor.is_ready(version):

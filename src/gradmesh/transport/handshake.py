@@ -5,6 +5,7 @@ so that both sides can report both values. No payload is sent or delivered befor
 """
 
 import asyncio
+import socket
 import ssl
 from collections.abc import Callable
 from contextlib import suppress
@@ -69,30 +70,22 @@ def check_hello(local: Hello, remote: Hello, *, is_control: bool = False) -> Non
 async def connect_socket(connection: Connection, address: Address, timeout: float) -> None:
     """The lookup has `timeout` seconds, and the host's IP addresses share another `timeout`."""
     host, port = address
+
+    async def connect_ip_address(ip_address: str) -> None:
+        async with asyncio.timeout(timeout / len(ip_addresses)):
+            await asyncio.get_running_loop().create_connection(lambda: connection, ip_address, port)
+
     try:
-        async with asyncio.timeout(timeout):
-            ip_addresses = await resolve_host(host)
-    except TimeoutError:
-        raise LinkError(
-            f"The host name {host!r} does not resolve within {timeout:g} s. Check this machine's "
-            "name servers."
-        ) from None
-    except (OSError, UnicodeError):
+        ip_addresses = await resolve_host(host, timeout)
+        for ip_address in ip_addresses[:-1]:
+            with suppress(OSError):
+                return await connect_ip_address(ip_address)
+        return await connect_ip_address(ip_addresses[-1])
+    except (socket.gaierror, UnicodeError):
         raise LinkError(
             f"The host name {host!r} does not resolve. Correct it in the job file, or add "
             "it to this machine's DNS or /etc/hosts."
         ) from None
-    timeout /= len(ip_addresses)
-    for ip_address in ip_addresses[:-1]:
-        with suppress(LinkError):
-            return await _connect_ip_address(connection, (ip_address, port), timeout)
-    return await _connect_ip_address(connection, (ip_addresses[-1], port), timeout)
-
-
-async def _connect_ip_address(connection: Connection, address: Address, timeout: float) -> None:
-    try:
-        async with asyncio.timeout(timeout):
-            await asyncio.get_running_loop().create_connection(lambda: connection, *address)
     except TimeoutError:
         raise LinkError(
             f"No answer within {timeout:g} s: the port is blocked, or the machine is off. Open TCP "

@@ -83,6 +83,9 @@ class Contributor:
     def is_computing(self) -> bool:
         return self._task_version_id is not None
 
+    def is_computing_at(self, version: Version) -> bool:
+        return self._task_version_id == version.id
+
     def has_slow_gradient(self, now: float) -> bool:
         """Return whether it computes for longer than a round, but not unusually long for itself."""
         return self._is_slow and self.is_computing and now < self._task_deadline

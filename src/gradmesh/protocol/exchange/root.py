@@ -61,7 +61,7 @@ class Root:
         self._handle_final = handle_final
         self._closed_version: Version | None = None
         self._closed_count = 0
-        self._lacks_other_reports = False
+        self._needs_lagging_workers = False
         self._excused_nonces = {0}
         self.untrusted_since = math.inf
         self.required_mask = 0
@@ -80,9 +80,8 @@ class Root:
 
     @property
     def is_round_extended(self) -> bool:
-        """With the defence, a lack of reports may be a parent's fault, which a new term ends."""
         if self.wait_reason == "gradients":
-            return self._lacks_other_reports and not self._roster.is_defended
+            return self._needs_lagging_workers
         return bool(self._timer and self._timer.is_extended and self.wait_reason == "stragglers")
 
     @property
@@ -114,7 +113,10 @@ class Root:
         pushes, reported_mask = self._inbox.select_pushes()
         self.wait_reason = "gradients" if self._roster.is_quorum(connected_mask) else "quorum"
         has_quorum = self._roster.is_quorum(reported_mask)
-        self._lacks_other_reports = bool(pushes) and not has_quorum
+        # Any other leader would have to wait for them too.
+        self._needs_lagging_workers = not (
+            has_quorum or self._roster.is_quorum(~limits.lagging_mask)
+        )
         if not has_quorum:
             return []
         entries = {entry.index: entry for push in pushes for entry in push.entries}

@@ -28,6 +28,7 @@ class DelayMonitor:
         is_tree_busy: The leader's `is_subtree_busy`.
         is_leader_waiting: Whether the leader keeps the round open for a late worker.
         has_slow_gradient: This worker's `Contributor.has_slow_gradient`.
+        has_overdue_gradient: Whether it still computes for a round that lacks most gradients.
     """
 
     def __init__(self, index: int, links: LinkTable, router: Router) -> None:
@@ -39,7 +40,7 @@ class DelayMonitor:
         self.lagging_mask = self.reconnecting_mask = self._failed_mask = 0
         self.busy_at = -math.inf
         self.is_subtree_busy = self.is_tree_busy = False
-        self.is_leader_waiting = self.has_slow_gradient = False
+        self.is_leader_waiting = self.has_slow_gradient = self.has_overdue_gradient = False
 
     def start_term(self, failed_mask: int) -> None:
         """`failed_mask` has the workers whose failure may have ended the previous term."""
@@ -79,6 +80,7 @@ class DelayMonitor:
         self._child_masks = {link: decode_mask(link.state.subtree) for link in children}
         self.lagging_mask = create_mask(self._observation_times)
         self.lagging_mask |= self.has_slow_gradient << self._index & ~listed_mask
+        self.lagging_mask |= self.has_overdue_gradient << self._index
         self.is_subtree_busy = self.has_slow_gradient or bool(links.receiving_links)
         for link in children:
             self.lagging_mask |= decode_mask(link.state.lagging)
