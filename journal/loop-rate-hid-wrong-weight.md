@@ -10,9 +10,12 @@ Its true weight ended at 0.02, and every worker logged full weights.
 **Fix.** The [rollback](undertrained-returned-worker.md) discards the rounds that lacked the worker, whatever their rates were. The same job now
 returns from round 933 to 506, and ends with true weights of 1.00.
 
-An absence of up to 1% of the remaining rounds is not rolled back. Such a loop's rates are still taken as constant, so an absence directly before
-a steep drop of the rate can be a larger part of the true sum.
+An independent test of that fix killed a worker 12 rounds before the loop divided its rate by 10. The job had excused those rounds by later ones at the old
+rate, and the true weight ended at 0.94. So once a version's summary shows that a loop has set a rate, the job expects no later steps, releases
+a savepoint that relied on them, and rolls back every absence. Doing so for all loops would discard the optimizer's state at every restart of a worker.
 
-**Cost.** That of the rollback.
+**Open.** While another worker is absent too, the rollback waits, and later rounds count at equal rates. The tally would need each step's true rate.
 
-**Test:** `test_a_returned_worker_has_its_result_although_the_rates_are_unknown` in `tests/protocol/test_rollback.py`.
+**Cost.** In such a job, every absence causes a rollback. One shortly before the loop's first change of a rate starts the job again.
+
+**Tests:** those with `unknown` in their names in `tests/protocol/test_rollback.py`.

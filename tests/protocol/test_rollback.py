@@ -144,19 +144,40 @@ def test_a_returned_worker_has_its_result_although_the_rates_are_unknown():
     assert simulator.audit().verdict == "passed"
 
 
-@pytest.mark.xfail(strict=True, reason="rates that a loop sets count as constant")
-def test_a_short_absence_before_an_unknown_drop_of_the_rate_is_repaired():
-    scenario = create_simulator("flat", 1500, [create_kill(1, 0.1, 0.102)]).scenario
+@pytest.mark.parametrize(
+    ("edit_position", "departures"),
+    [
+        (155, []),
+        pytest.param(
+            0,
+            [create_kill(5, 0.052)],
+            marks=pytest.mark.xfail(strict=True, reason="a deferred repair assumes equal rates"),
+        ),
+    ],
+)
+def test_a_short_absence_before_an_unknown_drop_of_the_rate_is_repaired(edit_position, departures):
+    scenario = create_simulator("flat", 1500, [*departures, create_kill(1, 0.1, 0.102)]).scenario
 
     def create_learner(index):
         source, optimizer = scenario.create_learner(index)
         optimizer.get_rate_factor = lambda position: 1.0
-        optimizer.compute_step = lambda _, mean, position: mean * (0.05 if position < 155 else 5e-4)
+        summary = bytearray()
+
+        def load_summary(content):
+            summary[:] = content
+
+        def compute_step(model, gradient, position):
+            load_summary(b"lr" * (position >= edit_position))
+            return gradient * (0.05 if position < 155 else 5e-4)
+
+        optimizer.load_summary, optimizer.export_summary = load_summary, lambda: bytes(summary)
+        optimizer.compute_step = compute_step
+        optimizer.has_unscheduled_rates = lambda: bool(summary)
         return source, optimizer
 
     simulator = Simulator(dataclasses.replace(scenario, create_learner=create_learner))
     simulator.run_until_finished()
-    np.testing.assert_allclose(get_model(simulator), get_model(simulator).max(), rtol=0.02)
+    np.testing.assert_allclose(get_model(simulator)[:5], get_model(simulator).max(), rtol=0.02)
 
 
 def test_a_rollback_is_logged():

@@ -16,3 +16,5 @@ class OptimizerWrapper:
         self.load_summary = optimizer.load_summary
         self.propose_settings = optimizer.propose_settings
         self.load_settings = optimizer.load_settings
+        if hasattr(optimizer, "has_unscheduled_rates"):
+            self.has_unscheduled_rates = optimizer.has_unscheduled_rates

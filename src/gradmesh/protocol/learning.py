@@ -124,6 +124,11 @@ def get_block_shapes(optimizer: RootOptimizer) -> BlockShapes:
     return getattr(optimizer, "block_shapes", ())
 
 
+def has_unscheduled_rates(optimizer: RootOptimizer) -> bool:
+    """Return whether its summary shows rates that `get_rate_factor` does not predict."""
+    return hasattr(optimizer, "has_unscheduled_rates") and optimizer.has_unscheduled_rates()
+
+
 class RestartableOptimizer(Protocol):
     """A `RootOptimizer` whose job can roll back to its initial model."""
 

@@ -133,6 +133,9 @@ class LoopOptimizer(TorchRootOptimizer):
     def load_summary(self, summary: bytes) -> None:
         self._summary = summary
 
+    def has_unscheduled_rates(self) -> bool:
+        return any(name == "lr" for *_, name in _decode_summary(self._summary))
+
     def export_summary(self) -> bytes:
         """Return the first round of each added group, and the latest edit of each item."""
         origins = _decode_summary(self._summary)

@@ -24,15 +24,15 @@ from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.stopping import judge_version
 from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE, StepRates, sum_wrong_rates
 from gradmesh.protocol.exchange.versions import Delta, Progress, RoundTimes, SavepointAction
-from gradmesh.protocol.learning import RestartableOptimizer, RootOptimizer
+from gradmesh.protocol.learning import RestartableOptimizer, RootOptimizer, has_unscheduled_rates
 from gradmesh.protocol.membership.roster import create_mask, encode_mask
 from gradmesh.protocol.settings import ProtocolSettings
 
 # A rollback that another worker may need again is shorter if it is early. Beyond this part of the
 # job, all such workers share one rollback at the end.
 _EARLY_REPEAT_FRACTION = 0.05
-# The job relies on only this part of the remaining rates, because those of some parameters, or
-# those that a user's loop sets, may decay faster than the schedule.
+# The job relies on only this part of the remaining rates, because those of some parameters may
+# decay faster than the schedule.
 _EXPECTED_RATE_FRACTION = 0.5
 
 
@@ -143,6 +143,9 @@ class _Planner(NamedTuple):
             progress = replace(progress, position=step.position + 1, recovery_rounds=rounds)
             rates = self._compute_rates(step.position)
             action = plan_savepoint(closed, rates, keeps_parent=delta.keeps_parent)
+            if has_unscheduled_rates(self.optimizer) and budget.tally["expected_rate"].any():
+                # Earlier versions have excused absences by rates that will not be applied.
+                action = SavepointAction.RELEASE
             delta = replace(delta, rates=rates, savepoint_action=action)
         # A quorum must have a version of this term first. A leader that then loses its disk learns
         # from that version that it must not propose again in the term.
@@ -178,10 +181,13 @@ class _Planner(NamedTuple):
         return RoundPlan(delta, step, progress, max_age=0)
 
     def _is_rollback_due(self, rollback: Rollback, progress: Progress) -> bool:
-        settings, (_, count, is_late, is_complete) = self.settings, rollback
+        settings, (savepoint, count, is_late, is_complete) = self.settings, rollback
         remaining_rounds = settings.rounds - progress.position
         is_short = progress.repeated_rounds + count <= _EARLY_REPEAT_FRACTION * settings.rounds
         is_immediate = is_complete or is_short
+        if has_unscheduled_rates(self.optimizer):
+            # Later steps could seem to outweigh the absence, although their rates are lower.
+            return is_immediate or not (savepoint and remaining_rounds)
         if settings.validation_rounds:
             # Until the job has first ended, enough steps may follow to outweigh the absence.
             return not remaining_rounds or (is_immediate and progress.repeated_rounds > 0)
@@ -190,9 +196,10 @@ class _Planner(NamedTuple):
         return int(self._count_outweighing_rounds()[is_late].max()) >= remaining_rounds + count
 
     def _compute_rates(self, position: int) -> StepRates:
-        """With early stopping, any version can be the result, so the job expects no later step."""
+        """Expect no later step if any version can be the result, or its rate is unknown."""
         before, after = map(self.rate_table.sum_remaining_rates, (position, position + 1))
-        fraction = 0 if self.settings.validation_rounds else _EXPECTED_RATE_FRACTION
+        is_unknown = self.settings.validation_rounds or has_unscheduled_rates(self.optimizer)
+        fraction = 0 if is_unknown else _EXPECTED_RATE_FRACTION
         # A tally that an earlier release stored has no rates.
         has_rates = self.budget.tally["reported_rate"].any()
         prior_rate = None if has_rates else self.rate_table.sum_remaining_rates(0) - before

@@ -1,0 +1,23 @@
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from gradmesh.protocol.learning import has_unscheduled_rates  # noqa: E402
+from gradmesh.pytorch.loop_optimizer import LoopOptimizer  # noqa: E402
+from gradmesh.training.pytorch.flat_module import FlatModule  # noqa: E402
+from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer  # noqa: E402
+
+
+def test_the_summary_shows_a_rate_that_the_loop_has_set():
+    module = torch.nn.Linear(1, 1)
+    flat_module, sgd = FlatModule(module), torch.optim.SGD(module.parameters(), 0.1)
+    loop = LoopOptimizer(flat_module, [sgd], [], None)
+    root, results = BufferAveragingOptimizer(flat_module, loop), []
+    for position, rate in enumerate([0.1, 0.1, 0.01, 0.01]):
+        loop.start_round(position)
+        sgd.param_groups[0]["lr"] = rate
+        loop.record_step(set(), False, root.export_summary())
+        root.load_settings(root.propose_settings())
+        root.load_summary(root.export_summary())
+        results.append(has_unscheduled_rates(root))
+    assert results == [False, False, True, True]
