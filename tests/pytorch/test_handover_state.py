@@ -72,6 +72,12 @@ class Wrapper(Optimizer):
         self.base.step()
 
 
+class Rebinding(CountingOptimizer):
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data = parameter.data - parameter.grad
+
+
 def create_fused_adagrad(parameters):
     return torch.optim.Adagrad(parameters, 0.1, fused=True)
 
@@ -85,7 +91,7 @@ def create_module():
     "create_optimizer",
     [
         *(GlobalKey, Attribute, TypedContainers, ExtendedStateDict, Wrapper, create_fused_adagrad),
-        *(torch.optim.NAdam, torch.optim.ASGD, torch.optim.Rprop, torch.optim.Adafactor),
+        *(Rebinding, torch.optim.NAdam, torch.optim.ASGD, torch.optim.Rprop, torch.optim.Adafactor),
     ],
 )
 def test_state_survives_every_handover(create_optimizer):

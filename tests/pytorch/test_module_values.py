@@ -94,3 +94,13 @@ def test_onnx_graph_in_bfloat16_is_refused():
 
     with pytest.raises(InputError, match="bfloat16"):
         trace_module(MixedPrecision(), create_encoding())
+
+
+def test_clamped_probabilities_are_refused():
+    class ClampedSigmoid(NestedLinear):
+        def forward(self, numeric, categorical):
+            return self.layers(numeric).sigmoid().clamp(1e-6, 1 - 1e-6)
+
+    trainer = TorchTrainer(ModelConfig(), ClampedSigmoid)
+    with pytest.raises(InputError, match="returns probabilities"):
+        trainer.compute_gradient(trainer.create_parameters(0), create_batch(create_encoding(), 8))

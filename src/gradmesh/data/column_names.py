@@ -1,4 +1,4 @@
-"""What a normalized column name implies about integers, whose values fit keys and quantities."""
+"""What a column name implies about integers, whose values fit keys and quantities."""
 
 import re
 
@@ -32,4 +32,5 @@ def is_quantity_name(name: str) -> bool:
 
 
 def _extract_words(name: str) -> str:
-    return " ".join(re.findall(r"[^\W\d_]+", name))
+    separated = re.sub(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})", " ", name)
+    return " ".join(re.findall(r"[^\W\d_]+", separated.casefold()))

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import pyarrow as pa
@@ -42,10 +42,14 @@ class ColumnSelection:
     Attributes:
         required: Columns that every file must have. They also identify a CSV file's header.
         is_optional: Selects further columns.
+        is_verbatim: Keep blank CSV rows between others, and leading zeros of partition values.
+        spellings: Receives each selected name as the first header spells it.
     """
 
     required: Collection[str]
     is_optional: Callable[[str], bool] = lambda name: False
+    is_verbatim: bool = False
+    spellings: dict[str, str] = field(default_factory=dict)
 
     def match_header(self, file: Path, header: Sequence[str]) -> dict[str, int]:
         """Map each selected column to its index in `header`."""
@@ -60,6 +64,7 @@ class ColumnSelection:
                         "rename or remove one of them"
                     )
                 indices[name] = index
+                self.spellings.setdefault(name, header[index])
         if missing := [name for name in self.required if name not in indices]:
             raise InputError(
                 f"{file}: no column named {', '.join(map(repr, missing))}; "

@@ -7,6 +7,7 @@ meaning depend on the row order and differ between sites.
 import csv
 import io
 import itertools
+import re
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from functools import lru_cache, reduce
@@ -44,7 +45,10 @@ def read_csv(file: DataFile, selection: ColumnSelection) -> Iterator[pa.RecordBa
         return
     indices = selection.match_header(file.path, header.names)
     blocks = _read_file_blocks(file, header)
-    blocks = (_drop_blank_rows(block).select(list(indices.values())) for block in blocks)
+    blocks = (
+        _drop_final_blank_rows(blocks) if selection.is_verbatim else map(_drop_blank_rows, blocks)
+    )
+    blocks = (block.select(list(indices.values())) for block in blocks)
     block_count = min(1 + len(indices) // _COLUMNS_PER_BLOCK, _MAX_CHUNK_BLOCK_COUNT)
     while group := list(itertools.islice(blocks, block_count)):
         yield pa.concat_batches(group).rename_columns(list(indices))
@@ -218,8 +222,14 @@ def _check_quotes_closed(file: DataFile, header: _Header) -> None:
         while True:
             first_line = rows.line_num + 1
             try:
-                if next(rows, None) is None:
+                if (row := next(rows, None)) is None:
                     return
+                if rows.line_num > first_line + 1 and _has_only_whole_rows(row, header):
+                    raise InputError(
+                        f"{file}: a quote in line {header.line_index + first_line} joins "
+                        f"{rows.line_num - first_line + 1} complete rows into one; export the "
+                        "file with quoted values, or as Parquet"
+                    )
             except csv.Error:
                 if rows.line_num > first_line:
                     raise InputError(
@@ -228,13 +238,39 @@ def _check_quotes_closed(file: DataFile, header: _Header) -> None:
                     ) from None
 
 
+def _has_only_whole_rows(row: list[str], header: _Header) -> bool:
+    """An export without quoting gives this, if one value starts with a quote and one ends in it."""
+    lines = re.split(r"\r\n?|\n", header.delimiter.join(row))
+    # An escaped quote shows that the writer does quote its values.
+    return len(row) > 1 and all(
+        '"' not in line and line.count(header.delimiter) == len(row) - 1 for line in lines
+    )
+
+
 def _drop_blank_rows(block: pa.RecordBatch) -> pa.RecordBatch:
+    is_filled = _find_filled_rows(block)
+    return block.filter(is_filled) if is_filled.false_count else block
+
+
+def _drop_final_blank_rows(blocks: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    """Spreadsheets append blank rows. Dropping an earlier one would shift the later scores."""
+    pending: list[pa.RecordBatch] = []
+    for block in blocks:
+        stop = 0
+        if len(indexes := pc.indices_nonzero(_find_filled_rows(block))):
+            stop = indexes[-1].as_py() + 1
+            yield from (*pending, block[:stop])
+            pending.clear()
+        pending.append(block[stop:])
+
+
+def _find_filled_rows(block: pa.RecordBatch) -> pa.Array:
     masks = []
     for values in block.columns:
         masks.append(pc.not_equal(pc.ascii_trim_whitespace(values), "").fill_null(False))
         if masks[-1].false_count == 0:
-            return block
-    return block.filter(reduce(pc.or_, masks))
+            break
+    return reduce(pc.or_, masks)
 
 
 @contextmanager

@@ -116,7 +116,9 @@ def select_partition_values(
     inner_values = parse_partition_values(file.name)
     values = {
         name: (pa.scalar(text, pa.string()), False)
-        for name, text in parse_partition_values(os.path.abspath(file.path)).items()
+        for name, text in parse_partition_values(
+            os.path.abspath(file.path), keeps_zeros=selection.is_verbatim
+        ).items()
         if name in inner_values or name in selection.required
     }
     if entry := file.table_entry:

@@ -29,6 +29,8 @@ _DECIMAL_PATTERN = r"^([+-]?(\d+\.\d*|\.\d+|0\d+)|\+\d+|-0)$"
 _TIME_PATTERN = r"^\d\d:\d\d:\d\d\.\d+$"
 # Spreadsheets abbreviate numbers from this magnitude on to this many significant digits.
 _MIN_ABBREVIATED_NUMBER, _ABBREVIATED_DIGIT_COUNT = 10**11, 6
+# Spreadsheets replace further digits with zeros. This many keys do not all end in 0 by chance.
+_SPREADSHEET_DIGIT_COUNT, _MIN_TRUNCATED_KEY_COUNT = 15, 12
 
 
 def normalize_keys(
@@ -45,9 +47,13 @@ def normalize_keys(
         ) from None
     key_indices = encoded.indices.to_numpy()
     if pa.types.is_integer(column.values.type):
+        if version > 2:
+            _reject_truncated_keys(column, text)
         return text.fill_null(""), key_indices
     if pc.string_is_ascii(text).false_count:
         text = pc.utf8_normalize(text, "NFKD")
+        if version > 2:
+            text = pa.array([key and key.casefold() for key in text.to_pylist()], pa.string())
     text = values.normalize_text(text, values.NULL_TOKENS)
     text = values.replace_aliases(text, values.BOOLEAN_ALIASES).fill_null("")
     if version == 1:
@@ -58,8 +64,19 @@ def normalize_keys(
         raise column.build_error(ROUNDED_KEY_PROBLEM, int(is_rounded[key_indices].argmax()))
     text = _rewrite_matches(text, b".+-", _SCIENTIFIC_PATTERN, _expand_exponents)
     text = _rewrite_matches(text, b".+0", _DECIMAL_PATTERN, _trim_decimals)
+    if version > 2:
+        _reject_truncated_keys(column, text)
     text = _rewrite_matches(text, b":", _TIME_PATTERN, _trim_fractions)
     return _rewrite_matches(text, b"-", values.TIMESTAMP_PATTERN, _convert_to_utc), key_indices
+
+
+def _reject_truncated_keys(column: Column, text: pa.Array) -> None:
+    is_long = pc.greater(pc.binary_length(text), _SPREADSHEET_DIGIT_COUNT)
+    integers = text.filter(pc.and_(is_long, pc.ascii_is_decimal(text)))
+    if len(integers) >= _MIN_TRUNCATED_KEY_COUNT:
+        digit_counts = pc.binary_length(pc.ascii_rtrim(integers, "0"))
+        if pc.max(digit_counts).as_py() <= _SPREADSHEET_DIGIT_COUNT:
+            raise column.build_error(ROUNDED_KEY_PROBLEM)
 
 
 def _rewrite_matches(

@@ -4,6 +4,7 @@ A key's hash depends only on its canonical text, so it is the same in every proc
 and column type. Changing this module changes the meaning of `FeatureEncoding.format_version`.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -79,11 +80,16 @@ def merge_sketches(
     return build_sketch(digests)
 
 
-def estimate_key_count(sketch: tuple[int, ...]) -> int:
+def estimate_key_count(sketch: tuple[int, ...], bits: int = _DIGEST_BITS) -> int:
     """Return the k-minimum-values estimate, whose standard error is about 6%."""
     if len(sketch) < SKETCH_SIZE:
         return len(sketch)
-    return ((SKETCH_SIZE - 1) << _DIGEST_BITS) // sketch[-1]
+    return ((SKETCH_SIZE - 1) << bits) // sketch[-1]
+
+
+def estimate_digest_count(key_count: int) -> float:
+    """Return the expected number of distinct digests of `key_count` distinct keys."""
+    return -math.ldexp(math.expm1(-math.ldexp(key_count, -_DIGEST_BITS)), _DIGEST_BITS)
 
 
 def _compute_digest(key: str) -> int:

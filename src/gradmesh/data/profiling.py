@@ -18,7 +18,7 @@ from gradmesh.data.column_names import is_key_name
 from gradmesh.data.columns import Column
 from gradmesh.data.distribution import Distribution, merge_distributions, summarize_numbers
 from gradmesh.data.frequencies import KeyCounter, KeyCounts
-from gradmesh.data.key_text import ROUNDED_KEY_PROBLEM, normalize_keys
+from gradmesh.data.key_text import normalize_keys
 from gradmesh.errors import InputError
 
 # A boolean column is numeric, unless another shard shows that its values are keys.
@@ -34,6 +34,7 @@ _FORMATTED_NUMBER_PATTERN = (
     rf"^[-+\x{{2212}}('=\x22]*({_CURRENCY}\pZ|\p{{Sc}}\pZ?)?-?[.,]?\d[\d.,'\x{{2019}}\pZ]*"
     rf"(e[+-]?\d+)?({_CURRENCY}|\p{{Sc}}|%|\pZ\pL{{1,3}})?[-)\x22]?$"
 )
+_AMOUNT_PATTERN = r"^-?([\d.]*\d,\d\d?|[\d,]+,\d{3}\.\d+|\p{Sc} ?[\d.,]+|[\d.,]+ ?\p{Sc})$"
 _ZERO_PADDED_PATTERN = r"^0\d+$"
 # The first matching pattern gives a string's form: in CSV, and in a column declared as strings.
 _FORM_PATTERNS = (
@@ -63,8 +64,6 @@ _ALTERNATIVE = ", or add the column to data.categorical or data.ignore"
 # A chunk with more numbers or timestamps than this, and nothing else, is not categorical.
 _MAX_NUMERIC_KEY_COUNT = 1000
 _MIN_LONG_INTEGER = 100_000
-# Spreadsheets replace further digits with zeros. This many keys do not all end in 0 by chance.
-_SPREADSHEET_DIGIT_COUNT, _MIN_TRUNCATED_KEY_COUNT = 15, 12
 
 
 class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -77,6 +76,7 @@ class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
         chunk_key_count: The sum over the chunks of the number of distinct values in each.
         long_repeat_count: The number of values that repeat an earlier one of their chunk, in chunks
             that hold only integers of at least six digits.
+        key_count: An estimate of the distinct values. Unlike `key_sketch`, it does not saturate.
     """
 
     kind: ColumnKind
@@ -87,12 +87,15 @@ class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
     chunk_key_count: int = 0
     key_counts: KeyCounts = msgspec.field(default_factory=KeyCounts)
     long_repeat_count: int = 0
+    key_count: int = 0
 
 
 class ColumnProfiler:
     """Accumulates the chunks of one column. `role` is its key in the job, if it is declared."""
 
-    def __init__(self, role: str | None) -> None:
+    def __init__(self, role: str | None, spelling: str) -> None:
+        self._has_key_name = is_key_name(spelling)
+        self._smallest_hashes = np.empty(0, np.uint64)
         self._role = role
         self._form_counts: Counter[str] = Counter()
         self._ambiguity_errors: dict[str, InputError] = {}
@@ -110,7 +113,7 @@ class ColumnProfiler:
         """Summarize `column` for each kind that it can still turn out to have."""
         if self._role == "categorical":
             self._add_keys(column)
-        elif self._role is None and _has_identifiers(column):
+        elif self._role is None and _has_identifiers(column, self._has_key_name):
             self._form_counts["string_key"] += self._add_keys(column)
             if (numbers := values.cast_plain_numbers(column.values)) is not None:
                 self._count_increments(numbers.filter(pc.is_finite(numbers)).to_numpy())
@@ -146,6 +149,7 @@ class ColumnProfiler:
         return msgspec.structs.replace(
             statistics,
             key_sketch=self._key_sketch,
+            key_count=keys.estimate_key_count(tuple(self._smallest_hashes.tolist()), 64),
             chunk_key_count=self._chunk_key_count,
             key_counts=self._key_counter.build_counts(max_bucket_count),
         )
@@ -226,25 +230,28 @@ class ColumnProfiler:
         """Return the number of distinct values. An error counts only if the column holds keys."""
         try:
             text, key_indices = normalize_keys(column)
-            _reject_truncated_keys(column, text)
         except InputError as error:
             self._key_error = self._key_error or error
             return len(column.values)
         hashes = keys.hash_keys(text)
         self._key_counter.add_keys(hashes, np.bincount(key_indices, minlength=len(hashes)))
+        self._smallest_hashes = np.union1d(self._smallest_hashes, hashes)[: keys.SKETCH_SIZE]
         digests = keys.compute_digests(hashes)
         self._chunk_key_count += len(digests)
         self._key_sketch = keys.build_sketch([*self._key_sketch, *digests.tolist()])
         return len(digests)
 
 
-def _has_identifiers(column: Column) -> bool:
+def _has_identifiers(column: Column, has_key_name: bool) -> bool:
     """Return whether `column` is binary, or is named as a key and holds integers or text."""
     data_type = column.values.type
-    if not is_key_name(column.name) or pa.types.is_binary(data_type):
+    if not has_key_name or pa.types.is_binary(data_type):
         return bool(pa.types.is_binary(data_type))
     if pa.types.is_string(data_type):
-        numbers = values.cast_plain_numbers(values.normalize_text(column.values.unique()))
+        text = values.normalize_text(column.values.unique())
+        if 2 * pc.match_substring_regex(text, _AMOUNT_PATTERN).true_count > len(text):
+            return False
+        numbers = values.cast_plain_numbers(text)
     elif values.is_number_type(data_type):
         numbers = values.cast_plain_numbers(column.values)
     else:
@@ -257,15 +264,6 @@ def _has_identifiers(column: Column) -> bool:
 
 def _has_fractions(numbers: NDArray[np.float64]) -> bool:
     return bool((np.floor(numbers) < numbers).any())
-
-
-def _reject_truncated_keys(column: Column, text: pa.Array) -> None:
-    is_long = pc.greater(pc.binary_length(text), _SPREADSHEET_DIGIT_COUNT)
-    integers = text.filter(pc.and_(is_long, pc.ascii_is_decimal(text)))
-    if len(integers) >= _MIN_TRUNCATED_KEY_COUNT:
-        digit_counts = pc.binary_length(pc.ascii_rtrim(integers, "0"))
-        if pc.max(digit_counts).as_py() <= _SPREADSHEET_DIGIT_COUNT:
-            raise column.build_error(ROUNDED_KEY_PROBLEM)
 
 
 def _has_only_numbers(column: Column) -> bool:

@@ -64,7 +64,7 @@ def iterate_batches_with_copies(
     names = [normalize_name(name) for name in column_names]
     chunks = read_ahead(
         (simplify_types({name: chunk[name] for name in feature_names}), chunk)
-        for chunk in _read_raw_path(path, [*feature_names, *names])
+        for chunk in _read_raw_path(path, [*feature_names, *names], is_verbatim=True)
     )
     return read_ahead(
         (_encode_chunk(features, encoding, with_labels=False), [chunk[name] for name in names])
@@ -80,9 +80,11 @@ def _read_path(path: Path, names: list[str]) -> Iterator[dict[str, Column]]:
     return read_ahead(map(simplify_types, _read_raw_path(path, names)))
 
 
-def _read_raw_path(path: Path, names: list[str]) -> Iterator[dict[str, Column]]:
+def _read_raw_path(
+    path: Path, names: list[str], *, is_verbatim: bool = False
+) -> Iterator[dict[str, Column]]:
     """Read the files in the order of PyArrow and pandas: by the code points of their paths."""
-    selection = ColumnSelection(dict.fromkeys(names))
+    selection = ColumnSelection(dict.fromkeys(names), is_verbatim=is_verbatim)
     files = sorted(list_data_files(path), key=lambda file: file.name)
     return (chunk for file in files for chunk in read_raw_chunks(file, selection))
 

@@ -73,7 +73,10 @@ def compute_statistics(path: Path, config: DataConfig) -> ShardStatistics:
             labels = parse_labels(chunk.pop(normalize_name(config.label)))
             if row_count == 0:
                 first_file = file
-                profilers = {name: ColumnProfiler(roles.get(name)) for name in chunk}
+                profilers = {
+                    name: ColumnProfiler(roles.get(name), selection.spellings.get(name, name))
+                    for name in chunk
+                }
             if differing_names := chunk.keys() ^ profilers.keys():
                 raise _build_schema_error(min(differing_names), str(first_file), str(file))
             for name, column in chunk.items():
@@ -124,7 +127,8 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
     for name in sorted({name for shard in shards for name in shard.columns}):
         if name not in roles and _is_row_number(name, shards):
             continue
-        kind = _merge_kinds(name, shards, config)
+        if (kind := _merge_kinds(name, shards, config)) == "empty":
+            continue
         columns = [shard.columns[name] for shard in shards]
         has_nulls = any(column.null_count for column in columns)
         if kind == "numeric":
@@ -234,12 +238,16 @@ def _is_row_identifier(
     """Detect a key that never repeats. Its buckets could only memorize the training labels.
 
     The chunks' counts are exact but miss repetitions between chunks. The sketch covers those, with
-    a margin of four standard errors.
+    a margin of four standard errors. It saturates in a large job, so shards count their keys too.
     """
+    max_digest_count = 1.05 * keys.estimate_digest_count(row_count)
+    # Statistics of release 0.4.0 and earlier ones have no `key_count`.
+    key_count = sum(item.key_count or keys.estimate_key_count(item.key_sketch) for item in columns)
     return (
         row_count >= _MIN_ROW_IDENTIFIER_COUNT
         and sum(column.chunk_key_count for column in columns) >= 0.98 * row_count
-        and keys.estimate_key_count(sketch) >= 0.75 * row_count
+        and keys.estimate_key_count(sketch) >= 0.75 * min(row_count, max_digest_count)
+        and key_count >= 0.75 * row_count
     )
 
 

@@ -140,7 +140,7 @@ def _summarize_rows(shard: ShardStatistics) -> Hashable:
 def _summarize_column(column: ColumnStatistics) -> Hashable:
     if column.kind == "categorical":
         return column.key_sketch, frozenset(column.key_counts.by_digest.items())
-    # The row order changes the last digits. With the deviation, the sum is not close to 0.
+    # Row order and float32 change the last digits. With the deviation, the sum is not near 0.
     distribution = column.distribution
     magnitude = abs(distribution.mean) + distribution.variance**0.5
-    return f"{magnitude:.9g}", frozenset(distribution.histogram.items())
+    return f"{magnitude:.5g}", frozenset(distribution.histogram.items())

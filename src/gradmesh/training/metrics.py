@@ -13,6 +13,8 @@ _PROBABILITY_MARGIN = float(np.finfo(np.float64).eps)
 _MAXIMUM_LOGIT = 37.0  # Above the logit of 1 - _PROBABILITY_MARGIN.
 _BINS_PER_LOGIT = 2048
 _BIN_COUNT = int(2 * _MAXIMUM_LOGIT * _BINS_PER_LOGIT)
+# A histogram divides each bin by up to 2**20, as far as that leaves this many non-empty ones.
+_MAX_EXTRA_BITS, _MAX_FILLED_BIN_COUNT = 20, 1 << 15
 # Deciles, with the first one divided further, because it holds nearly all scores of a fraud model.
 _CALIBRATION_EDGES = (0.0, 0.001, 0.003, 0.01, 0.03, *np.linspace(0, 1, 11)[1:].tolist())
 _CALIBRATION_BIN_COUNT = len(_CALIBRATION_EDGES) - 1
@@ -55,12 +57,16 @@ class CalibrationBin(Struct, frozen=True, kw_only=True):
 
 
 class HistogramRecord(Struct, frozen=True, kw_only=True):
-    """A `ScoreHistogram` without its empty bins. `bins` maps an index to its label counts."""
+    """A `ScoreHistogram` without its empty bins. `bins` maps an index to its label counts.
 
-    bins: dict[Annotated[int, Meta(ge=0, lt=_BIN_COUNT)], tuple[_Count, _Count]]
+    A unit of the logit has `_BINS_PER_LOGIT << extra_bits` bins.
+    """
+
+    bins: dict[Annotated[int, Meta(ge=0, lt=_BIN_COUNT << _MAX_EXTRA_BITS)], tuple[_Count, _Count]]
     calibration: Annotated[list[tuple[_Sum, _Sum, _Sum]], _CalibrationLength]
     log_loss_sum: _Sum
     squared_error_sum: _Sum
+    extra_bits: Annotated[int, Meta(ge=0, le=_MAX_EXTRA_BITS)] = 0
 
     def __post_init__(self) -> None:
         row_count = sum(map(sum, self.bins.values()))
@@ -72,7 +78,9 @@ class ScoreHistogram:
     """The row count for each label and logit bin, and the sums that the exact metrics need."""
 
     def __init__(self) -> None:
-        self._counts = np.zeros((2, _BIN_COUNT), dtype=np.int64)
+        self._indexes = np.zeros(0, np.int64)
+        self._counts = np.zeros((2, 0), np.int64)
+        self._extra_bits = _MAX_EXTRA_BITS
         self._log_loss_sum = 0.0
         self._squared_error_sum = 0.0
         # The row count, the score sum and the label sum of each calibration bin.
@@ -87,8 +95,9 @@ class ScoreHistogram:
         """Add rows with the probabilities `scores` and the 0 or 1 `labels`."""
         scores = np.clip(scores.astype(np.float64), _PROBABILITY_MARGIN, 1 - _PROBABILITY_MARGIN)
         log_positive, log_negative = np.log(scores), np.log1p(-scores)
-        bins = ((log_positive - log_negative + _MAXIMUM_LOGIT) * _BINS_PER_LOGIT).astype(np.intp)
-        np.add.at(self._counts.ravel(), labels.astype(np.intp) * _BIN_COUNT + bins, 1)
+        bins = (log_positive - log_negative + _MAXIMUM_LOGIT) * (_BINS_PER_LOGIT << _MAX_EXTRA_BITS)
+        counts = np.array([labels == 0, labels == 1], np.int64)
+        self._add_bins(bins.astype(np.int64), counts, _MAX_EXTRA_BITS)
         self._log_loss_sum -= float(np.where(labels, log_positive, log_negative).sum())
         self._squared_error_sum += float(np.square(scores - labels).sum())
         indexes = np.searchsorted(_CALIBRATION_EDGES[1:-1], scores)
@@ -96,10 +105,10 @@ class ScoreHistogram:
             sums += np.bincount(indexes, weights, _CALIBRATION_BIN_COUNT)
 
     def create_record(self) -> HistogramRecord:
-        indexes = np.flatnonzero(self._counts.any(axis=0))
-        label_counts = map(tuple, self._counts[:, indexes].T.tolist())
+        label_counts = zip(*self._counts.tolist(), strict=True)
         return HistogramRecord(
-            bins=dict(zip(indexes.tolist(), label_counts, strict=True)),
+            bins=dict(zip(self._indexes.tolist(), label_counts, strict=True)),
+            extra_bits=self._extra_bits,
             calibration=[
                 (count, scores, labels) for count, scores, labels in self._calibration.tolist()
             ],
@@ -109,7 +118,8 @@ class ScoreHistogram:
 
     def add_record(self, record: HistogramRecord) -> None:
         """Add the rows of another histogram."""
-        self._counts[:, list(record.bins)] += np.array(list(record.bins.values())).T
+        counts = np.array(list(record.bins.values())).T
+        self._add_bins(np.array(list(record.bins)), counts, record.extra_bits)
         self._calibration += record.calibration
         self._log_loss_sum += record.log_loss_sum
         self._squared_error_sum += record.squared_error_sum
@@ -133,7 +143,7 @@ class ScoreHistogram:
     def compute_metrics(self) -> Metrics:
         """Return the metrics of the rows added, of which there must be at least one."""
         row_count = self.row_count
-        negatives, positives = self._counts[:, self._counts.any(axis=0)][:, ::-1]
+        negatives, positives = self._counts[:, ::-1]
         _, score_sums, label_sums = self._calibration.T
         has_both_labels = negatives.any() and positives.any()
         return Metrics(
@@ -145,6 +155,19 @@ class ScoreHistogram:
             calibration_error=float(np.abs(score_sums - label_sums).sum()) / row_count,
             **(_compute_ranking_metrics(negatives, positives) if has_both_labels else {}),
         )
+
+    def _add_bins(
+        self, indexes: NDArray[np.int64], counts: NDArray[np.int64], extra_bits: int
+    ) -> None:
+        bits = min(extra_bits, self._extra_bits)
+        indexes = np.append(self._indexes >> self._extra_bits - bits, indexes >> extra_bits - bits)
+        order = indexes.argsort()
+        indexes = indexes[order]
+        while bits and np.count_nonzero(np.diff(indexes)) >= _MAX_FILLED_BIN_COUNT:
+            indexes, bits = indexes >> 1, bits - 1
+        starts = np.flatnonzero(np.diff(indexes, prepend=-1))
+        self._counts = np.add.reduceat(np.hstack([self._counts, counts])[:, order], starts, axis=1)
+        self._indexes, self._extra_bits = indexes[starts], bits
 
 
 def _compute_ranking_metrics(

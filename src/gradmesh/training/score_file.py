@@ -17,6 +17,7 @@ from gradmesh.training.output_file import open_output_file
 
 _SCORE_FIELD = pa.field("score", pa.float64())
 _PARQUET_SUFFIXES = ("", ".parquet", ".parq", ".pq")
+_MAX_BUFFERED_CHUNKS = 256
 _DELIMITERS = {".csv": ",", ".tsv": "\t"}
 _CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 
@@ -33,10 +34,17 @@ def write_scores(
         stream = stack.enter_context(open_output_file(path, is_compressed=codec is not None))
         if codec:
             stream = stack.enter_context(pa.CompressedOutputStream(stream, codec))
-        first_chunks = list(itertools.islice(chunks, 1))
         types = [pa.string()] * len(column_names)
-        if first_chunks and not delimiter:
-            types = [_select_type(column.values.type) for column in first_chunks[0][0]]
+        first_chunks: list[tuple[list[Column], FloatVector]] = []
+        # The older files of a table lack an added column, which then has the type null.
+        untyped = set(() if delimiter else range(len(types)))
+        while (
+            untyped and len(first_chunks) < _MAX_BUFFERED_CHUNKS and (chunk := next(chunks, None))
+        ):
+            first_chunks.append(chunk)
+            for index in [i for i in untyped if not pa.types.is_null(chunk[0][i].values.type)]:
+                types[index] = _select_type(chunk[0][index].values.type)
+                untyped.remove(index)
         schema = pa.schema([*zip(column_names, types, strict=True), _SCORE_FIELD])
         if delimiter:
             options = arrow_csv.WriteOptions(delimiter=delimiter)

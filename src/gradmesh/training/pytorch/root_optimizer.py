@@ -119,6 +119,12 @@ class TorchRootOptimizer:
             nn.utils.clip_grad_norm_(self._copies.values(), self._max_gradient_norm)
         for index, edits in enumerate(settings.group_edits):
             self._step_optimizer(index, edits)
+        for parameter, view in zip(
+            self._copies.values(), flat_module.split_tensor(values), strict=True
+        ):
+            # An optimizer may assign a new tensor to `data`.
+            if parameter.data_ptr() != view.data_ptr():
+                view.copy_(parameter.detach())
         steps = flat_module.split_tensor(torch.from_numpy(result).copy_(values))
         np.subtract(model, result, out=result)
         for parameter, step in zip(self._copies.values(), steps, strict=True):

@@ -33,7 +33,24 @@ LossFunction = Callable[[Tensor, Tensor], Tensor]
 
 _INPUT_NAMES = ("numeric", "categorical")
 # The names of autograd nodes.
-_SHAPE_OPERATIONS = ("Squeeze", "Unsqueeze", "View", "Reshape", "Select", "Slice")
+_RANGE_PRESERVING_OPERATIONS = (
+    "Squeeze",
+    "Unsqueeze",
+    "View",
+    "Reshape",
+    "Select",
+    "Slice",
+    "Clamp",
+    "NanToNum",
+    "ToCopy",
+    "Clone",
+    "Alias",
+    "UnsafeView",
+    "Transpose",
+    "Permute",
+    "IndexBackward",
+    "Mean",
+)
 _PROBABILITY_OPERATIONS = ("Sigmoid", "Softmax")
 
 
@@ -209,6 +226,6 @@ def _compute_logits(flat_module: FlatModule, batch: Batch) -> Tensor:
 def _is_probability(output: Tensor) -> bool:
     """A second sigmoid would confine the scores to 0.5 to 0.73, and training would not fail."""
     node = output.grad_fn
-    while node is not None and node.name().startswith(_SHAPE_OPERATIONS):
+    while node is not None and node.name().startswith(_RANGE_PRESERVING_OPERATIONS):
         node = node.next_functions[0][0]
     return node is not None and node.name().startswith(_PROBABILITY_OPERATIONS)

@@ -1,0 +1,125 @@
+"""Values that are easily read as others."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.data.config import DataConfig
+from gradmesh.data.reader import iterate_batches_with_copies, read_all
+from gradmesh.data.statistics import compute_statistics, merge_statistics
+from gradmesh.errors import InputError
+from gradmesh.provisioning.shard_identity import describe_duplicate_shards
+from gradmesh.training.evaluation import _create_evaluation
+from gradmesh.training.metrics import ScoreHistogram
+from gradmesh.training.score_file import write_scores
+from tests.data.test_growing_shard import ENCODING
+
+CONFIG = DataConfig(shards="*")
+LABELS = {"label": [0, 1] * 10}
+
+
+def copy_column(path, name):
+    batches = iterate_batches_with_copies(path, ENCODING, [name])
+    chunks = ((columns, np.zeros(len(batch.numeric))) for batch, columns in batches)
+    write_scores(output_path := path.parent / "scores.parquet", [name], chunks)
+    return pq.read_table(output_path)[name].to_pylist()
+
+
+def test_scoring_keeps_blank_rows_except_final_ones(write_file):
+    assert copy_column(write_file("a.csv", "row,x\n1,1\n,\n3,1\n,\n"), "row") == ["1", None, "3"]
+
+
+def test_copied_partition_value_keeps_its_zeros(write_file):
+    path = write_file("data/account=007/a.csv", "row\n1\n").parent.parent
+    assert copy_column(path, "account") == ["007"]
+
+
+def test_copied_column_has_its_type_although_the_first_file_has_none(write_file):
+    write_file("data/a.parquet", {"row": [0], "case": pa.nulls(1)})
+    path = write_file("data/b.parquet", {"row": [1], "case": [7]}).parent
+    assert copy_column(path, "case") == [None, 7]
+
+
+def test_empty_column_at_one_site_is_unused(write_file, fit_encoding):
+    paths = write_file("a.csv", "label,x,notes\n0,5,\n"), write_file("b.csv", "label,x\n1,7\n")
+    assert fit_encoding(*paths).get_column_names() == ["x"]
+
+
+def test_keys_are_case_folded_except_in_stored_encodings(write_file, fit_encoding):
+    cities = ["Gießen", "Πειραιάς"]
+    columns = {"city": [*cities, *map(str.upper, cities)] * 5}
+    encoding = fit_encoding(path := write_file("a.parquet", columns | LABELS))
+    buckets = read_all(path, encoding).categorical[:4, 0].tolist()
+    assert buckets[:2] == buckets[2:] and len(set(buckets)) == 2
+    stored_buckets = read_all(path, replace(encoding, format_version=2)).categorical[:, 0]
+    assert stored_buckets[0] != stored_buckets[2]
+
+
+def test_truncated_keys_are_refused_in_scoring(write_file, fit_encoding):
+    cards = 4_000_000_000_000_001 + 1230 * np.arange(20)
+    encoding = fit_encoding(write_file("a.csv", {"card_id": cards} | LABELS))
+    with pytest.raises(InputError, match="rounded the key"):
+        read_all(write_file("b.csv", {"card_id": cards - 1} | LABELS), encoding)
+
+
+def test_decimal_comma_under_a_key_name_is_refused(write_file, fit_encoding):
+    with pytest.raises(InputError, match="decimal comma"):
+        fit_encoding(write_file("a.csv", "label;payment\n0;12,50\n1;7,25\n"))
+
+
+def test_stray_quotes_that_join_rows_are_refused(write_file, fit_encoding):
+    with pytest.raises(InputError, match="joins 3 complete rows"):
+        fit_encoding(write_file("a.tsv", 'label\tshop\n0\t"Best\n1\tb\n0\tTV 55"\n1\td\n'))
+
+
+def test_csv_export_of_float32_values_is_a_duplicate(write_file):
+    columns = {"amount": np.float32([4.99, 19.99] * 10)} | LABELS
+    shards = [compute_statistics(write_file(n, columns), CONFIG) for n in ("a.csv", "a.parquet")]
+    assert len(list(describe_duplicate_shards(shards))) == 1
+
+
+def test_camel_case_names_are_split_into_words(write_file, fit_encoding):
+    names = ["cardBin", "BillingZIP", "POSEntryCode", "numMerchant", "ordersPerZip"]
+    encoding = fit_encoding(write_file("a.csv", dict.fromkeys(names, (3, 8) * 10) | LABELS))
+    assert [feature.name for feature in encoding.numeric_features] == [
+        "nummerchant",
+        "ordersperzip",
+    ]
+
+
+@pytest.mark.parametrize(("key_factor", "feature_count"), [(10_000, 0), (2_000, 1)])
+def test_row_identifier_is_recognized_after_the_sketch_saturates(
+    write_file, key_factor, feature_count
+):
+    columns = {"tx": [f"t{row}" for row in range(10_000)], "x": [0, 5] * 5000}
+    shard = compute_statistics(write_file("a.parquet", columns | {"label": [0, 1] * 5000}), CONFIG)
+    column = shard.columns["tx"]
+    shard.columns["tx"] = replace(
+        column,
+        key_sketch=tuple(range(256)),
+        chunk_key_count=10**8,
+        key_count=column.key_count * key_factor,
+    )
+    encoding = merge_statistics(
+        [replace(shard, row_count=10**8)], replace(CONFIG, max_bucket_count=64)
+    )
+    assert len(encoding.categorical_features) == feature_count
+
+
+def create_histogram(scores, labels):
+    (histogram := ScoreHistogram()).add_scores(np.array(scores), np.array(labels, np.float32))
+    return histogram
+
+
+def test_close_scores_are_ranked():
+    scores = 0.001 + 1e-12 * np.arange(100_000)
+    metrics = create_histogram(scores, scores > scores[-100]).compute_metrics()
+    assert (metrics.recall_at_0_1_percent, metrics.roc_auc) == pytest.approx((1, 1), abs=1e-3)
+
+
+@pytest.mark.parametrize(("names", "expected"), [("01ft", "01"), ("ft", "ft"), ("0fm", "0fm")])
+def test_groups_join_spellings_of_a_boolean(names, expected):
+    groups = {name: [create_histogram([0.5], [1]).create_record()] for name in names}
+    assert list(_create_evaluation(groups, "flag").groups) == list(expected)
