@@ -1,12 +1,13 @@
 """The base class of root optimizers that extend another one."""
 
-from gradmesh.protocol import RootOptimizer
+from gradmesh.protocol import RootOptimizer, get_block_shapes
 
 
 class OptimizerWrapper:
     """Delegates every member of `RootOptimizer` except `compute_step`."""
 
     def __init__(self, optimizer: RootOptimizer) -> None:
+        self.block_shapes = get_block_shapes(optimizer)
         self.get_rate_factor = optimizer.get_rate_factor
         self.export_state = optimizer.export_state
         self.load_state = optimizer.load_state

@@ -24,6 +24,7 @@ from gradmesh.protocol.learning import (
     GradientSource,
     GradientTask,
     RootOptimizer,
+    get_block_shapes,
 )
 from gradmesh.protocol.membership.certificates import FinalCertificate
 from gradmesh.protocol.membership.control import TICKS_PER_TIMEOUT
@@ -135,6 +136,7 @@ __all__ = [
     "create_status",
     "decode_message",
     "encode_message",
+    "get_block_shapes",
     "has_valid_signature",
     "import_model",
     "is_conserved",

@@ -20,7 +20,7 @@ from gradmesh.buffers import allocate_like
 from gradmesh.optimizers.wrapper import OptimizerWrapper
 from gradmesh.protocol import RootOptimizer
 from gradmesh.training.pytorch.buffer_averaging import compute_buffer_step
-from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters, find_sparse_tables
 from gradmesh.training.pytorch.optimizer_attributes import AttributeCodec
 from gradmesh.training.pytorch.optimizer_copies import (
     Group,
@@ -89,6 +89,7 @@ class TorchRootOptimizer:
         flat_module.check_optimizers(optimizers)
         self._flat_module = flat_module
         self._max_gradient_norm = max_gradient_norm
+        self.block_shapes = _list_block_shapes(flat_module, optimizers)
         tensors = flat_module.get_tensors()
         trainable = frozenset(tensor for tensor in tensors if tensor.requires_grad)
         self.settings = LoopSettings([()] * len(optimizers), trainable)
@@ -197,6 +198,19 @@ class TorchRootOptimizer:
             self._group_states[index, group_index] |= {
                 key: value for key, value in written if value is not group.get(key)
             }
+
+
+def _list_block_shapes(
+    flat_module: FlatModule, optimizers: Sequence[Optimizer]
+) -> tuple[tuple[int, int], ...]:
+    """`SparseAdam` skips single rows, also of a table that the loop adds to it later."""
+    tables = collect_parameters([item for item in optimizers if isinstance(item, SparseAdam)])
+    tables |= find_sparse_tables(flat_module.module) if tables else set()
+    return tuple(
+        (len(tensor), tensor.shape[1:].numel()) if tensor in tables else (1, tensor.numel())
+        for tensor in flat_module.get_tensors()
+        if tensor.numel()
+    )
 
 
 def _create_placeholder(tensor: Tensor) -> Tensor:
