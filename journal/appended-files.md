@@ -8,8 +8,9 @@ The accepted one counted as removed, and the current one was never the same in t
 
 A CSV version is now the file's first `size` bytes, so it outlives appends. That prefix must end at a
 line boundary and encode. If a file was overwritten instead, its loaded rows stay and other changes
-wait, because loading them would drop those rows. A rotated log has another inode, and is taken as soon
-as it is valid, since it too may never be stable.
+wait, because loading them would drop those rows. A rotation shows in a new file that has the accepted
+bytes. The new log is then taken as soon as it is valid, since it too may never be stable. A first attempt
+went by the inode alone, and a second test showed that it missed a rotation by copy and truncation.
 
 A digest of each file would tell an append from a longer rewrite exactly. It was not built: stored
 histories have none, and the mistaken prefix consists of valid rows that the scanner replaces.

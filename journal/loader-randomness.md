@@ -18,3 +18,6 @@ epochs' true lengths would make the data position depend on the worker's disk.
 
 The order of batches differs from that of earlier releases, and a data set whose `__len__` is too small
 no longer runs. `tests/pytorch/test_batch_order.py` has eleven kinds of loader.
+
+A later test zipped two iterators, which shared the data position, and 144 of 320 rows were never applied.
+Resuming an iterator after another has started is now refused.

@@ -14,6 +14,10 @@ version's summary has the round and value of the job's edits. A loop that has sk
 edit to that round, if the job's value equals its own or leads to it. Taking the job's values unchecked would
 let one leader set the rate of all later ones, and a record on each disk would not help a late worker.
 
+The first version recorded only each item's latest edit. A second test restarted a worker after two milestones,
+and it led a rollback with 10 times the rate. The summary now has up to 64 earlier rates of each group, which a
+loop takes within the limits that apply to a co-signer.
+
 Schedulers are copied through every object that refers to the optimizer. Only edits before the first call of
 `iterate_batches` count as made by a worker with an empty loader too.
 

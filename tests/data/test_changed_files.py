@@ -181,3 +181,19 @@ def test_compaction_of_a_shard_in_segments_keeps_all_rows(write_file, tmp_path, 
     rows = [row for step in range(40, 80) for row in shard.read_batch(step).numeric[:, 0]]
     shard.close()
     assert sorted(rows) == list(range(4000))
+
+
+@pytest.mark.parametrize("rotate_file", [shutil.copy, shutil.move])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_rotation_of_a_log_that_ends_inside_a_line_keeps_its_rows(
+    worker, rotate_file, is_restarted
+):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    worker.append_bytes("log.csv", format_rows(20, 30))
+    rotate_file(worker.path / "log.csv", worker.path / "log-1.csv")
+    (worker.path / "log.csv").write_bytes(HEADER + b"0")
+    worker.read_rows(scan_count=1)
+    worker.append_bytes("log.csv", b",3")
+    rows = worker.restart_shard() if is_restarted else worker.read_rows(scan_count=1)
+    assert rows == list(range(30))

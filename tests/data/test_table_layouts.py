@@ -33,7 +33,7 @@ def test_iceberg_partition_behind_a_link_has_its_current_rows(tmp_path):
 def test_iceberg_table_whose_highest_version_is_outdated_is_refused(tmp_path):
     table = writers.create_iceberg_table(root := tmp_path / "table")
     table.append(create_rows(0, 4))
-    min(root.glob("metadata/*.metadata.json")).rename(root / "metadata/v9.metadata.json")
+    min(root.glob("metadata/*.metadata.json")).rename(root / "metadata/v2.metadata.json")
     with pytest.raises(InputError, match="is newer"):
         read_column(root, "row")
 

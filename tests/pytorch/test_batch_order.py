@@ -139,3 +139,34 @@ def test_exhausted_iterator_is_refused():
     read_epoch(loader := DataLoader(SinglePass("none"), 4), 0)
     with pytest.raises(InputError, match="new pass"):
         read_epoch(loader, 1)
+
+
+def test_two_iterators_at_a_time_are_refused(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 9\nlocal_steps = 1")
+    model = torch.nn.Linear(1, 1)
+    sgd = torch.optim.SGD(model.parameters())
+    with MeshOptimizer(model, sgd, tmp_path / "kits/worker-0", tmp_path / "state") as optimizer:
+        first, second = (optimizer.iterate_batches(DataLoader(ROWS)) for _ in range(2))
+        with pytest.raises(InputError, match="two iterators"):
+            for _ in zip(first, second, strict=False):
+                optimizer.step()
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_persistent_subprocesses_keep_the_relation_of_their_seeds(is_shared):
+    class RandomRows(ShuffledRows):
+        def __iter__(self):
+            return iter(self.generator.random(4))
+
+    def seed_subprocess(worker_id):
+        info = get_worker_info()
+        info.dataset.generator = np.random.default_rng(info.seed - is_shared * worker_id)
+
+    def create_loader():
+        options = {"num_workers": 2, "persistent_workers": True, "worker_init_fn": seed_subprocess}
+        return DataLoader(RandomRows("attribute"), 4, **options)
+
+    loader = create_loader()
+    first, second = read_epoch(loader, 0), read_epoch(loader, 1)
+    assert (second[0] == second[1]) == is_shared
+    assert first != second == read_epoch(create_loader(), 1)

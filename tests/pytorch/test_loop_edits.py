@@ -51,14 +51,20 @@ def add_group_at_current_rate(loop, position):
 
 
 def set_rate_once(loop, position):
-    if position >= 5 and not loop.has_edited:
-        loop.sgd.param_groups[0]["lr"], loop.has_edited = 0.3, True
+    if position >= 5 and not loop.edit_count:
+        loop.sgd.param_groups[0]["lr"], loop.edit_count = 0.3, 1
 
 
 def scale_rate_once(loop, position):
-    if position >= 5 and not loop.has_edited:
+    if position >= 5 and not loop.edit_count:
         loop.sgd.param_groups[0]["lr"] *= 0.3
-        loop.has_edited = True
+        loop.edit_count = 1
+
+
+def scale_rate_at_milestones(loop, position):
+    while loop.edit_count < sum(position >= milestone for milestone in (5, 14, 22)):
+        loop.sgd.param_groups[0]["lr"] *= 0.3
+        loop.edit_count += 1
 
 
 def set_rate_in_every_round(loop, position):
@@ -76,7 +82,7 @@ class Loop:
         self.sgd = torch.optim.SGD([self.module[0]], lr=1.0)
         self.scheduler = SCHEDULERS[scheduler_name](self.sgd)
         self.root = LoopOptimizer(FlatModule(self.module), [self.sgd], [self.scheduler], None)
-        self.edit_groups, self.has_edited = edit_groups, False
+        self.edit_groups, self.edit_count = edit_groups, 0
 
     def run_body(self, position, *summary):
         self.root.start_round(position)
@@ -84,6 +90,7 @@ class Loop:
         self.root.record_step(set(), False, *filter(None, summary))
 
     def compute_step(self, position, leader=None, edit_flag=0):
+        self.root.load_summary(self.root.export_summary())
         self.root.load_settings((leader or self).root.propose_settings())
         gradient = np.array([1, 1, edit_flag], np.float32)
         return self.root.compute_step(np.ones(3, np.float32), gradient, position)[:2].tolist()
@@ -114,6 +121,7 @@ def shorten_checkpoint_interval(monkeypatch):
         add_group_at_current_rate,
         set_rate_once,
         scale_rate_once,
+        scale_rate_at_milestones,
         set_rate_in_every_round,
         set_weight_decay,
     ],
@@ -164,8 +172,8 @@ def test_leader_with_an_empty_loader_refuses_an_edit_before_the_first_step():
 
 def test_frozen_parameter_is_trainable_while_earlier_rounds_repeat():
     def freeze_once(loop, position):
-        if position >= 5 and not loop.has_edited:
-            loop.module[0].requires_grad, loop.has_edited = False, True
+        if position >= 5 and not loop.edit_count:
+            loop.module[0].requires_grad, loop.edit_count = False, 1
         assert loop.module[0].requires_grad == (position < 5)
 
     unbroken, restarted = Loop("steps", freeze_once), Loop("steps", freeze_once)

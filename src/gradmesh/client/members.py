@@ -43,7 +43,7 @@ from gradmesh.provisioning.kit import (
 )
 from gradmesh.provisioning.manifest import AmendmentRecord, sign_document
 from gradmesh.provisioning.profiles import describe_added_member
-from gradmesh.provisioning.shard_identity import check_new_shard
+from gradmesh.provisioning.shard_identity import check_new_shard, describe_duplicate_shards
 from gradmesh.provisioning.statistics_file import read_statistics
 from gradmesh.provisioning.topology import check_connectivity, parse_address
 from gradmesh.storage.files import write_atomically
@@ -79,6 +79,7 @@ def add_member(
         member = _create_member(cluster, site, address)
         shard = _describe_shard(cluster, data_path, statistics_path)
         check_new_shard(shard.fingerprint, cluster.kit.get_shard_fingerprints())
+        _check_rows_are_new(cluster, shard)
         member = describe_added_member(cluster.kit.manifest, member, shard)
         credentials = issue_certificate(authority, member.index)
         member = replace(member, public_key=get_public_key(credentials))
@@ -311,3 +312,18 @@ def _check_shard_is_new(cluster: Cluster, run: RunDirectory, data_path: Path) ->
         digests = frozenset(compute_shard_fingerprint(list_data_files(path)))
         if find_digests(list_data_files(data_path), digests):
             raise InputError(f"--data: {data_path} has rows of data.holdout; name another shard")
+
+
+def _check_rows_are_new(cluster: Cluster, shard: ShardStatistics) -> None:
+    """Only a run has the members' shards, which show a copy in another format."""
+    if cluster.run is None or not shard.row_count:
+        return
+    for index in cluster.membership.members:
+        path = cluster.run.find_shard(index)
+        if cluster.kit.get_row_count(index) == shard.row_count and path.exists():
+            other = compute_statistics(path, cluster.kit.manifest.job.data)
+            if any(describe_duplicate_shards([other, shard])):
+                raise InputError(
+                    f"--data: {shard.path} has the same rows as the shard of worker {index}; "
+                    f"name another shard, or remove worker {index} first"
+                )

@@ -1,12 +1,15 @@
 """Decides which files of a directory shard are complete and valid."""
 
 import os
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import CancelledError
 from contextlib import suppress
 from pathlib import Path
 from threading import Event
+from typing import NamedTuple
 
+import xxhash
 from msgspec.structs import replace
 
 from gradmesh.data.csv_files import CODECS
@@ -22,6 +25,15 @@ from gradmesh.data.file_history import (
 from gradmesh.data.files import ReadError, is_parquet, translate_read_errors
 from gradmesh.data.reader import encode_file
 from gradmesh.errors import InputError
+
+_TAIL_BYTES = 4096
+
+
+class _Identity(NamedTuple):
+    """Recognizes a version after its file was renamed or copied."""
+
+    inode: int
+    tail_digest: int
 
 
 class FileScanner:
@@ -51,13 +63,14 @@ class FileScanner:
         self._cancellation = cancellation
         self._previous_files: FileSet = frozenset()
         self._verdicts: dict[FileVersion, InputError | None] = {}
-        self._inodes: dict[FileVersion, int | None] = {}
+        self._identities: dict[FileVersion, _Identity] = {}
 
     def list_files(self, accepted_files: FileSet = frozenset()) -> FileListing:
         """Return the current files, valid or not."""
         files = list_file_versions(self._shard)
-        self._inodes = {
-            version: self._inodes.get(version) or _read_inode(self._shard / version.name)
+        self._identities = {
+            version: self._identities.get(version)
+            or _read_identity(self._shard / version.name, version.size)
             for version in accepted_files.union(files)
         }
         return files
@@ -69,6 +82,8 @@ class FileScanner:
             InputError: Loading the change would lose the rows of an overwritten file.
         """
         files = self.list_files(accepted_files)
+        # `restore_files` may replace the attribute on another thread.
+        identities = defaultdict(lambda: _Identity(0, 0), self._identities)
         previous_files, self._previous_files = self._previous_files, frozenset(files)
         self._verdicts = {key: value for key, value in self._verdicts.items() if key in files}
         accepted = {version.name: version for version in accepted_files}
@@ -87,14 +102,26 @@ class FileScanner:
         names, previous_names = ({file.name for file in scan} for scan in (files, previous_files))
         if (previous_names - names) & accepted.keys() and skipped_files - previous_files:
             return None
+
+        def is_rotated(old: FileVersion) -> bool:
+            paths = (files[version].path for version in new_files - skipped_files)
+            digest = identities[old].tail_digest
+            return bool(digest) and any(
+                _read_identity(path, old.size).tail_digest == digest for path in paths
+            )
+
         for version in skipped_files:
             file = files.pop(version)
             if (old := accepted.get(version.name)) is None:
                 continue
             if self._has_valid_prefix(file, version.size, old.size):
                 files[old] = replace(file, byte_count=old.size)
-            elif self._inodes.get(old) != self._inodes.get(version):
-                # After a rotation, the new log may never have the same size in two scans.
+            elif is_rotated(old):
+                # The new log may never have the same size in two scans.
+                with suppress(InputError):
+                    self._check_file(file, None)
+                    files[version] = file
+            elif identities[old].inode != identities[version].inode:
                 self._check_file(file, old)
                 files[version] = file
             else:
@@ -131,15 +158,25 @@ class FileScanner:
             return restored
         # A compaction or rotation may have moved the missing rows into any of the new files.
         problem = f"{self._shard} has no valid file; check that it is mounted"
+        errors: dict[FileVersion, InputError] = {}
         for version, file in new_files.items():
             try:
                 if not file.table_entry:
                     self._check_file(file, accepted.get(version.name))
                 restored[version] = file
             except InputError as error:
-                if version.name in accepted or isinstance(error, ReadError):
+                if isinstance(error, ReadError):
                     raise
+                if version.name in accepted:
+                    errors[accepted[version.name]] = error
                 problem = str(error)
+        added = {
+            version: file for version, file in restored.items() if version not in accepted_files
+        }
+        for old, old_error in errors.items():
+            # After a rotation, another file begins with as many bytes of whole rows.
+            if not any(self._has_valid_prefix(added[new], new.size, old.size) for new in added):
+                raise old_error
         if not restored:
             raise InputError(problem)
         return restored
@@ -203,7 +240,9 @@ def _has_line_break(file: DataFile, start: int, stop: int) -> bool:
     return b"\n" in content or b"\r" in content
 
 
-def _read_inode(path: Path) -> int | None:
-    with suppress(OSError):
-        return path.stat().st_ino
-    return None
+def _read_identity(path: Path, size: int) -> _Identity:
+    with suppress(OSError), path.open("rb") as stream:
+        count = min(size, _TAIL_BYTES)
+        tail = os.pread(stream.fileno(), count, size - count)
+        return _Identity(os.fstat(stream.fileno()).st_ino, xxhash.xxh3_64_intdigest(tail))
+    return _Identity(0, 0)

@@ -10,7 +10,7 @@ import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 from gradmesh.errors import InputError
-from gradmesh.pytorch.random_streams import RandomStream, seed_components
+from gradmesh.pytorch.random_streams import RandomStream, draw_salts, seed_components
 
 _SAMPLER_STREAM, _DATA_STREAM, _SUBPROCESS_STREAM = range(3)
 
@@ -36,16 +36,19 @@ class _SubprocessInitializer:
         self.seed_and_epoch.share_memory_()  # type: ignore[no-untyped-call]
 
     def __call__(self, worker_id: int) -> None:
+        worker_info: Any = get_worker_info()
+        seed_components(worker_info.dataset, 0, int(self.seed_and_epoch[1]))
         if self._initialize_worker:
             self._initialize_worker(worker_id)
-        worker_info: Any = get_worker_info()
+        # Generators stay equal or different between subprocesses, as that function has left them.
+        salts = draw_salts(worker_info.dataset)
         iterate_rows = type(worker_info.dataset).__iter__
 
         def iterate_seeded_rows(dataset: object) -> Any:
             if dataset is worker_info.dataset:
                 seed, epoch = self.seed_and_epoch.tolist()
                 RandomStream(seed, _SUBPROCESS_STREAM, worker_id).swap_states()
-                seed_components(dataset, seed, epoch)
+                seed_components(dataset, seed, epoch, salts)
             return iterate_rows(dataset)
 
         type(worker_info.dataset).__iter__ = iterate_seeded_rows
@@ -65,6 +68,7 @@ class _SeededLoader:
         if self._is_iterable and loader.persistent_workers:
             self._initializer = _SubprocessInitializer(loader.worker_init_fn)
             self._loader.worker_init_fn = self._initializer
+            self._loader.generator = torch.Generator().manual_seed(0)
 
     def iterate_epoch(self, seed: int, epoch: int, start_index: int) -> Iterator[Any]:
         """Load the skipped batches only if the data set has no indexes."""

@@ -16,7 +16,15 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.pytorch.loop_schedule import ADDITION, GRADIENT_FLAG, ItemKey, LoopSchedule, Origin
+from gradmesh.pytorch.loop_schedule import (
+    ADDITION,
+    GRADIENT_FLAG,
+    MAX_PEAK_RATIO,
+    MAX_RATE_RATIO,
+    ItemKey,
+    LoopSchedule,
+    Origin,
+)
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.optimizer_copies import Group, copy_groups
 from gradmesh.training.pytorch.root_optimizer import LoopSettings, TorchRootOptimizer
@@ -24,11 +32,8 @@ from gradmesh.training.pytorch.root_optimizer import LoopSettings, TorchRootOpti
 # The last value of the gradient of a worker whose loop edits its optimizers. It is too small to
 # affect a norm.
 _EDIT_FLAG = 2.0**-20
-# One loop may have divided its rate by 10 before another has, or be further in its warm-up.
-_MAX_RATE_RATIO = 16
-_MAX_PEAK_RATIO = 2
 # These bound the size of a summary.
-_MAX_ORIGIN_COUNT, _MAX_NAME_LENGTH = 1024, 32
+_MAX_ORIGIN_COUNT, _MAX_NAME_LENGTH, _MAX_EARLIER_COUNT = 1024, 32, 64
 
 
 class _Proposal(msgspec.Struct, frozen=True, array_like=True):
@@ -137,13 +142,12 @@ class LoopOptimizer(TorchRootOptimizer):
         return any(name == "lr" for *_, name in _decode_summary(self._summary))
 
     def export_summary(self) -> bytes:
-        """Return the first round of each added group, and the latest edit of each item."""
+        """Return the first round of each added group, and the latest edits of each item."""
         origins = _decode_summary(self._summary)
         for key, origin in (self._proposal or _Proposal()).origins.items():
-            known = origins.pop(key, origin)
-            if origin and known and len(key[2]) <= _MAX_NAME_LENGTH:
-                select_origin = min if key[2] == ADDITION else max
-                origins[key] = select_origin(known, origin, key=lambda item: item.round)
+            known = origins.pop(key, None)
+            if origin and len(key[2]) <= _MAX_NAME_LENGTH:
+                origins[key] = _merge_origins(key[2], known, Origin(origin.round, origin.value))
         keys = sorted(origins, key=lambda key: (key[2] not in (ADDITION, "lr"), key))
         kept = {key: origins[key] for key in keys[:_MAX_ORIGIN_COUNT]}
         return msgspec.msgpack.encode(kept) if kept else b""
@@ -158,9 +162,9 @@ class LoopOptimizer(TorchRootOptimizer):
         proposed_rates = self._scale_rates(proposal)
         for key, rate in self._scale_rates(own).items():
             peak_rate = max(rate, self._peak_rates[key])
-            highest = min(_MAX_RATE_RATIO * rate, _MAX_PEAK_RATIO * peak_rate)
+            highest = min(MAX_RATE_RATIO * rate, MAX_PEAK_RATIO * peak_rate)
             proposed = proposed_rates.get(key, rate)
-            is_near = rate / _MAX_RATE_RATIO <= proposed <= highest
+            is_near = rate / MAX_RATE_RATIO <= proposed <= highest
             edits[key[0]][key[1]]["lr"] = proposed if is_near else rate
         for index, group_index in proposal.inactive_groups:
             if (index, group_index, ADDITION) in own.origins:
@@ -198,6 +202,19 @@ class LoopOptimizer(TorchRootOptimizer):
         ]
         self._group_counts[index] = max(self._group_counts[index], len(edits))
         return edits + [{"params": []}] * (self._group_counts[index] - len(edits))
+
+
+def _merge_origins(name: str, known: Origin | None, new: Origin) -> Origin:
+    if known is None:
+        return new
+    if name == ADDITION:
+        return new if new.round < known.round else known
+    if new.round <= known.round:
+        return known
+    earlier = known.earlier
+    if name == "lr" and known.value is not None:
+        earlier = (*earlier, (known.round, known.value))[-_MAX_EARLIER_COUNT:]
+    return Origin(new.round, new.value, earlier)
 
 
 def _decode_summary(summary: bytes) -> dict[ItemKey, Origin]:

@@ -25,14 +25,29 @@ from gradmesh.training.pytorch.schedule import ClockSchedule
 ItemKey = tuple[int, int, str]
 # The name of the pseudo-item whose origin is the round in which the group was added.
 ADDITION = ""
+# One loop may have divided its rate by 10 before another has, or be further in its warm-up.
+MAX_RATE_RATIO = 16
+MAX_PEAK_RATIO = 2
 GRADIENT_FLAG = "requires_grad"
 
 
 class Origin(NamedTuple):
-    """The round in which a loop set an item. `value` is None unless it is a number."""
+    """The round in which a loop set an item. `value` is None unless it is a number.
+
+    Attributes:
+        earlier: The rounds and values of the job's earlier edits, for a learning rate.
+    """
 
     round: int
     value: float | None
+    earlier: tuple[tuple[int, float], ...] = ()
+
+    def select_rounds(self, start: int, stop: int) -> "Origin | None":
+        """Return the latest edit from round `start` to before `stop`, with the others there."""
+        earlier = tuple(edit for edit in self.earlier if start <= edit[0] < min(stop, self.round))
+        if start <= self.round < stop:
+            return Origin(self.round, self.value, earlier)
+        return Origin(*earlier[-1], earlier[:-1]) if earlier else None
 
 
 class _GradientFlags(Optimizer):
@@ -141,9 +156,8 @@ class LoopSchedule(ClockSchedule):
         """
         moved = {
             key: origin
-            for key, origin in job_origins.items()
-            if key in edits
-            and self._previous_round < origin.round < self.round
+            for key in edits.keys() & job_origins.keys()
+            if (origin := job_origins[key].select_rounds(self._previous_round + 1, self.round))
             and origin.round not in self._edits.get(key, {})
         }
         first_round = min([first_round, *(origin.round for origin in moved.values())])
@@ -161,7 +175,29 @@ class LoopSchedule(ClockSchedule):
                 break
             for key in unexplained:
                 del self._edits[key][moved.pop(key).round]
+        self._add_earlier_rates(moved)
         return moved
+
+    def _add_earlier_rates(self, moved: dict[ItemKey, Origin]) -> None:
+        """A loop that catches up makes several edits at once, and shows only the last one's value.
+
+        The others are taken from the job, unless they are far outside the rates that it has seen.
+        """
+        first_round = current_round = self.round
+        for key, (_, rate, earlier) in moved.items():
+            if key[2] != "lr" or rate is None:
+                continue
+            initial_rates = (
+                float(group["lr"]) for group in self._initial_checkpoint.groups[key[0]]
+            )
+            max_rate = MAX_PEAK_RATIO * max(rate, *initial_rates)
+            for edit_round, edit_rate in earlier:
+                if rate / MAX_RATE_RATIO <= edit_rate <= max_rate:
+                    self._edits[key].setdefault(edit_round, edit_rate)
+                    first_round = min(first_round, edit_round)
+        # The replay replaces the checkpoints.
+        self.set_round(first_round)
+        self.set_round(current_round)
 
     def _has_rate(self, key: ItemKey, rate: Any) -> bool:
         index, group_index, name = key

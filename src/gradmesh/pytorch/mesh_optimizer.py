@@ -74,6 +74,7 @@ class MeshOptimizer:
         self.round = self.step_index = 0
         # The position after the current batch, while `iterate_batches` is suspended.
         self._batch_end_index: int | None = None
+        self._iterator_count = 0
         self.is_finished = self._is_running = False
         self.applied_weights: dict[int, float] = {}
         self.missing_workers: tuple[int, ...] = ()
@@ -142,6 +143,7 @@ class MeshOptimizer:
         epoch is seeded, so a restarted worker receives the batches of an uninterrupted one.
         """
         self._loop.record_setup()
+        self._iterator_count = iterator_number = self._iterator_count + 1
         while not self.is_finished:
             if (position_count := count_epoch_positions(loader)) == 0:
                 self._add_step(is_loader_empty=True)
@@ -153,9 +155,16 @@ class MeshOptimizer:
                 self._batch_end_index = end_index
                 try:
                     yield batch
+                    if self._iterator_count != iterator_number:
+                        raise InputError(
+                            "two iterators of iterate_batches are in use, but a worker has one "
+                            "data position; combine the data sets in one loader, or iterate the "
+                            "other loader directly"
+                        )
                     self.step_index = self._batch_end_index
                 finally:
-                    self._batch_end_index = None
+                    if self._iterator_count == iterator_number:
+                        self._batch_end_index = None
                 if self.is_finished or self.step_index != end_index:
                     break
             else:

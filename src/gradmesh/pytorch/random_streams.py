@@ -1,7 +1,7 @@
 """Seeds the sources of randomness of a `DataLoader`, apart from those of the training loop."""
 
 import random
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -39,21 +39,40 @@ class RandomStream:
             self.swap_states()
 
 
-def seed_components(root: object, seed: int, epoch: int) -> None:
+def draw_salts(root: object) -> list[int]:
+    """Return one number from each generator that `seed_components` seeds."""
+    return [
+        int(
+            2**24
+            * float(
+                torch.rand((), generator=item, device=item.device)
+                if isinstance(item, torch.Generator)
+                else item.random()
+            )
+        )
+        for item in _find_generators(root)
+    ]
+
+
+def seed_components(root: object, seed: int, epoch: int, salts: Sequence[int] = ()) -> None:
     """Seed the generators of `root` and of its samplers and data sets, and call `set_epoch`."""
-    components = list(_find_components(root, set()))
-    values = (value for component in components for value in _get_attributes(component).values())
-    for index, value in enumerate(values):
-        value_seed = _derive_seed(seed, index) % 2**32
+    for index, value in enumerate(_find_generators(root)):
+        value_seed = _derive_seed(seed, index, *salts[index : index + 1]) % 2**32
         if isinstance(value, torch.Generator):
             value.manual_seed(value_seed)
         elif isinstance(value, random.Random | np.random.RandomState):
             value.seed(value_seed)
         elif isinstance(value, np.random.Generator):
             value.bit_generator.state = type(value.bit_generator)(value_seed).state
-    for component in components:
+    for component in _find_components(root, set()):
         if hasattr(component, "set_epoch"):
             component.set_epoch(epoch)
+
+
+def _find_generators(root: object) -> Iterator[Any]:
+    types = (torch.Generator, random.Random, np.random.RandomState, np.random.Generator)
+    for component in _find_components(root, set()):
+        yield from (item for item in _get_attributes(component).values() if isinstance(item, types))
 
 
 def _find_components(component: object, visited_ids: set[int]) -> Iterator[Any]:

@@ -1,7 +1,7 @@
 """Iceberg without a catalog, with schema evolution, position deletes and deletion vectors."""
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -93,7 +93,8 @@ def _read_current_metadata(root: Path) -> TableMetadata:
     candidates = {
         path: FromInputFile.table_metadata(PyArrowFileIO().new_input(str(path)))
         for version, paths in versions.items()
-        if len(paths) > len(versions.get(version + 1, ()))
+        if Counter(map(_has_hadoop_name, paths))
+        - Counter(map(_has_hadoop_name, versions.get(version + 1, ())))
         for path in paths
     }
     latest_path, *other_paths = versions[max(versions)]
@@ -110,6 +111,10 @@ def _read_current_metadata(root: Path) -> TableMetadata:
                 "move the metadata files of the earlier catalog out of the directory"
             )
     return candidates[latest_path]
+
+
+def _has_hadoop_name(path: Path) -> bool:
+    return path.name.startswith("v")
 
 
 def _get_implicit_values(file: DataFile, metadata: TableMetadata) -> dict[str, pa.Scalar]:
