@@ -264,7 +264,7 @@ class ControlPlane:
             subtree=encode_mask(router.subtree_mask) if is_parent else b"",
             push_path=push_path,
             pull_path=pull_path,
-            wait_reason=None if link.is_dialed else self.wait_reason,
+            wait_reason=self.wait_reason,
             is_kept=link in self._kept_links,
             excluded=b""
             if link.is_dialed
@@ -371,7 +371,11 @@ class ControlPlane:
 
     def _update_complaint(self, now: float) -> None:
         election, timer, final = self.election, self.leader_timer, self.completion.final
-        timer.poll(self.wait_reason, now)
+        # A worker without a path to this leader may be the next, and must not wait once more.
+        is_start_nearby = self.wait_reason == "quorum" and any(
+            link.state.wait_reason == "start" for link in self.links.recent_links
+        )
+        timer.poll("start" if is_start_nearby else self.wait_reason, now)
         if not final and (timer.has_expired or self._omissions.needs_complaint):
             term = election.term
             election.sign_complaint(self._present_mask)
