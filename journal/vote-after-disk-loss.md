@@ -15,4 +15,7 @@ start timeout passed, if damaged and removed workers are a quorum, or after a wa
 The cost is availability. A job of up to four workers starts and restarts only with all of them, or with `members waive`. One of three also
 waits if a worker restarts while another is down. A job of 900 starts with 382 absent, instead of 427.
 
+The fuzzer then found leaders with a quorum but too few reporters, which held their terms although another leader could reach more. Such a
+leader now resigns if a required member runs outside its tree, and its neighbors share its start timeout.
+
 The tests are `test_damaged_disks_complete_no_quorum` and `test_a_job_starts_and_restarts_with_members_absent`.

@@ -37,6 +37,7 @@ def _check_kit(path: Path) -> None:
     from gradmesh.client.descriptions import describe_outdated_workers
     from gradmesh.client.kit_check import check_kit
 
+    print(f"checking the kit {path}", flush=True)
     report = check_kit(path)
     print(f"the certificate of {report.identity} is valid until {report.expiry_time:%Y-%m-%d}")
     rows = [

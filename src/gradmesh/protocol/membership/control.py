@@ -351,7 +351,11 @@ class ControlPlane:
         """Resign without a quorum, and if an earlier process has signed versions of this term."""
         parent = self.router.push.parent
         if root and self.is_leading:
-            if self.election.roster.is_quorum(self.router.subtree_mask):
+            roster, subtree_mask = self.election.roster, self.router.subtree_mask
+            # A required member that runs but has no path to this leader may have one to another.
+            outside_mask = self.required_mask & roster.mask & ~subtree_mask
+            is_blocked = outside_mask and outside_mask & self.find_connected_workers()
+            if roster.is_quorum(subtree_mask) and not is_blocked:
                 self._quorum_at = now
             has_quorum = now < self._quorum_at + self._timeout_seconds
             self.is_leading = has_quorum and not root.is_duplicate
