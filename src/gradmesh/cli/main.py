@@ -1,5 +1,6 @@
 """The `gradmesh` command. Each command imports what it needs, so that `--help` is fast."""
 
+import errno
 import os
 import sys
 from typing import Annotated, Any
@@ -11,6 +12,9 @@ from gradmesh.cli import deployment, inspection, members, models, training
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.threads import exit_if_blocked
 
+# Any other error may pass without a change to the command, so a service should restart after it.
+_PATH_ERRORS = {"ENOENT", "ENOTDIR", "EISDIR", "EEXIST", "EACCES", "EPERM", "ELOOP", "ENAMETOOLONG"}
+
 
 class _ErrorReportingGroup(TyperGroup):
     def invoke(self, ctx: Any) -> Any:
@@ -21,8 +25,10 @@ class _ErrorReportingGroup(TyperGroup):
         except OSError as error:
             if error.filename is None:
                 raise
-            message = f"{error.filename}: {error.strerror}; check the path and its permissions"
-            exit_code = InputError.exit_code
+            remedy, exit_code = "the disk and its free space", GradmeshError.exit_code
+            if errno.errorcode.get(error.errno or 0) in _PATH_ERRORS:
+                remedy, exit_code = "the path and its permissions", InputError.exit_code
+            message = f"{error.filename}: {error.strerror}; check {remedy}"
         else:
             exit_if_blocked(0)
             return result

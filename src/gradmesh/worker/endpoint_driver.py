@@ -56,10 +56,11 @@ class EndpointDriver(ABC):
             await self._outcome
         finally:
             self.certificate_watcher.close()
-            self._endpoint.close()
             for name, executor in self._executors.items():
                 # The state directory must stay locked until a write has ended.
                 executor.close(may_abandon=name != "commits")
+            # `gradmesh stop` takes the closed port for the end of the worker.
+            self._endpoint.close()
 
     @abstractmethod
     def request_stop(self) -> None: ...

@@ -1,0 +1,55 @@
+"""What a service manager and an operator learn from commands on a deployment."""
+
+import errno
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+import gradmesh
+from tests.worker.jobs import provision_weight_job, wait_for_status
+from tests.worker.test_restored_amendments import resume_job, start_job, stop_workers
+from tests.workspace import wait_until
+
+
+@pytest.mark.parametrize(("number", "expected"), [(errno.ENOSPC, 1), (errno.EACCES, 2)])
+def test_a_failed_write_at_the_start_exits_with_1(workspace, number, expected):
+    provision_weight_job(workspace, 1, rounds=20)
+    program = (
+        "from gradmesh.cli.main import app\n"
+        "import gradmesh.provisioning.kit as kit\n"
+        f"def fail(path, *_): raise OSError({number}, 'planted error', path)\n"
+        "kit.write_atomically = fail\n"
+        "app()"
+    )
+    arguments = ["worker", "kits/worker-0", "--data", "shards/0.csv", "--state-directory", "state"]
+
+    result = subprocess.run(
+        [sys.executable, "-c", program, *arguments], capture_output=True, check=False
+    )
+
+    assert result.returncode == expected and b"planted error; check" in result.stderr
+
+
+def test_a_worker_can_restart_as_soon_as_stop_has_returned(workspace):
+    [worker] = start_job(workspace, 1)
+    workspace.set_step_seconds(1000)
+    wait_for_status(workspace, lambda status: status.term.wait_reason == "gradients")
+    workspace.set_step_seconds(0)
+
+    gradmesh.stop_job("operator")
+
+    stop_workers(workspace, resume_job(workspace, [0]))
+    workspace.finish(worker)
+
+
+def test_check_with_an_old_kit_tests_the_present_members(workspace):
+    workers = start_job(workspace, 2)
+    shutil.copytree("kits/worker-0", "old")
+    gradmesh.add_member("operator", address=workspace.reserve_addresses(1)[0])
+
+    [failure] = wait_until(lambda: gradmesh.check_kit("old").failures)
+
+    assert failure.startswith("Worker 2 at")
+    stop_workers(workspace, workers)
