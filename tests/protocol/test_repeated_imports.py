@@ -85,3 +85,15 @@ def test_a_forged_import_leaves_no_trace_at_a_worker_that_has_lost_its_disk():
     run_until(simulator, simulator.workers[0].has_final_model)
     states = simulator.read_states()
     assert (states[3].final, states[3].round) == (states[0].final, 300)
+
+
+@pytest.mark.xfail(strict=True, reason="releases up to 0.3.0 signed no models")
+def test_one_member_cannot_choose_the_model_of_an_upgrade():
+    simulator, numbers = start_upgraded_job(5)
+    stop_workers(simulator, range(5), DiskLoss)
+    numbers.update(dict.fromkeys(range(4), 500) | {4: 9000})
+
+    start_workers(simulator, range(5))
+
+    assert_resumes(simulator, range(5), 500)
+    assert simulator.workers[0].get_position() < 9000
