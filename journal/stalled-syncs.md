@@ -9,6 +9,9 @@ loop for as long as they had been short.
 **Fix.** A term's first entry enters the inbox at once. It names no version and has no total, so it is no vote, and the history checker
 no longer requires its term to be synced. A leader still waits for its sync. All commits run on a thread.
 
+That alone gave 134 rounds: each level of the tree still waited a grace period for the stalled workers, and those periods multiplied.
+Nobody now waits for a worker that was connected but absent from the latest sum. Its next push counts in a later round.
+
 **Cost.** One handover to a thread for each commit.
 
 **Tests.** `test_a_gateway_whose_sync_hangs_forwards_its_subtree_in_later_terms` and `test_a_worker_answers_while_a_sync_hangs`.

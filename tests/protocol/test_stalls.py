@@ -26,6 +26,18 @@ def test_a_gateway_whose_sync_hangs_forwards_its_subtree_in_later_terms():
     assert get_term(simulator.workers[0].core) >= 10
 
 
+def test_rounds_keep_their_pace_with_stalled_workers_at_several_levels():
+    topology = create_topology([2] * 6, {site: [max(0, site - 1), site] for site in range(6)})
+    simulator = create_simulator(topology, 10_000)
+    run_to_position(simulator, 50)
+    regular_seconds = simulator.queue.now
+    simulator.inject_fault(Stall(workers=(3, 5, 7, 9), operation="sync"))
+    run_to_position(simulator, 80)
+    started_at = simulator.queue.now
+    run_to_position(simulator, 130)
+    assert simulator.queue.now - started_at < 1.2 * regular_seconds
+
+
 def test_a_long_gradient_on_half_of_the_workers_ends_no_term():
     simulator = create_simulator("pair", 10_000)
     run_to_position(simulator, 5)

@@ -282,7 +282,8 @@ class WorkerCore:
         subtree_mask, parent = control.router.subtree_mask, control.router.push.parent
         if self.root is None:
             peer = parent.peer if parent else None
-            self._add_action(self._node.aggregator.poll(peer, subtree_mask, now))
+            expected_mask = subtree_mask & ~control.stalled_mask
+            self._add_action(self._node.aggregator.poll(peer, expected_mask, now))
         elif not control.handover.predecessor:
             next_term, limits = control.handover.next_term, control.get_wait_limits()
             self._actions += self.root.poll(version, subtree_mask, next_term, limits, now)

@@ -54,6 +54,7 @@ class RoundTimer:
         self._funded_mask = self._budget.select_members(self._budget.seconds > 0)
         # These may be reconnecting, above all in a term's first round.
         self._previous_mask = get_presence_mask(version.state.tally, Presence.CONTRIBUTING)
+        self._stalled_mask = get_presence_mask(version.state.tally, Presence.CONNECTED)
         # A round that is late for all workers gets a grace period too, but a bounded one.
         max_seconds = version.header.compute_seconds + settings.network.liveness_timeout_seconds
         late_end = ready_at + (GRACE_FACTOR - 1) * min(ready_at - inbox.started_at, max_seconds)
@@ -96,7 +97,7 @@ class RoundTimer:
             # Co-signers cannot tell who was late in a complete round, so only one is charged.
             self.awaited_mask = 1 << indexes[budget.seconds[indexes].argmax()]
         reported_mask = create_mask(i for i in entries if entries[i].version == version.id)
-        return self._grace_end if expected_mask & ~reported_mask else now
+        return self._grace_end if expected_mask & ~(reported_mask | self._stalled_mask) else now
 
     def _find_running_workers(self, connected_mask: int, limits: WaitLimits) -> int:
         """Return the workers whose totals are likely to arrive. An idle version ends that wait."""

@@ -232,7 +232,7 @@ class ControlPlane:
             next_term = self.election.find_next_term(self._present_mask)
             router.prepare_term(next_term, self._present_mask)
         self.handover.update_links(
-            self._stalled_mask,
+            self.stalled_mask,
             router.subtree_mask,
             self._omissions.inherited_mask,
             now,
@@ -313,7 +313,7 @@ class ControlPlane:
 
     def _update_presence(self) -> None:
         tally = self._relay.version.state.tally
-        self._stalled_mask = get_presence_mask(tally, Presence.CONNECTED)
+        self.stalled_mask = get_presence_mask(tally, Presence.CONNECTED)
         self._present_mask = get_listed_mask(tally)
 
     def _probe_peers(self, now: float) -> None:
