@@ -9,10 +9,12 @@ from gradmesh.protocol.membership.leader_timer import LeaderTimer
 from gradmesh.simulation.faults import Kill, Stall
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
+    block_messages,
     create_simulator,
     get_term,
     list_cores,
     run_to_position,
+    run_until,
 )
 
 CHAIN = create_topology([2, 1, 4], {0: [0], 1: [0], 2: [1]})
@@ -47,6 +49,24 @@ def test_a_long_gradient_on_half_of_the_workers_ends_no_term():
     simulator.remove_fault(fault)
     run_to_position(simulator, 20)
     assert list(map(get_term, list_cores(simulator))) == terms
+
+
+def test_earlier_reroutes_do_not_excuse_a_leader_whose_sync_hangs():
+    simulator = create_simulator(create_topology([5]), 10_000, network={"reroute_rounds": 10})
+    run_to_position(simulator, 9)
+    core = simulator.workers[0].core
+    successor = core.control.election.roster.get_leader(get_term(core) + 1)
+    simulator.inject_fault(Stall(workers=(successor,), operation="sync"))
+    worker = simulator.workers[successor]
+    worker.core.control.delays._observe_workers(0b11111, worker._now)
+    run_to_position(simulator, 30)
+
+
+@pytest.mark.xfail(strict=True, reason="co-signers must dial their leader directly")
+def test_a_defended_job_trains_through_a_single_allowed_dial():
+    simulator = create_simulator(create_topology([10, 10]), 10_000)
+    block_messages(simulator, lambda *link: link[0] // 10 != link[1] // 10 and link != (10, 0))
+    run_until(simulator, simulator.workers[0].get_position, 60)
 
 
 def test_a_wait_for_the_start_is_not_charged_between_polls():

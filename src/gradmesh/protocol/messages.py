@@ -62,6 +62,7 @@ class LinkState(Struct, frozen=True, array_like=True):
         excluded: The workers that the receiver must leave out of its sums.
         awaited: The workers for which the leader keeps an overdue round open.
         lagging: `DelayMonitor.lagging_mask`, if the receiver is the sender's push parent.
+        computing: `DelayMonitor.computing_mask`, for that parent.
         is_busy: `DelayMonitor.is_subtree_busy` for that parent, and `is_tree_busy` for a dialer.
         is_waiting: Whether the leader keeps the round open for a late worker.
         reachable: The result of `compute_reachable_masks`, while the sender waits.
@@ -85,6 +86,7 @@ class LinkState(Struct, frozen=True, array_like=True):
     excluded: Mask = b""
     awaited: Mask = b""
     lagging: Mask = b""
+    computing: Mask = b""
     is_busy: bool = False
     is_waiting: bool = False
     reachable: Annotated[tuple[Mask, ...], Meta(max_length=MAX_HOP_COUNT)] = ()

@@ -61,7 +61,7 @@ class Root:
         self._handle_final = handle_final
         self._closed_version: Version | None = None
         self._closed_count = 0
-        self._needs_lagging_workers = False
+        self._needs_computing_workers = False
         self._excused_nonces = {0}
         self.untrusted_since = math.inf
         self.required_mask = 0
@@ -81,7 +81,7 @@ class Root:
     @property
     def is_round_extended(self) -> bool:
         if self.wait_reason == "gradients":
-            return self._needs_lagging_workers
+            return self._needs_computing_workers
         return bool(self._timer and self._timer.is_extended and self.wait_reason == "stragglers")
 
     @property
@@ -114,8 +114,8 @@ class Root:
         self.wait_reason = "gradients" if self._roster.is_quorum(connected_mask) else "quorum"
         has_quorum = self._roster.is_quorum(reported_mask)
         # Any other leader would have to wait for them too.
-        self._needs_lagging_workers = not (
-            has_quorum or self._roster.is_quorum(~limits.lagging_mask)
+        self._needs_computing_workers = not (
+            has_quorum or self._roster.is_quorum(~limits.computing_mask)
         )
         if not has_quorum:
             return []

@@ -30,6 +30,7 @@ class WaitLimits(NamedTuple):
 
     lagging_mask: int
     reconnecting_mask: int
+    computing_mask: int
     busy_at: float
     remaining_seconds: float
 

@@ -200,7 +200,13 @@ class ControlPlane:
 
     def get_wait_limits(self) -> WaitLimits:
         delays, seconds = self.delays, self.leader_timer.remaining_wait_seconds
-        return WaitLimits(delays.lagging_mask, delays.reconnecting_mask, delays.busy_at, seconds)
+        return WaitLimits(
+            delays.lagging_mask,
+            delays.reconnecting_mask,
+            delays.computing_mask,
+            delays.busy_at,
+            seconds,
+        )
 
     def accept_final(self, final: FinalCertificate) -> None:
         self.completion.final, self._has_changed = final, True
@@ -278,6 +284,7 @@ class ControlPlane:
             failures=tuple(self.failures.notices.values()),
             awaited=b"" if link.is_dialed else encode_mask(self.deliveries.awaited_mask),
             lagging=encode_mask(delays.lagging_mask) if is_parent else b"",
+            computing=encode_mask(delays.computing_mask) if is_parent else b"",
             is_busy=is_parent and delays.is_subtree_busy if link.is_dialed else delays.is_tree_busy,
             is_waiting=not link.is_dialed and delays.is_leader_waiting,
         )

@@ -23,6 +23,7 @@ class DelayMonitor:
     Attributes:
         lagging_mask: Workers that are presumably running, but are late or changing their parent.
         reconnecting_mask: Those that may still be dialing their parents, in a term's first round.
+        computing_mask: Those in the subtree that have an overdue gradient.
         is_subtree_busy: Whether a transfer or a slow gradient is in progress in the subtree.
         busy_at: The latest time at which one was.
         is_tree_busy: The leader's `is_subtree_busy`.
@@ -38,6 +39,7 @@ class DelayMonitor:
         self._observation_times: dict[int, float] = {}
         self._child_masks: dict[Link, int] = {}
         self.lagging_mask = self.reconnecting_mask = self._failed_mask = 0
+        self.computing_mask = 0
         self.busy_at = -math.inf
         self.is_subtree_busy = self.is_tree_busy = False
         self.is_leader_waiting = self.has_slow_gradient = self.has_overdue_gradient = False
@@ -80,10 +82,11 @@ class DelayMonitor:
         self._child_masks = {link: decode_mask(link.state.subtree) for link in children}
         self.lagging_mask = create_mask(self._observation_times)
         self.lagging_mask |= self.has_slow_gradient << self._index & ~listed_mask
-        self.lagging_mask |= self.has_overdue_gradient << self._index
+        self.computing_mask = self.has_overdue_gradient << self._index
         self.is_subtree_busy = self.has_slow_gradient or bool(links.receiving_links)
         for link in children:
             self.lagging_mask |= decode_mask(link.state.lagging)
+            self.computing_mask |= decode_mask(link.state.computing)
             self.is_subtree_busy |= link.state.is_busy
         if self.is_subtree_busy:
             self.busy_at = now

@@ -1,0 +1,18 @@
+# Waits for other workers ended healthy terms
+
+**Found by** the fuzzer (seed 710576), and by an independent test of PyTorch loops, in which a validation pause of 15 s on half of the
+workers started a term and so discarded the optimizer's state.
+
+**Cause.** `LeaderTimer` excused the wait for the start only since its latest update, and every poll of the core had already charged that
+time. It did not excuse a wait for gradients at all, and half of the members can end a term without being a quorum.
+
+**Fix.** The timer keeps the excuse as state. Workers report an overdue gradient up the tree, and the leader announces a wait if no
+quorum exists without them.
+
+**Tried.** Excusing every lack of reports kept a leader with an outdated version. Using the mask of lagging workers kept one with a hung
+sync (seed 720967), because that mask expires only at a version.
+
+**Not fixed.** Under blocked dials, a job tries its terms in turn, and co-signers must dial their leader directly. If few terms are feasible,
+it stalls for up to a cycle of terms, and if none is, for ever. That needs authenticated relaying of decisions and receipts, which was not attempted.
+
+**Tests.** `tests/protocol/test_stalls.py`. `test_a_defended_job_trains_through_a_single_allowed_dial` is an expected failure.
