@@ -21,7 +21,12 @@ from gradmesh.protocol.exchange.stepping import RootResult, Stepper
 from gradmesh.protocol.exchange.totals import EncodedTotal, Entry, Push
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, EncodedVersion, Header, VersionId
 from gradmesh.protocol.exchange.votes import Votes
-from gradmesh.protocol.learning import GradientSource, RootOptimizer, get_exact_indexes
+from gradmesh.protocol.learning import (
+    GradientSource,
+    RootOptimizer,
+    get_block_shapes,
+    get_exact_indexes,
+)
 from gradmesh.protocol.membership.admission import Admission
 from gradmesh.protocol.membership.certificates import FinalCertificate, TermCertificate, Verifier
 from gradmesh.protocol.membership.control import ControlPlane
@@ -72,7 +77,9 @@ class WorkerCore:
         self._verifier = Verifier(rosters, signer)
         self.committer = Committer(state)
         self.admission = Admission(nonce, index, state.round, is_incomplete=state.is_incomplete)
-        self.contributor = Contributor(settings, index, source, get_exact_indexes(optimizer))
+        self.contributor = Contributor(
+            settings, index, source, get_exact_indexes(optimizer), get_block_shapes(optimizer)
+        )
         self.contributor.first_step_index = state.owner.first_step_index
         self.relay = Relay(state.version, self._handle_version, self._add_action)
         self.control = control = ControlPlane(settings, state, self._verifier, self.relay, now)
@@ -303,8 +310,9 @@ class WorkerCore:
         if encoded:
             self.control.deliveries.pushed_id = version_id
             committer.write_total(encoded, self.relay.version.get_step_index(self.index))
+        push = Push((entry,), share, unused_blocks=encoded.unused_blocks if encoded else b"")
         committer.write(
-            partial(self._node.inbox.add_push, Push((entry,), share)),
+            partial(self._node.inbox.add_push, push),
             term=term,
             certificate=self.control.election.certificate,
             round=round_number,
