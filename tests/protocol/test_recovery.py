@@ -201,6 +201,56 @@ def test_a_waiver_ends_one_wait_and_the_waived_worker_can_return():
     assert get_number(simulator) < 200
 
 
+def test_a_used_waiver_does_not_apply_again_after_a_disk_loss():
+    simulator = start_job(3)
+    stop_workers(simulator, [0])
+    amend_job(simulator, "waive", 2, (2,))
+    run_to_position(simulator, 100)
+    stop_workers(simulator, [2])
+    stop_workers(simulator, [1], DiskLoss)
+
+    start_workers(simulator, [0, 1])
+
+    assert_waits_for(simulator, 0, (2,))
+
+
+def test_lost_disks_and_late_workers_do_not_start_the_job_again():
+    simulator = create_simulator(create_topology([7]), 10_000, network=NETWORK)
+    stop_workers(simulator, [5, 6])
+    run_to_position(simulator, 20)
+    stop_workers(simulator, [0, 1])
+    stop_workers(simulator, [2, 3, 4], DiskLoss)
+
+    start_workers(simulator, range(2, 7))
+
+    assert_waits_for(simulator, 5, (0, 1))
+
+
+def test_a_removal_does_not_end_the_wait_for_a_lost_disk():
+    simulator = start_job(3)
+    stop_workers(simulator, [0])
+    run_to_position(simulator, 100)
+    stop_workers(simulator, [2])
+    stop_workers(simulator, [1], DiskLoss)
+    start_workers(simulator, [0, 1])
+
+    amend_job(simulator, "remove", 2)
+
+    assert_waits_for(simulator, 0, (2,))
+
+
+def test_members_dial_a_removed_worker_that_knows_none_of_them():
+    simulator = start_job(1)
+    stop_workers(simulator, [0])
+    amend_job(simulator, "add", 1)
+    amend_job(simulator, "remove", 0)
+    assert_waits_for(simulator, 1, (0,))
+
+    start_workers(simulator, [0])
+
+    assert_resumes(simulator, [1], 9)
+
+
 def test_a_published_round_survives_the_loss_of_the_leader():
     simulator = start_job(5)
     run_to_position(simulator, 37)
@@ -231,11 +281,13 @@ def test_members_refuse_the_final_model_of_a_superseded_membership():
     assert "lacks rounds" in list_events(simulator, "invalid_message")[0]
 
 
-def test_a_worker_keeps_its_rounds_when_a_quorum_has_lost_its_disks():
+def test_a_worker_keeps_its_rounds_when_a_quorum_has_lost_its_machines():
     simulator = start_job(5)
     run_to_position(simulator, 50)
     stop_workers(simulator, [4])
     stop_workers(simulator, range(4), DiskLoss)
+    for index in range(4):
+        simulator.workers[index]._has_trained = False
     start_workers(simulator, range(4))
     amend_job(simulator, "allow", 0)
     run_to_position(simulator, 5)

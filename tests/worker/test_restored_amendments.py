@@ -47,6 +47,8 @@ def test_a_revocation_survives_the_loss_of_all_logs_or_else_commands_fail(worksp
     wait_for_progress(workspace)
     stop_workers(workspace, workers)
     shutil.rmtree("state")
+    for index in (0, 1):
+        Path(f"kits/worker-{index}/has-trained").unlink()
     assert read_amendments(Path("operator/worker-0")) == read_amendments(Path("operator"))
 
     workers = resume_job(workspace, range(2))
@@ -89,6 +91,29 @@ def test_a_restored_kit_continues_the_logged_amendments_or_names_its_conflict(wo
     stop_workers(workspace, workers)
 
 
+def test_a_conflict_between_two_workers_has_a_remedy(workspace):
+    stop_workers(workspace, start_job(workspace, 2))
+    for index in (0, 1):
+        worker = start_worker(workspace, index)
+        wait_for_status(workspace, bool, "operator")
+        gradmesh.allow_member("operator", index, 2)
+        stop_workers(workspace, [worker])
+        Path("operator/amendments.jsonl").unlink()
+    workers = [start_worker(workspace, index) for index in (0, 1)]
+    wait_for_status(workspace, bool, "operator")
+
+    with pytest.raises(gradmesh.GradmeshError, match="delete their state directories"):
+        wait_until(lambda: not gradmesh.deliver_amendments("operator"))
+    stop_workers(workspace, workers[1:])
+    shutil.rmtree("state/1")
+    Path("kits/worker-1/amendments.jsonl").unlink()
+
+    workers[1:] = resume_job(workspace, [1])
+    gradmesh.allow_member("operator", 1, 2)
+    assert len(read_amendments(Path("operator"))) == 2
+    stop_workers(workspace, workers)
+
+
 @pytest.mark.parametrize("action", ["remove", "revoke"])
 def test_a_pair_continues_without_the_worker_that_was_its_quorum(workspace, action):
     workers = start_job(workspace, 2)
@@ -115,6 +140,7 @@ def test_a_lost_quorum_needs_a_waiver_and_the_audit_reports_its_other_final_mode
     wait_for_status(workspace, lambda status: status.term.required_workers == (1,), "operator")
     assert "waiting for workers 1: they may have" in workspace.run("status", "operator")
 
+    assert "members waive" in workspace.run("members", "remove", "operator", 1, exit_code=2)
     workspace.run("members", "waive", "operator", 1)
 
     wait_until(Path("state/0/model.safetensors").exists)

@@ -1,7 +1,7 @@
 """Compares the amendments of a kit with those of the workers. Either may be from a backup."""
 
 from collections.abc import Iterable
-from contextlib import suppress
+from dataclasses import replace
 
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.states import read_durable_state
@@ -28,17 +28,28 @@ def fetch_amendments(cluster: Cluster) -> tuple[bytes, ...]:
         for index in cluster.membership.members:
             if state := read_durable_state(cluster.run.get_state_directory(index)):
                 logged[index] = state.amendments
-    membership = cluster.kit.create_membership()
-    for index, signed_amendments in logged.items():
-        # Any worker can send an invalid signature, but only the authority can cause a conflict.
-        with suppress(ValueError):
-            try:
-                membership.apply_amendments(signed_amendments)
-            except AmendmentConflictError as error:
-                raise GradmeshError(
-                    f"{error}: one is in this kit, and worker {index} has logged the other. The "
-                    "kit is a copy or a backup, and its changes from that version on are not in "
-                    f"force. Delete {cluster.kit_directory / AMENDMENTS_FILE_NAME}, and repeat "
-                    "those changes while the workers run"
-                ) from None
+    membership = replace(cluster.kit, signed_amendments=()).create_membership()
+    for index, signed_amendments in sorted(logged.items()):
+        try:
+            membership.apply_amendments(signed_amendments)
+        except AmendmentConflictError as error:
+            raise GradmeshError(
+                f"{error}: worker {index} has logged one, and a worker with a lower index the "
+                "other, so neither is in force everywhere. Stop the workers that confirmed the "
+                f"one from a restored kit, and delete their state directories. Delete "
+                f"{AMENDMENTS_FILE_NAME} in their kits and in the restored kit. Then start them, "
+                "and repeat that change"
+            ) from None
+        except ValueError:
+            # Any worker can send an invalid signature. Only the authority can cause a conflict.
+            continue
+    try:
+        membership.apply_amendments(cluster.kit.signed_amendments)
+    except AmendmentConflictError as error:
+        raise GradmeshError(
+            f"{error}: one is in this kit, and workers have logged the other. The kit is a copy or "
+            "a backup, and its changes from that version on are not in force. Delete "
+            f"{cluster.kit_directory / AMENDMENTS_FILE_NAME}, and repeat those changes while the "
+            "workers run"
+        ) from None
     return tuple(membership.signed_amendments)

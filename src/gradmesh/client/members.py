@@ -196,10 +196,11 @@ def _open_authority(path: Path) -> Iterator[tuple[Cluster, Authority]]:
 
 
 def _store_amendments(cluster: Cluster, signed_amendments: tuple[bytes, ...]) -> None:
-    """The members' kits get them too, because a lost machine is replaced from those."""
+    """The workers' kits get them too, because a lost machine is replaced from those."""
     update_amendments(cluster.kit_directory, signed_amendments)
     kit = dataclasses.replace(cluster.kit, signed_amendments=signed_amendments)
-    for index in kit.create_membership().members:
+    membership = kit.create_membership()
+    for index in set(range(membership.index_count)) - membership.revoked_indexes:
         if (directory := get_worker_kit_directory(cluster.kit_directory, index)).exists():
             update_amendments(directory, signed_amendments)
 

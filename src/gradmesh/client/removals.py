@@ -53,6 +53,7 @@ def _inspect_deployment(
         required = _find_required_workers(membership, index, membership.version)
         return required.difference(membership.list_waived_workers(0)), False
     required = _find_required_workers(membership, index, view.model_membership_version)
+    required |= {index}.intersection(view.term.required_workers)
     if is_revocation:
         numbers = [answer.status.audit.snapshot_index for answer in own_answers]
         is_following = view.state == "training" and view.term.wait_reason is None

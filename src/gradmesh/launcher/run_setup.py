@@ -133,7 +133,7 @@ def _locate_added_shards(
 def _assign_shards(
     previous: RunRecord, names: list[str], former_indexes: Collection[int]
 ) -> dict[int, str] | None:
-    """Return the shards to compare by worker index, or None if `names` has too few or too many."""
+    """Return the shards to compare by worker index, or None if `names` does not fit the members."""
     members = {i: name for i, name in enumerate(previous.shards) if i not in former_indexes}
     former_names = set(previous.shards).difference(members.values())
     names = [name for name in names if name not in former_names]
@@ -141,14 +141,17 @@ def _assign_shards(
         # The shards of removed workers may have moved with the others.
         former_names = {Path(name).name for name in former_names}
         names = [name for name in names if Path(name).name not in former_names]
-    return dict(zip(members, names, strict=True)) if len(names) == len(members) else None
+    assigned = dict(zip(members, names, strict=False))
+    is_reordered = any(
+        name != members[i] and name in previous.shards for i, name in assigned.items()
+    )
+    return assigned if len(names) == len(members) and not is_reordered else None
 
 
 def _rename_shards(previous: RunRecord, names: dict[int, str]) -> RunRecord:
     """Return the record that is expected under `names`. A file that has moved is read again."""
-    old_names = {index: previous.shards[index] for index in names}
     known_names = set(previous.shards)
-    renamed = {old: old if names[i] in known_names else names[i] for i, old in old_names.items()}
+    renamed = {previous.shards[index]: name for index, name in names.items()}
     files = {}
     for name, fingerprint in previous.files.items():
         path = Path(name)

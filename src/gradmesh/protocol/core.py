@@ -27,7 +27,7 @@ from gradmesh.protocol.learning import (
     get_block_shapes,
     get_exact_indexes,
 )
-from gradmesh.protocol.membership.admission import Admission
+from gradmesh.protocol.membership.admission import Admission, create_nonce
 from gradmesh.protocol.membership.certificates import FinalCertificate, TermCertificate, Verifier
 from gradmesh.protocol.membership.control import ControlPlane
 from gradmesh.protocol.membership.departure import Departure
@@ -76,7 +76,9 @@ class WorkerCore:
         rosters = Rosters(membership, settings.seed, is_defended=settings.influence.enabled)
         self._verifier = Verifier(rosters, signer)
         self.committer = Committer(state)
-        self.admission = Admission(nonce, index, state.round, is_incomplete=state.is_incomplete)
+        self.admission = Admission(
+            create_nonce(nonce, state, membership.version), index, state.round
+        )
         self.contributor = Contributor(
             settings, index, source, get_exact_indexes(optimizer), get_block_shapes(optimizer)
         )

@@ -75,6 +75,7 @@ class DurableState:
         root_input: That of the latest step that it took as a leader.
         final: Set only together with the final version.
         is_incomplete: Whether it began on an empty or corrupt log, and no version has listed it.
+        has_trained: Whether its kit shows that it has had a version. The log does not store it.
         findings: The latest messages about commits that its disk had lost at a start.
     """
 
@@ -88,6 +89,7 @@ class DurableState:
     root_input: RootInput | None = None
     final: FinalCertificate | None = None
     is_incomplete: bool = False
+    has_trained: bool = False
     findings: tuple[str, ...] = ()
 
     def list_findings(self) -> tuple[Finding, ...]:

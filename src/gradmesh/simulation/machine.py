@@ -48,6 +48,7 @@ class SimulatedMachine(ABC):
         self.index = index
         self._scenario = scenario
         self._amendment_count = amendment_count
+        self._has_trained = False
         self._queue = queue
         self._schedule = schedule
         self._network = network

@@ -1,6 +1,7 @@
 """Drives the real `WorkerCore` and the real commit log on simulated time and a simulated disk."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
@@ -70,7 +71,7 @@ class SimulatedWorker(SimulatedMachine):
         return scenario.core_types.get(self.index, scenario.core_type)(
             scenario.settings,
             scenario.create_membership(self._amendment_count),
-            state,
+            replace(state, has_trained=self._has_trained),
             *scenario.create_learner(self.index),
             self._signer,
             1 + self._rng.getrandbits(63),
@@ -120,8 +121,9 @@ class SimulatedWorker(SimulatedMachine):
         self._call_later(delay, finish_unless_stalled)
 
     def _write_record(self, action: Persist, core: WorkerCore) -> None:
-        # A worker keeps its amendments in its kit too.
+        # A worker keeps these in its kit.
         self._amendment_count = core.membership.version
+        self._has_trained |= action.round > 0
         self._arm_crash_point(operation_count=3)
         persist_record(self._log, action, self._observer)
         self._finish_later(self._sample_half_sync(), "sync", self._finish_commit)

@@ -194,6 +194,8 @@ class WorkerDriver(EndpointDriver):
 
     def _write_record(self, action: Persist) -> None:
         self._kit_writer.write_amendments(tuple(self.components.membership.signed_amendments))
+        if action.round:
+            self._kit_writer.record_training()
         with report_disk_errors(self.components.index):
             persist_record(self.components.commit_log, action, self.components.observer)
 

@@ -76,7 +76,8 @@ class EndpointDriver(ABC):
         membership = self.components.membership
         if not membership.can_dial(self.components.index, peer):
             return None
-        return self.components.host.get_address(membership.members[peer])
+        member = membership.members.get(peer) or membership.former_members[peer]
+        return self.components.host.get_address(member)
 
     def handle_connection_limit(self, total_count: int) -> None:
         message = (

@@ -1,11 +1,20 @@
-"""Keeps a copy of a worker's amendments in its kit, which outlasts its state directory."""
+"""What a worker keeps in its kit, which outlasts its state directory."""
 
 import logging
+from contextlib import suppress
 
 from gradmesh.errors import InputError
 from gradmesh.protocol import AmendmentConflictError, DurableState, Membership
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, Kit, update_amendments
+from gradmesh.storage.files import write_atomically
 from gradmesh.worker.event_log import EventLog
+
+_TRAINED_FILE_NAME = "has-trained"
+
+
+def has_trained(kit: Kit) -> bool:
+    """Return whether an empty log of this worker is a lost one."""
+    return kit.directory is not None and (kit.directory / _TRAINED_FILE_NAME).exists()
 
 
 def apply_logged_amendments(membership: Membership, state: DurableState) -> None:
@@ -24,6 +33,14 @@ class KitAmendmentWriter:
         self._directory = kit.directory
         self._written_count = len(kit.signed_amendments)
         self._event_log = event_log
+        self._has_trained = has_trained(kit)
+
+    def record_training(self) -> None:
+        if self._directory is not None and not self._has_trained:
+            self._has_trained = True
+            # A kit may be read-only.
+            with suppress(OSError):
+                write_atomically(self._directory / _TRAINED_FILE_NAME, b"")
 
     def write_amendments(self, signed_amendments: tuple[bytes, ...]) -> None:
         """A kit may be read-only. The operator then has to copy the file."""

@@ -3,6 +3,7 @@
 import secrets
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -24,7 +25,7 @@ from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.events import write_log
 from gradmesh.worker.host import WorkerHost
-from gradmesh.worker.kit_amendments import apply_logged_amendments
+from gradmesh.worker.kit_amendments import apply_logged_amendments, has_trained
 from gradmesh.worker.lifecycle import (
     ObserverFactory,
     create_null_observer,
@@ -76,6 +77,7 @@ def run_learner(
             decode_records,
         )
         apply_logged_amendments(membership, state)
+        state = replace(state, has_trained=has_trained(kit))
         write_manifest(state_directory, kit)
         step_index = state.version.get_step_index(index)
         with open_learner(step_index, event_log) as learner:

@@ -18,7 +18,7 @@ from gradmesh.protocol.exchange.totals import Entry
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.exchange.votes import Report, Votes, select_damaged_workers
 from gradmesh.protocol.exchange.waiting import RoundTimer, WaitLimits, has_fresh_totals
-from gradmesh.protocol.membership.admission import INCOMPLETE_LOG_FLAG
+from gradmesh.protocol.membership.admission import LOG_FLAGS
 from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
 from gradmesh.protocol.membership.links import LinkTable
 from gradmesh.protocol.membership.roster import (
@@ -211,12 +211,12 @@ class Root:
                 "others are enough to have every published round, and continue"
             )
             actions.append(Log("start_timeout", message, is_warning=True))
-        self._excused_nonces.update(report.nonce & ~INCOMPLETE_LOG_FLAG for report in restarted)
+        self._excused_nonces.update(report.nonce & ~LOG_FLAGS for report in restarted)
         self.untrusted_since = math.inf
         return True
 
     def _is_trusted(self, report: Report) -> bool:
-        return report.nonce & ~INCOMPLETE_LOG_FLAG in self._excused_nonces
+        return report.nonce & ~LOG_FLAGS in self._excused_nonces
 
     def _has_passed(self, deadline: float, reason: WaitReason, now: float) -> bool:
         if now < deadline:

@@ -8,7 +8,11 @@ from collections.abc import Callable, Iterable, Sequence
 
 from gradmesh.protocol.exchange.totals import Entry
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, Version
-from gradmesh.protocol.membership.admission import INCOMPLETE_LOG_FLAG
+from gradmesh.protocol.membership.admission import (
+    INCOMPLETE_LOG_FLAG,
+    LOST_LOG_FLAG,
+    get_amendment_count,
+)
 from gradmesh.protocol.membership.reports import StateReport
 from gradmesh.protocol.membership.roster import (
     Rosters,
@@ -63,14 +67,26 @@ class Votes:
         """
         first_version = version.header.membership_version
         reported_mask, required_mask = create_mask(report.index for report in reports), 0
-        waived_mask = create_mask(self.roster.membership.list_waived_workers(first_version))
+        waived_mask = self._find_waived_workers(first_version, reports)
+        lost_mask = create_mask(report.index for report in reports if report.nonce & LOST_LOG_FLAG)
         for member_mask in self._rosters.list_member_masks(first_version, self.term):
             absent_mask = member_mask & ~reported_mask & ~waived_mask
-            # Nobody expects a removed worker to return, so it makes up for no damaged disk.
-            distrusted_mask = distrust(member_mask) if absent_mask & self.roster.mask else 0
+            # Nobody expects a removed worker to return, so only a certain loss requires it.
+            distrusted_mask = distrust(member_mask) if absent_mask & self.roster.mask else lost_mask
             if not is_quorum_of(reported_mask & ~distrusted_mask, member_mask):
                 required_mask |= absent_mask
         return required_mask
+
+    def _find_waived_workers(self, first_version: int, reports: Sequence[Report]) -> int:
+        """A member's waiver is void if a reporter started with it.
+
+        That reporter may have lost the versions that followed, and the member may have returned.
+        """
+        roster, list_waived_workers = self.roster, self.roster.membership.list_waived_workers
+        counts = sorted(get_amendment_count(report.nonce) for report in reports)
+        honest_counts = counts[: len(counts) - roster.attacker_count * roster.is_defended]
+        fresh_mask = create_mask(list_waived_workers(max([first_version, *honest_counts])))
+        return fresh_mask | create_mask(list_waived_workers(first_version)) & ~roster.mask
 
     def _select_authentic(self, version: Version, entries: list[Entry]) -> list[Entry]:
         """Verify them all if a term may lie between: forged ones could hide its final version."""
@@ -92,10 +108,11 @@ class Votes:
 def select_damaged_workers(version: Version, restarted: Sequence[Report], member_mask: int) -> int:
     """Return the worst choice of damaged disks that a job tolerates among restarted processes.
 
-    An empty or corrupt log is evident, unless the job has no version yet. A restored one is not,
-    so `f` of the others count as restored, and at least one. The lowest index can break a tie.
+    An empty or corrupt log is evident. Before the first version, only a kit can show that it is not
+    new. A restored one is not evident, so `f` of the others count as restored, and at least one.
+    The lowest index can break a tie.
     """
-    flag = INCOMPLETE_LOG_FLAG if version.id.number else 0
+    flag = INCOMPLETE_LOG_FLAG if version.id.number else LOST_LOG_FLAG
     incomplete_mask = create_mask(report.index for report in restarted if report.nonce & flag)
     other_mask = create_mask(report.index for report in restarted) & member_mask & ~incomplete_mask
     restored_count = max(1, count_attackers(member_mask.bit_count()))

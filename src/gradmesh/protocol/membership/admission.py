@@ -2,9 +2,27 @@
 
 from gradmesh.protocol.actions import Log
 from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.records import DurableState
 
-# Set in the nonce of a process whose log was empty or corrupt, until a version lists that nonce.
+# The upper bits of a nonce describe the start of its process. An entry has no other room for that,
+# because stored entries are signed. The two flags are set until a version lists the nonce.
+# The log was empty or corrupt:
 INCOMPLETE_LOG_FLAG = 1 << 63
+# And the worker is known to have had a version before:
+LOST_LOG_FLAG = 1 << 62
+LOG_FLAGS = INCOMPLETE_LOG_FLAG | LOST_LOG_FLAG
+_RANDOM_BITS, _MAX_AMENDMENT_COUNT = 46, 2**16 - 1
+
+
+def create_nonce(random_value: int, state: DurableState, amendment_count: int) -> int:
+    flags = (INCOMPLETE_LOG_FLAG | LOST_LOG_FLAG * state.has_trained) * state.is_incomplete
+    count_bits = min(amendment_count, _MAX_AMENDMENT_COUNT) << _RANDOM_BITS
+    return flags | count_bits | (random_value % 2**_RANDOM_BITS or 1)
+
+
+def get_amendment_count(nonce: int) -> int:
+    """Return the number of amendments that the process had at its start."""
+    return nonce >> _RANDOM_BITS & _MAX_AMENDMENT_COUNT
 
 
 class Admission:
@@ -18,12 +36,10 @@ class Admission:
         committed_round: The highest one that it has seen since then.
     """
 
-    def __init__(
-        self, nonce: int, index: int, recovered_round: int, *, is_incomplete: bool
-    ) -> None:
+    def __init__(self, nonce: int, index: int, recovered_round: int) -> None:
         self._index = index
         self._recovered_round: int | None = recovered_round
-        self.nonce = nonce | INCOMPLETE_LOG_FLAG * is_incomplete
+        self.nonce = nonce
         self.committed_round: int | None = None
         self._listing_term: int | None = None
 
@@ -37,7 +53,7 @@ class Admission:
             self.nonce = 0
         elif self.nonce in header.nonces:
             self._listing_term = header.term
-            self.nonce &= ~INCOMPLETE_LOG_FLAG
+            self.nonce &= ~LOG_FLAGS
         if not self.nonce:
             self.committed_round = max(self.committed_round or 0, header.progress.committed_round)
         return self._check_recovered_round(version)

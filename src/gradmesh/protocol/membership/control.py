@@ -29,6 +29,7 @@ from gradmesh.protocol.membership.roster import (
     create_mask,
     decode_mask,
     encode_mask,
+    list_indexes,
 )
 from gradmesh.protocol.membership.routes import Router
 from gradmesh.protocol.membership.terms import Election
@@ -83,7 +84,8 @@ class ControlPlane:
         self.wait_reason: WaitReason | None = None
         self.required_mask = 0
         self.reports: tuple[StateReport, ...] = ()
-        self._signer = verifier.signer
+        self._signer, self._membership = verifier.signer, verifier.rosters.membership
+        self._former_turn = index
         self._reachable: tuple[bytes, ...] = ()
         self._finding: SignedFinding | None = None
         self._exclusions = Exclusions()
@@ -334,6 +336,11 @@ class ControlPlane:
         present_mask = 0 if self.leader_timer.has_expired else self._present_mask
         reached_mask = completion.finished_mask if completion.final else present_mask
         self.router.probe_peers(~reached_mask, now)
+        # A removed worker that lacks the amendments may know none of the members.
+        former = list_indexes(self.required_mask & ~self.election.roster.mask)
+        if former := [peer for peer in former if self._membership.can_dial(self._index, peer)]:
+            self._former_turn += 1
+            self.links.request_probe(self.links.get_link(former[self._former_turn % len(former)]))
 
     def _search_members(self, now: float) -> None:
         if self.wait_reason != "quorum" and not self.completion.is_finished:

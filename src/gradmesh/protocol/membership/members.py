@@ -156,11 +156,11 @@ class Membership:
         return self.allowances.get(index, job_allowances.get(index, derived))
 
     def can_dial(self, dialer: int, target: int) -> bool:
-        """A removed worker still dials members, to give them its version."""
+        """A removed worker keeps its links with the members, to give them its version."""
         source = self.members.get(dialer) or self.former_members.get(dialer)
-        if dialer == target or source is None or target not in self.members:
+        member = self.members.get(target) or self.former_members.get(target)
+        if dialer == target or source is None or member is None or target in self.revoked_indexes:
             return False
-        member = self.members[target]
         return member.is_dialable and member.site in self.sites[source.site].dials
 
     def group_dialable_workers(self) -> dict[str, list[int]]:

@@ -69,14 +69,18 @@ def _has_published_rounds(simulator: Simulator, group: set[int]) -> bool:
     """Return whether `group` overlaps every quorum since its newest version in an intact disk."""
     cores = [core for index in sorted(group) if (core := simulator.workers[index].core)]
     header = max((core.relay.version.header for core in cores), key=lambda header: header.id)
-    incomplete = {core.index for core in cores if header.number and core.admission.is_incomplete}
+    empty = [core for core in cores if core.admission.is_incomplete]
+    lost = {core.index for core in empty if core.committer.pending.has_trained}
+    incomplete = {core.index for core in empty} if header.number else lost
     restarted = [c.index for c in cores if c.admission.nonce and c.index not in incomplete]
     for version in range(header.membership_version, simulator.membership.version + 1):
         members = simulator.membership.copy_version(version).members
         restored = [index for index in restarted if index in members]
         intact = group.difference(incomplete, restored[: count_tolerated_restores(members)])
         has_all_members = group >= members.keys() & simulator.membership.members.keys()
-        if not is_quorum(group if has_all_members else intact, members):
+        if members.keys() - group and not is_quorum(
+            group - lost if has_all_members else intact, members
+        ):
             return False
     return True
 
