@@ -13,6 +13,8 @@ Conversely, a worker that was provisioned without rows and never started was nam
 - The roots count a total without rows as absent, if its worker should have rows or has had some. That also covers changed code and PyTorch loops.
 - A member that was provisioned without rows is exempt whether or not it reports, until its shard gains rows.
 
+An independent test of the fix showed that a rollback erased the weight by which the roots knew that a loop had had rows. They now use its count of totals.
+
 An amendment stores 0 both for an empty shard and for one that the operator did not describe. Such a worker is named if it never reports.
 
 **Cost.** A mask in each version's delta.

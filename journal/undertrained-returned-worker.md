@@ -46,12 +46,14 @@ back to it, which assumes nothing about the model. An added or removed worker is
 - A first version let rollbacks of up to one job's length cost no budget. A flapping worker then more than doubled the job's time. Now only a rollback
   above half of its worker's remaining budget draws on that allowance.
 - The tally of release 0.4.0 has no rates. A savepoint of such a version showed no deficit, and a resumed job rolled back to it without end. It is never a savepoint now.
+- An independent test of the fix restarted one worker at round 940 of 1,000 with Adagrad. The rollback discarded its sums, and every loss rose by 6%.
+  A PyTorch optimizer now loses only `momentum_buffer` and `exp_avg`.
 
 ## Cost
 
 - An absence above about 1% of the remaining rate costs its own length again. A later membership change, or a fault in a job with early stopping, can double the job's time.
 - Attackers can add up to one job's time.
-- A rollback discards the optimizer's state, as a failover does. In simulated Adam jobs that end halfway to their optimum, that moved all parameters alike by up to 4%.
+- A rollback discards a built-in optimizer's state, as a failover does. In simulated Adam jobs that end halfway to their optimum, that moved all parameters alike by up to 4%.
 - During an absence, each worker holds one more model, and snapshots and checkpoints carry it. A `MeshOptimizer` keeps a copy of its initial model.
 - A tally row has 32 more bytes. Stored versions keep their digests. The wire protocol is version 3.
 

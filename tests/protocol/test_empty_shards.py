@@ -1,7 +1,12 @@
 """The signed membership, and not a worker's report, says who has rows."""
 
+import dataclasses
+
+from gradmesh.protocol import Amendment
 from gradmesh.simulation.faults import Partition
+from gradmesh.simulation.weight_test import QuadraticSource
 from tests.protocol.cluster import (
+    TOPOLOGIES,
     assert_equal_weights,
     create_simulator,
     get_final_header,
@@ -9,6 +14,7 @@ from tests.protocol.cluster import (
     run_simulator,
     run_to_position,
 )
+from tests.verification.test_planted_bugs import wrap_function
 
 
 def test_a_worker_that_reports_none_of_its_provisioned_rows_is_named():
@@ -32,3 +38,15 @@ def test_a_late_worker_with_an_undescribed_empty_shard_causes_no_rollback():
     simulator.run_until_finished()
     assert_equal_weights(simulator, excluded=[1])
     assert get_final_header(simulator).progress.repeated_rounds == 0
+
+
+def test_a_worker_that_has_lost_its_rows_stays_named_after_a_rollback(monkeypatch):
+    def compute_gradient(original, source, task):
+        gradient, is_emptied = original(source, task), source.center[1] and task.step_index > 40
+        return dataclasses.replace(gradient, values=None) if is_emptied else gradient
+
+    wrap_function(monkeypatch, QuadraticSource, "compute_gradient", compute_gradient)
+    amendments = [(0.6, Amendment(1, "remove", TOPOLOGIES["flat"][1][3]))]
+    simulator = run_simulator("flat", 100, amendments=amendments)
+    assert_equal_weights(simulator, missing=[1], excluded=[3])
+    assert get_final_header(simulator).progress.repeated_rounds == 100

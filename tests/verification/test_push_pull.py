@@ -163,10 +163,11 @@ def assert_iteration(state, next_state, pull_matrix, push_matrix, step_size):
 def assert_push_pull(recording, steps):
     gradients, previous_entries = recording.measure_gradients(steps[0][1]), ()
     state = np.zeros_like(IDENTITY), gradients, gradients
-    root_models = [state[0][0]]
+    root_models, total_counts = [state[0][0]], [WORKER_COUNT]
     for (version_id, entries), (_, next_entries) in pairwise([*steps, steps[-1]]):
         if (position := recording.positions[version_id]) < len(root_models):
-            del root_models[position:]
+            assert total_counts[position] < WORKER_COUNT, "a rollback discards a complete step"
+            del root_models[position:], total_counts[position:]
             state = np.tile(root_models[-1], (WORKER_COUNT, 1)), *state[1:]
         (models, _, gradients), balances = state, recording.measure_balances(entries)
         pushed = models, gradients + balances, gradients
@@ -179,6 +180,7 @@ def assert_push_pull(recording, steps):
         step_size = LEARNING_RATE / sum(entry.total is not None for entry in entries)
         assert_iteration(pushed, state, multiply_hops(pulls), IDENTITY, step_size)
         root_models.append(models[root])
+        total_counts.append(sum(entry.total is not None for entry in entries))
 
 
 def test_run_is_push_pull_gradient_tracking():

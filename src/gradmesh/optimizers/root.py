@@ -172,6 +172,9 @@ class _Optimizer:
             except ValueError:
                 self.load_state(None)
 
+    def discard_momentum(self) -> None:
+        self.load_state(None)
+
     def is_reproducible(self) -> bool:
         return True
 

@@ -11,6 +11,7 @@ class OptimizerWrapper:
         self.get_rate_factor = optimizer.get_rate_factor
         self.export_state = optimizer.export_state
         self.load_state = optimizer.load_state
+        self.discard_momentum = optimizer.discard_momentum
         self.is_reproducible = optimizer.is_reproducible
         self.matches_state = optimizer.matches_state
         self.export_summary = optimizer.export_summary

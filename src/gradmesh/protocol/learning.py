@@ -81,6 +81,10 @@ class RootOptimizer(Protocol):
         """Continue from another worker's `export_state`, or release all state if given None."""
         ...
 
+    def discard_momentum(self) -> None:
+        """Forget at least the directions of earlier gradients, after a rollback of their steps."""
+        ...
+
     def is_reproducible(self) -> bool:
         """Return whether its steps have the same bits on every processor."""
         ...

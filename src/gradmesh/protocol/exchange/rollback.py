@@ -2,7 +2,7 @@
 
 A worker has a deficit if the expected steps cannot bring its fraction of wrong steps within the
 tolerance. Steps from then on are provisional: they count only if the worker never returns.
-Discarding them is exact for any model, optimizer and rate: journal/undertrained-returned-worker.md.
+Discarding them assumes nothing about the model: journal/undertrained-returned-worker.md.
 """
 
 from typing import NamedTuple

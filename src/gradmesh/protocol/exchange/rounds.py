@@ -6,7 +6,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE, Tally, compute_weight_errors
+from gradmesh.protocol.exchange.tally import (
+    WEIGHT_TOLERANCE,
+    Tally,
+    compute_weight_errors,
+    find_past_contributors,
+    resize_tally,
+)
 from gradmesh.protocol.exchange.totals import Entry, Push, Total
 from gradmesh.protocol.exchange.versions import RoundTimes, Version
 from gradmesh.protocol.membership.roster import Roster, list_indexes
@@ -49,10 +55,13 @@ class ClosedRound:
 
     def find_present_rows(self) -> NDArray[np.bool_]:
         """A total without rows counts as absent if its worker should have some, or has had some."""
-        weights, has_rows = self.parent.state.tally["weight"], self.roster.membership.has_rows
+        has_rows = self.roster.membership.has_rows
+        has_contributed = find_past_contributors(
+            resize_tally(self.parent.state.tally, self.row_count)
+        )
         is_present = np.zeros(self.row_count, bool)
         for i, total in self.totals.items():
-            is_present[i] = total.weight or not (has_rows.get(i) or weights[i : i + 1].any())
+            is_present[i] = total.weight or not (has_rows.get(i) or has_contributed[i])
         return is_present
 
     def find_reached_round(self) -> int:
@@ -68,6 +77,8 @@ class ClosedRound:
         """
         errors = compute_weight_errors(tally, self.roster.members)
         absent = list_indexes(self.member_mask & ~self.connected_mask)
+        is_present = self.find_present_rows()
+        absent += [index for index in self.totals if not is_present[index]]
         has_left = is_final & (errors[1, absent] > WEIGHT_TOLERANCE)
         errors[0, absent], errors[1, absent] = 0, has_left * (1 - errors[1, absent])
         return errors / _ERROR_LIMITS

@@ -120,7 +120,7 @@ class Stepper:
         plan = plan_round(self.settings, self.optimizer, self.rate_table, closed)
         delta = plan.delta
         if delta.savepoint_action == SavepointAction.ROLL_BACK:
-            self.optimizer.load_state(None)
+            self.optimizer.discard_momentum()
         if plan.step:
             delta, root_input = self._add_step(delta, closed, totals, *plan.step)
         header = self._create_header(closed, totals, plan, root_input)

@@ -146,10 +146,17 @@ def add_contributions(
     return tally
 
 
+def find_past_contributors(tally: Tally) -> NDArray[np.bool_]:
+    """Select the workers that have had rows, also before a rollback."""
+    has_totals: NDArray[np.bool_] = tally["total_count"] > 0
+    return has_totals & ~tally["is_empty"].astype(np.bool_)
+
+
 def mark_empty_workers(tally: Tally, empty_mask: int) -> Tally:
     """Excuse the absence of those in `empty_mask`, unless their shards have since gained rows."""
     tally = resize_tally(tally, empty_mask.bit_length())
-    indexes = [index for index in list_indexes(empty_mask) if not tally["weight"][index]]
+    has_contributed = find_past_contributors(tally)
+    indexes = [index for index in list_indexes(empty_mask) if not has_contributed[index]]
     tally["is_empty"][indexes] = True
     tally["absent_rounds"][indexes] = tally["recent_absence"][indexes] = 0
     return tally

@@ -31,6 +31,9 @@ from gradmesh.training.pytorch.optimizer_copies import (
 from gradmesh.training.pytorch.optimizer_state import are_states_close, decode_state, encode_state
 from gradmesh.training.pytorch.schedule import ClockSchedule
 
+# The first moments of the optimizers in torch.optim.
+_MOMENTUM_NAMES = ("momentum_buffer", "exp_avg")
+
 
 class BufferAveragingOptimizer(OptimizerWrapper):
     """A `RootOptimizer` that moves the buffers itself, and leaves the parameters to `optimizer`."""
@@ -152,6 +155,15 @@ class TorchRootOptimizer:
         self._group_all_parameters()
         for optimizer, attributes in zip(self._optimizers, content["states"], strict=True):
             self._codec.load_attributes(optimizer, attributes)
+
+    def discard_momentum(self) -> None:
+        """Keep the other state, because it can determine the rate, as Adagrad's sums do."""
+        for state in (
+            state for optimizer in self._optimizers for state in optimizer.state.values()
+        ):
+            for name in _MOMENTUM_NAMES:
+                if isinstance(state, dict) and isinstance(state.get(name), Tensor):
+                    state[name].zero_()
 
     def is_reproducible(self) -> bool:
         return False

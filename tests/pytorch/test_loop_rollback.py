@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 
 torch = pytest.importorskip("torch")
@@ -5,7 +6,10 @@ torch = pytest.importorskip("torch")
 from gradmesh.protocol.learning import has_unscheduled_rates  # noqa: E402
 from gradmesh.pytorch.loop_optimizer import LoopOptimizer  # noqa: E402
 from gradmesh.training.pytorch.flat_module import FlatModule  # noqa: E402
-from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer  # noqa: E402
+from gradmesh.training.pytorch.root_optimizer import (  # noqa: E402
+    BufferAveragingOptimizer,
+    TorchRootOptimizer,
+)
 
 
 def test_the_summary_shows_a_rate_that_the_loop_has_set():
@@ -21,3 +25,18 @@ def test_the_summary_shows_a_rate_that_the_loop_has_set():
         root.load_summary(root.export_summary())
         results.append(has_unscheduled_rates(root))
     assert results == [False, False, True, True]
+
+
+@pytest.mark.parametrize(
+    ("optimizer_type", "options", "expected_step"),
+    [(torch.optim.Adagrad, {}, 0.05), (torch.optim.SGD, {"momentum": 0.9}, 0.1)],
+)
+def test_a_rollback_discards_only_the_momentum(optimizer_type, options, expected_step):
+    module = torch.nn.Linear(1, 1)
+    flat_module, optimizer = FlatModule(module), optimizer_type(module.parameters(), 0.1, **options)
+    root, model = TorchRootOptimizer(flat_module, [optimizer], []), flat_module.create_vector()
+    for position in range(3):
+        root.compute_step(model, np.ones_like(model), position)
+    root.discard_momentum()
+    step = root.compute_step(model, np.ones_like(model), 3)
+    np.testing.assert_allclose(step, expected_step, rtol=1e-4)
