@@ -15,7 +15,7 @@ from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.test_root import create_config
 
 # Workers with another digest cannot co-sign with these. Change it only together with a step rule.
-EXPECTED_DIGEST = "f5582717170df21189e3e477c18bacda"
+EXPECTED_DIGEST = "4a70108b34b31be8f14e0014a65687a8"
 SHAPES = [(), (5,), (131, 70), (1, 7), (4, 2, 3), (128, 33), (5000, 3), (9001,)]
 LAYOUT = ParameterLayout(TensorSpec(f"tensor{index}", shape) for index, shape in enumerate(SHAPES))
 SETTINGS = [

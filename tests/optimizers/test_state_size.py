@@ -37,7 +37,7 @@ def test_one_sided_rotation_minimizes_a_quadratic(shape):
     expected = np.random.default_rng(0).standard_normal(shape, np.float32)
     rule, model = CompactSoap(shape, 0.0), np.zeros_like(expected)
     for count in range(1, 200):
-        settings = StepSettings(count, count, 0.3 * (1 - count / 200), 0.0, 0.9, 1e-7, 0.0)
+        settings = StepSettings(count, count, 0.3 * (1 - count / 200), 0.0, 0.9, 1e-7, (0, 0))
         model -= rule.compute_step(model - expected, settings)
     assert sum(array.size for array in rule.arrays) < 3 * model.size
     np.testing.assert_allclose(model, expected, atol=0.01)

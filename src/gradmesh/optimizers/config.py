@@ -31,7 +31,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         momentum: The decay of the first moment, for every optimizer but "sgd".
         beta2: The decay of Adam's second moment.
         epsilon: Added to the root of Adam's second moment.
-        gradient_floor: The least root of the second moment of "soap", for a linear model's
+        gradient_floor: The largest floor of the divisor of "soap", for a linear model's
             inputs. A worker replaces None with a default for the rows in a round.
         weight_decay: The decoupled decay of "adamw". It is not part of the objective.
         seed: Selects the initial model, the minibatch order and the routing.

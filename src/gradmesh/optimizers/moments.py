@@ -1,6 +1,5 @@
 """The moving averages of momentum and of Adam, for one array of parameters."""
 
-import math
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -10,6 +9,10 @@ from gradmesh.kernels.steps import apply_adam, apply_momentum
 
 _FLUSH_INTERVAL_STEPS = 16
 _FLUSH_THRESHOLD = 1e-25
+# A squared gradient raises the floor of its second moment to this part of itself.
+_PEAK_FRACTION = 1 / 8
+# That floor falls in proportion to later squares, so the small ones between two positives keep it.
+_FLOOR_DECAY_FACTOR = 16
 
 
 class StepSettings(NamedTuple):
@@ -19,7 +22,7 @@ class StepSettings(NamedTuple):
         step_count: 1 in the first step after a start without state.
         phase: Rises with `step_count`, and differs between arrays. Periodic work depends on it,
             so that all steps take about the same time.
-        gradient_floor: The least value by which Adam divides its first moment. Without it, the
+        floor_range: The limits of the floor of Adam's divisor. Without a floor, the
             divisor is largest just after a rare positive row, which underweights that row.
     """
 
@@ -29,7 +32,7 @@ class StepSettings(NamedTuple):
     first_decay: float
     second_decay: float
     epsilon: float
-    gradient_floor: float
+    floor_range: tuple[float, float]
 
 
 class UpdateRule(Protocol):
@@ -83,12 +86,22 @@ class Adam:
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
         step, (first, second) = np.zeros_like(gradient), self.arrays
         decays = settings.first_decay, settings.second_decay
-        if floor := settings.gradient_floor:
-            np.maximum(second, floor * floor, out=second)
-        # This restores the part of the floor that the kernel's decay of `second` removes.
-        epsilon = settings.epsilon + floor * (1 - math.sqrt(max(0.0, settings.second_decay)))
-        apply_adam(step, (first, second), gradient, decays, epsilon, -settings.rate)
+        if any(settings.floor_range):
+            self._update_second_moment(gradient, settings)
+            decays = settings.first_decay, 1.0
+        apply_adam(step, (first, second), gradient, decays, settings.epsilon, -settings.rate)
         return step
+
+    def _update_second_moment(self, gradient: FloatVector, settings: StepSettings) -> None:
+        """The floor follows each value's largest gradient, which may be far below one row's."""
+        second, squares, weight = self.arrays[1], gradient * gradient, 1 - settings.second_decay
+        floor = np.maximum(
+            _PEAK_FRACTION * squares, second - _FLOOR_DECAY_FACTOR * weight * squares
+        )
+        low, high = settings.floor_range
+        second *= settings.second_decay
+        second += weight * squares
+        np.maximum(second, floor.clip(low * low, high * high, out=floor), out=second)
 
 
 class ClippedAdam(Adam):

@@ -40,8 +40,8 @@ _RESTART_WARMUP_STEPS = 4
 _SUMMARY_HORIZON_ROUNDS = 16
 # SOAP's momentum averages over at most this fraction of the remaining rounds.
 _MOMENTUM_HORIZON_FRACTION = 0.05
-# A table's rare keys need large steps. So its second moment has a lower floor, and a longer memory.
-_TABLE_FLOOR_FACTOR = 1 / 64
+_MIN_FLOOR_FRACTION = 1 / 64
+# A table's rare keys need large steps. So it stays at the least floor, and has a longer memory.
 _TABLE_HORIZON_FACTOR = 10
 _VECTOR_RULES: dict[str, type[UpdateRule]] = {
     "momentum": Momentum,
@@ -116,12 +116,11 @@ class _Optimizer:
         }
         # One row's gradient in a network falls with the square root of the width.
         floor, width_root = config.gradient_floor or 0.0, math.sqrt(_compute_width(shapes))
-        self._gradient_floors = [
-            floor
-            * (_TABLE_FLOOR_FACTOR if tensor.name in table_names else 1)
-            / (1 if index in self._offset_tables else width_root)
-            for index, tensor in enumerate(layout.tensors)
-        ]
+        self._floor_ranges = []
+        for index, tensor in enumerate(layout.tensors):
+            high = floor if index in self._offset_tables else floor / width_root
+            low = _MIN_FLOOR_FRACTION * high
+            self._floor_ranges.append((low, low if tensor.name in table_names else high))
         self.load_state(None)
         self.load_summary(b"")
 
@@ -235,8 +234,8 @@ class _Optimizer:
             if config.width_scaling and index in self._offset_tables:
                 factor *= self.get_rate_factor(position)
             second = table_decay if tensors[index].name in self._table_factors else dense_decay
-            epsilon, floor = config.epsilon, self._gradient_floors[index]
-            settings = StepSettings(count, phase, factor * rate, first, second, epsilon, floor)
+            epsilon, floors = config.epsilon, self._floor_ranges[index]
+            settings = StepSettings(count, phase, factor * rate, first, second, epsilon, floors)
             view[:] = rule.compute_step(view.astype(np.float32, copy=False), settings)
             flush_small_values(rule, phase)
         if config.rounds - position <= _SUMMARY_HORIZON_ROUNDS:
