@@ -13,32 +13,39 @@ with the loss. On this task, the floor admitted eight times as much as the limit
 
 ## Fix
 
-The floor falls in proportion to the median training loss, once that is below half the loss of a constant prediction.
+- A push may shrink the model by at most 4 times the median loss. Only enlarging it was limited before. A model that fits
+  well has little curvature along itself, so flipped labels did nearly all their harm in that direction.
+- The floor falls in proportion to the median loss, once that is below 0.18 of the loss of a constant prediction.
 
-These are lockstep simulations of logistic regression, with the rise of the held-out loss. In the second task the classes are further apart.
+These are lockstep simulations of 600 rounds, one run each. A pair is the rise of the held-out loss on two tasks, whose
+fault-free losses are 0.023 and 0.0023. The last column is the weight of an honest shard, 30% of whose frauds are of a
+kind that no other shard has, with logistic regression.
 
-| Rule | Fault-free loss 0.023 | Fault-free loss 0.0023 | Lowest honest weight on other tasks |
-|---|---|---|---|
-| Constant floor | 34% | 486% | 0.99 |
-| No floor | 2.0% | 18% | 0.91 ([clipping.md](clipping.md)) |
-| In proportion to the loss throughout | 3.2% | 18% | 0.974 in one of 28 jobs |
-| **In proportion below half** | 6.5% | 20% | 1.00 in that job |
+| Floor falls below | Limit on shrinking | Flipped labels, logistic | Worst informed attack, MLP | Unusual shard |
+|---|---|---|---|---|
+| Never | None | 34%, 486% | Not run | 1.00 |
+| 0.5 | None | 6.5%, 20% | 5.3%, 29% | 0.42 |
+| 0.3 | 4 | Not run | 17%, 45% | 0.67 |
+| **0.18** | **4** | 2.8%, 9.0% | 32%, 150% | 1.00 |
 
-## Why no relative bound holds near a loss of 0
+No statistic distinguishes that shard from an attacker, so a floor that admits one admits the other. The chosen rule
+prefers the fault-free job. An informed attack on an MLP that fits well therefore still exceeds the bound.
 
-Without any floor, the radius is three times the noise of a minibatch average. The variance of that noise is proportional to
-the curvature, so a bias of that length costs a fixed amount of loss, however small the fault-free loss is. The rise on the
-second task was 0.00045, and 0.0007 (29%) for the worst of five attacks on the MLP. A rule that admits honest noise must admit
-that bias. The stated bound therefore has an absolute part.
+A factor that falls again beyond twice the radius (commit 9cc2f5d) was tried with the second row. It removed the harm of
+the tenfold gradient, to 0.0% and 0.9%. But the same fault at a scale of 0.03 or 0.01 lands at the radius, and still cost
+6.5% and 20%. It changes no bound, and would take more from an unusual honest shard, so it is not adopted.
 
-A factor that falls again beyond twice the radius (commit 9cc2f5d) was tried again. It removed the harm of the tenfold
-gradient, to 0.0% and 0.9%. But the same fault at a scale of 0.03 or 0.01 lands at the radius, and still cost 6.5% and 20%.
-It changes no bound, and would take more from an unusual honest shard, so it is not adopted.
+## Near a loss of 0
+
+Without any floor or limit on shrinking, flipped labels still cost 2.0% and 18%, or 0.0004 on both tasks. The radius is
+then three times the noise of a minibatch average. The variance of that noise is proportional to the curvature, so a bias
+of that length costs a fixed amount, however small the loss is. A model that has not converged loses more: with the chosen
+rule and 200 rounds, a loss of 0.0036 rose by 0.0012. The stated bound therefore has an absolute part.
 
 ## Cost
 
-If the model fits most shards well, an honest shard that it fits badly is clipped sooner. It is named, and an allowance restores its weight.
+An honest shard whose frauds are all of its own kind was already clipped, to 0.46. It now keeps 0.32, and is named as before.
 
 ## Tests
 
-`test_flipped_labels_stay_within_the_bound_if_the_model_fits_well` in `tests/protocol/test_clip_calibration.py`.
+`tests/protocol/test_clip_calibration.py`. The informed attack and that last shard are expected failures there.

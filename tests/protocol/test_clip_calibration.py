@@ -13,25 +13,65 @@ from gradmesh.simulation.job_simulation import simulate_job
 from gradmesh.verification.fuzz.checks import check_seed
 
 
-def write_separable_rows(path, row_count, generator):
-    labels = generator.random(row_count) < 0.05
-    features = generator.standard_normal((row_count, 4)) + 2 * labels[:, None]
-    np.savetxt(path, np.c_[features, labels], "%.4g", ",", header="a,b,c,d,label", comments="")
+def write_rows(path, row_count, generator, distance, unusual_fraction=0.0):
+    """Frauds differ by `distance` in four features, and unusual frauds in four others."""
+    labels = generator.random((row_count, 1)) < 0.05
+    is_unusual = generator.random((row_count, 1)) < unusual_fraction
+    offsets = distance * labels * (is_unusual == (np.arange(8) >= 4))
+    rows = np.c_[generator.standard_normal((row_count, 8)) + offsets, labels]
+    np.savetxt(path, rows, "%.4g", ",", header="a,b,c,d,e,f,g,h,label", comments="")
 
 
-def test_flipped_labels_stay_within_the_bound_if_the_model_fits_well(tmp_path):
-    generator = np.random.default_rng(0)
-    for index in range(20):
-        write_separable_rows(tmp_path / f"shard-{index}.csv", 3000, generator)
-    write_separable_rows(tmp_path / "holdout.csv", 30_000, generator)
-    job_path, faults_path = tmp_path / "job.toml", tmp_path / "faults.toml"
-    job_path.write_text(
+def write_job(directory, distance, unusual_fraction=0.0):
+    """Only shard 0 has unusual frauds."""
+    generator, path = np.random.default_rng(0), directory / "job.toml"
+    for index, fraction in enumerate([unusual_fraction] + [0.0] * 19):
+        write_rows(directory / f"shard-{index}.csv", 3000, generator, distance, fraction)
+    write_rows(directory / "holdout.csv", 30_000, generator, distance)
+    path.write_text(
         '[data]\nshards = "shard-*"\nholdout = "holdout.csv"\n[training]\nrounds = 200\n'
     )
-    faults_path.write_text('[[faults]]\nkind = "label_flip"\nscale = 10\nworkers = [4]\n')
+    return path
+
+
+FLIPPED_LABELS = 'kind = "label_flip"\nscale = 10'
+INFORMED_BIAS = (
+    'kind = "gradient_bias"\nscale = 100\ndirection = "used"\n'
+    'shape = "even"\ncancels_growth = "all"'
+)
+EXCEEDS_BOUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the floor admits it")
+
+
+@pytest.mark.parametrize(
+    ("distance", "model", "attack"),
+    [
+        (2, "logistic", FLIPPED_LABELS),
+        (3, "logistic", FLIPPED_LABELS),
+        pytest.param(2, "mlp", INFORMED_BIAS, marks=EXCEEDS_BOUND),
+    ],
+    ids=["flipped_labels", "almost_separable", "informed_bias"],
+)
+def test_an_attack_stays_within_the_bound_if_the_model_fits_well(tmp_path, distance, model, attack):
+    job_path, faults_path = write_job(tmp_path, distance), tmp_path / "faults.toml"
+    job_path.write_text(f'{job_path.read_text()}[model]\nkind = "{model}"\n')
+    faults_path.write_text(f"[[faults]]\n{attack}\nworkers = [4]\n")
     reference, report = simulate_job(job_path), simulate_job(job_path, faults_path)
-    assert report.metrics.log_loss < 1.13 * reference.metrics.log_loss
+    loss = reference.metrics.log_loss
+    assert report.metrics.log_loss - loss < max(0.13 * loss, 0.002)
     assert (reference.audit.clipped_workers, report.audit.clipped_workers) == ((), (4,))
+
+
+@pytest.mark.parametrize(
+    "unusual_fraction",
+    [
+        0.25,
+        pytest.param(
+            1.0, marks=pytest.mark.xfail(strict=True, reason="no statistic explains its gradient")
+        ),
+    ],
+)
+def test_an_honest_shard_with_unusual_frauds_keeps_its_weight(tmp_path, unusual_fraction):
+    assert simulate_job(write_job(tmp_path, 2, unusual_fraction)).audit.clipped_workers == ()
 
 
 @pytest.mark.parametrize(("scale", "is_outdated"), [(0.2, True), (1.1, False), (2, True)])

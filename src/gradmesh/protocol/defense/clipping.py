@@ -35,12 +35,15 @@ _ORTHOGONAL_FACTOR = 0.9
 _PARALLEL_FLOOR_FACTOR = 1.25
 # Only mispredicted rows have a gradient. So the floor falls in proportion to the loss, once that is
 # below this fraction of the loss of a constant prediction.
-_FULL_FLOOR_LOSS_FRACTION = 0.5
+_FULL_FLOOR_LOSS_FRACTION = 0.18
 _MIN_OVERALL_FRACTION = 0.5
 _MIN_ALIGNMENT = 0.5
 # Larger weights lengthen all gradients, and with them every radius. So a push may enlarge the model
 # only by this multiple of the typical loss, which has the unit of a gradient times the model.
 _GROWTH_FACTOR = 0.3
+# A model that fits well has little curvature along itself, so shrinking it harms most. An honest
+# shard shrinks it by at most about its own loss.
+_SHRINKAGE_FACTOR = 4
 _TINY = 1e-100
 
 _WorkerValues = tuple[tuple[int, float], ...]
@@ -205,11 +208,12 @@ def _score_growths(
     limits: Doubles,
     rate: float,
 ) -> Doubles:
-    """Return how much each input enlarges the model, as a multiple of what is permitted."""
+    """Return how much each input enlarges or shrinks the model, as a multiple of its limit."""
     weights, growth, loss = expected.weights, medians.growth, medians.loss
     loss_weights = np.maximum(weights, 1) * expected.scales + expected.spreads / (rate or 1.0)
-    max_growths: Doubles = limits * growth * weights + _GROWTH_FACTOR * loss * loss_weights
-    return measured.growths / (max_growths + _TINY)
+    factors = np.where(measured.growths > 0, _GROWTH_FACTOR, _SHRINKAGE_FACTOR)
+    max_growths: Doubles = limits * growth * weights + factors * loss * loss_weights
+    return np.abs(measured.growths) / (max_growths + _TINY)
 
 
 def _add_squares(first: Doubles, second: Doubles) -> Doubles:
