@@ -90,6 +90,7 @@ VARIANTS = {
     "gradmesh, with losses": (CountingCore, LOSS_RATE),
     "plain, with losses": (PlainCore, LOSS_RATE),
     "plain, no losses": (PlainCore, 0.0),
+    "gradmesh, no losses": (CountingCore, 0.0),
 }
 
 
@@ -132,7 +133,7 @@ def run_variant(worker_count, round_count, name):
 def save_plot(path, worker_count, results):
     figure = Figure(figsize=(7, 4), layout="constrained")
     axes = figure.subplots()
-    for (name, (errors, *_)), style in zip(results.items(), ("-", "-", ":"), strict=True):
+    for (name, (errors, *_)), style in zip(results.items(), "--::", strict=True):
         axes.semilogy(SAMPLE_ROUNDS * np.arange(1, len(errors) + 1), errors, style, label=name)
     axes.set(
         title=f"{worker_count} simulated workers, {LOSS_RATE:.1%} of messages lost",
@@ -157,9 +158,11 @@ def main():
     for name, (errors, lost_rate, _) in results.items():
         print(f"{name:24}{lost_rate:14.1f}{errors[-1]:13.1e}")
     save_plot(arguments.plot_path, arguments.workers, results)
-    (errors, _, has_passed_audit), (plain_errors, *_), (control_errors, *_) = results.values()
-    if not has_passed_audit or plain_errors[-1] < 100 * max(errors[-1], control_errors[-1]):
-        sys.exit("expected an exact audit, and a 100 times larger error for lost plain pushes")
+    error, plain_error, plain_control_error, control_error = (r[0][-1] for r in results.values())
+    if not results["gradmesh, with losses"][2] or error > 1.5 * control_error:
+        sys.exit("expected an exact audit, and at most 1.5 times the error of a run without losses")
+    if plain_error < 100 * plain_control_error:
+        sys.exit("expected a 100 times larger error for lost plain pushes")
 
 
 if __name__ == "__main__":
