@@ -4,6 +4,7 @@ from gradmesh.protocol.actions import Compute, Log, Persist, QueueName, Send
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, check_share, compute_dither
 from gradmesh.protocol.exchange.contributor import ComputedTotals
+from gradmesh.protocol.exchange.rebasing import BufferGradient
 from gradmesh.protocol.exchange.summing import is_conserved, merge_pushes, sum_shares
 from gradmesh.protocol.exchange.tally import (
     WEIGHT_TOLERANCE,
@@ -84,6 +85,7 @@ __all__ = [
     "AmendmentAction",
     "AmendmentConflictError",
     "AuditVerdict",
+    "BufferGradient",
     "Compute",
     "ComputedTotals",
     "Counter",

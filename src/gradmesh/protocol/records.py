@@ -181,7 +181,11 @@ class Committer:
             gradients = [old for old in applied if not old.total.is_calibration]
             calibrations = [old for old in applied if old.total.is_calibration]
             calibrations = [old for old in calibrations if old.total.step_index == step_index]
-            self.write(totals=(*gradients[-1:], *calibrations[-1:], *later[:2], total))
+            # A late total with buffers differs in each round, and the version applied the last one.
+            rebased = [old for old in later[2:] if old.total.version_number == number]
+            self.write(
+                totals=(*gradients[-1:], *calibrations[-1:], *later[:2], *rebased[-1:], total)
+            )
 
     def write_version(self, version: Version) -> None:
         if version.id > self.pending.version.id and not self.pending.final:

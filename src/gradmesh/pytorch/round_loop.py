@@ -12,7 +12,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from gradmesh.arrays import FloatVector, append_flag_block
 from gradmesh.errors import InputError
-from gradmesh.protocol import Gradient, GradientTask
+from gradmesh.protocol import BufferGradient, Gradient, GradientTask
 from gradmesh.provisioning.kit import Kit
 from gradmesh.pytorch.background_worker import BackgroundWorker, record_layout
 from gradmesh.pytorch.loop_driver import LoopDriver
@@ -88,10 +88,14 @@ class RoundLoop:
         values = self._sum.compute_mean()
         values[-1] = self._optimizer.edit_flag
         self._loss = loss
-        del self._sum
-        gradient = Gradient(
-            None if self._is_loader_empty else values, loss, next_step_index, self._weight
+        gradient = BufferGradient(
+            None if self._is_loader_empty else values,
+            loss,
+            next_step_index,
+            self._weight,
+            compute_changes=self._sum.bind_buffer_changes(),
         )
+        del self._sum
         self._worker.submit_result(gradient)
 
     def _get_summary(self) -> bytes:

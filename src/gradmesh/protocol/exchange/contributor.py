@@ -27,6 +27,7 @@ from gradmesh.protocol.exchange.blocks import (
     encode_vector,
     is_within_limit,
 )
+from gradmesh.protocol.exchange.rebasing import BufferGradient, Rebaser
 from gradmesh.protocol.exchange.stopping import is_validation_due
 from gradmesh.protocol.exchange.totals import EncodedTotal, Total
 from gradmesh.protocol.exchange.validation_offset import measure_validation_offset
@@ -48,6 +49,7 @@ _DURATION_SAMPLE_COUNT = 5
 class ComputedTotals(NamedTuple):
     gradient: EncodedTotal
     calibration: EncodedTotal | None
+    rebaser: Rebaser | None = None
 
 
 class Contributor:
@@ -66,8 +68,10 @@ class Contributor:
         self._source = source
         self._latest: EncodedTotal | None = None
         self._calibration: EncodedTotal | None = None
+        self._rebaser: Rebaser | None = None
         self._has_calibrated = False
         self._validation_offset: float | None = None
+        self._exact_indexes = exact_indexes
         self._smoother = GradientSmoother(exact_indexes)
         self._block_shapes = block_shapes
         self._latest_version_id = INITIAL_VERSION_ID
@@ -92,6 +96,12 @@ class Contributor:
 
     def get_total(self, version: Version) -> EncodedTotal | None:
         """Return the latest total, if the round of `version` may include it."""
+        total = self._select_total(version)
+        if self._rebaser and total and total is self._latest and self.is_ready(version):
+            total = self._latest = self._rebaser.rebase_total(total, version)
+        return total
+
+    def _select_total(self, version: Version) -> EncodedTotal | None:
         if self._latest is None or version.header.is_proposal:
             return None
         total, step_index = self._latest.total, version.get_step_index(self._index)
@@ -121,7 +131,7 @@ class Contributor:
         """A late total gets its turn before its rows are read again, unless the round stalls."""
         if self._task_version_id is not None or not self._needs_gradient(version):
             return None
-        step_index, late = version.get_step_index(self._index), self.get_total(version)
+        step_index, late = version.get_step_index(self._index), self._select_total(version)
         is_stalled = now > round_start + _STALL_ROUNDS * round_seconds
         # After a calibration round all totals are late, but a round closes only with fresh ones.
         needs_fresh_total = is_stalled or self._has_calibrated
@@ -139,7 +149,7 @@ class Contributor:
         return Compute("gradients", run, finish)
 
     def _needs_gradient(self, version: Version) -> bool:
-        latest = self.get_total(version)
+        latest = self._select_total(version)
         is_fresh = latest and version.header.has_model_of(latest.total.version_number)
         return not (is_fresh or version.header.is_proposal)
 
@@ -166,6 +176,7 @@ class Contributor:
         total = msgspec.structs.replace(result.gradient.total, seconds=seconds)
         self._latest = msgspec.structs.replace(result.gradient, total=total)
         self._latest_version_id, self._task_version_id = version_id, None
+        self._rebaser = result.rebaser
         self._has_calibrated = result.calibration is not None
         # A worker that is too slow for a calibration round repeats its previous vector for it.
         calibration, self._calibration = result.calibration or self._calibration, None
@@ -201,8 +212,11 @@ class Contributor:
             count = self._smoother.smooth_gradient(gradient.values, steps, limit, advances_position)
             horizon = count / local_steps
         encoded = self._encode_total(gradient, task, number, horizon)
+        rebaser = None
+        if isinstance(gradient, BufferGradient) and encoded.share and len(self._exact_indexes):
+            rebaser = Rebaser(gradient, self._exact_indexes, self._index)
         return ComputedTotals(
-            EncodedTotal(encoded.total, encoded.share, unused_blocks), calibration
+            EncodedTotal(encoded.total, encoded.share, unused_blocks), calibration, rebaser
         )
 
     def _compute_gradient(self, task: GradientTask, attempt_count: int = _MAX_ATTEMPTS) -> Gradient:

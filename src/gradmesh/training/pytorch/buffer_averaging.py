@@ -12,11 +12,12 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
+from gradmesh.training.layout import ParameterLayout
 
-# A slow worker's change is applied in several rounds, and compounds.
+# A parent can apply the change of a silent worker in several rounds, and it then compounds.
 _MAX_RELATIVE_CHANGE = 4.0
 # One minibatch can multiply the small variance of a column that is rarely nonzero.
-_MAX_ENCODED_CHANGE = 256.0
+_MAX_ENCODED_CHANGE = 32.0
 # The default `eps` of BatchNorm, which hides smaller variances.
 _MIN_VARIANCE = 1e-5
 
@@ -37,6 +38,23 @@ def encode_buffer_change(
     limited = _limit_change(change, before) / _compute_scale(name, tensors)
     limited = np.clip(limited, -_MAX_ENCODED_CHANGE, _MAX_ENCODED_CHANGE)
     return np.where(np.isfinite(change), limited, change)
+
+
+def encode_remaining_changes(
+    layout: ParameterLayout,
+    changes: Mapping[str, tuple[FloatVector, FloatVector]],
+    model: FloatVector,
+) -> FloatVector:
+    """Encode the part of each change, from before to after, that `model` has not made yet."""
+    tensors, parts = layout.split_vector(model), []
+    for name, (before, after) in changes.items():
+        current = tensors[name]
+        with np.errstate(invalid="ignore"):
+            change = after - before
+            remainder = np.clip(after - current, np.minimum(change, 0), np.maximum(change, 0))
+        target = np.where(current == before, after, current + np.nan_to_num(remainder))
+        parts.append(encode_buffer_change(name, tensors, target).ravel())
+    return np.concatenate(parts, dtype=model.dtype)
 
 
 def compute_buffer_step(

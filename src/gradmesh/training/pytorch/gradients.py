@@ -1,6 +1,7 @@
 """The mean gradient of a round's minibatches, for the built-in loop and for the user's own."""
 
 from collections.abc import Callable
+from functools import partial
 
 import torch
 from torch import Tensor, nn
@@ -8,8 +9,11 @@ from torch import Tensor, nn
 from gradmesh.arrays import FloatVector
 from gradmesh.buffers import allocate_like
 from gradmesh.data.batch import Batch, BatchSource
-from gradmesh.protocol import Gradient, GradientTask
-from gradmesh.training.pytorch.buffer_averaging import encode_buffer_change
+from gradmesh.protocol import BufferGradient, Gradient, GradientTask
+from gradmesh.training.pytorch.buffer_averaging import (
+    encode_buffer_change,
+    encode_remaining_changes,
+)
 from gradmesh.training.pytorch.flat_module import FlatModule
 
 
@@ -60,6 +64,16 @@ class GradientSum:
             views[name][...] = encode_buffer_change(name, before, buffer.numpy(force=True))
         return self._values
 
+    def bind_buffer_changes(self) -> Callable[[FloatVector], FloatVector]:
+        """Return the `compute_changes` of a `BufferGradient`."""
+        layout = self._flat_module.layout
+        before = layout.split_vector(self.model)
+        changes = {
+            name: (before[name].copy(), buffer.numpy(force=True).copy())
+            for name, buffer in self._flat_module.get_float_buffers().items()
+        }
+        return partial(encode_remaining_changes, layout, changes)
+
 
 class ModuleGradientSource:
     """A `GradientSource`. `run_backward` sets the gradients of a batch, and returns its loss."""
@@ -91,4 +105,10 @@ class ModuleGradientSource:
         if not losses:
             return Gradient(None, 0.0, next_step_index, self._objective_weight)
         loss = float(sum(losses)) / len(losses) + gradient_sum.add_penalty(self._l2)
-        return Gradient(gradient_sum.compute_mean(), loss, next_step_index, self._objective_weight)
+        return BufferGradient(
+            gradient_sum.compute_mean(),
+            loss,
+            next_step_index,
+            self._objective_weight,
+            compute_changes=gradient_sum.bind_buffer_changes(),
+        )
