@@ -8,7 +8,7 @@ from gradmesh.data.config import DataConfig
 from gradmesh.data.statistics import compute_statistics, merge_statistics
 
 
-@pytest.fixture(autouse=True)
+@pytest.fixture
 def scale_down_segments(monkeypatch):
     """Divide a shard of 96 row groups into segments, if it exceeds the test's `memory_bytes`."""
     monkeypatch.setattr(segments, "MIN_ROW_GROUP_COUNT", 32)

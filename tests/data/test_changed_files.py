@@ -12,6 +12,8 @@ from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import InputError
 
+pytestmark = pytest.mark.usefixtures("scale_down_segments")
+
 ENCODING = FeatureEncoding(
     label="label", positive_rate=0.5, numeric_features=(NumericFeature(name="row"),)
 )

@@ -11,6 +11,8 @@ from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import InputError
 
+pytestmark = pytest.mark.usefixtures("scale_down_segments")
+
 BATCH_SIZE = 100
 FILE_ROW_COUNT = 2000
 ENCODING = FeatureEncoding(

@@ -11,6 +11,7 @@ from gradmesh.data.sampler import ShardSampler
 from tests.data.test_row_order import BATCH_SIZE, ENCODING, ROWS
 
 
+@pytest.mark.usefixtures("scale_down_segments")
 @pytest.mark.xfail(strict=True, reason="footers do not show a partitioning by hash")
 def test_shard_in_segments_mixes_keys_that_are_partitioned_by_hash(write_file):
     keys = ROWS // 2000 + 200 * (ROWS % 2)

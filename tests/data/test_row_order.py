@@ -10,6 +10,8 @@ from gradmesh.data import segments
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
 from gradmesh.data.sampler import ShardSampler
 
+pytestmark = pytest.mark.usefixtures("scale_down_segments")
+
 ROW_COUNT, BATCH_SIZE, INTERVAL_COUNT = 400_000, 1000, 8
 ENCODING = FeatureEncoding(
     label="label", positive_rate=0.01, numeric_features=(NumericFeature(name="row"),)

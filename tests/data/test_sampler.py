@@ -8,6 +8,8 @@ from gradmesh.data.encoding import FeatureEncoding, NumericFeature
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import GradmeshError
 
+pytestmark = pytest.mark.usefixtures("scale_down_segments")
+
 ROW_COUNT = 40_003
 BATCH_SIZE = 256
 EPOCH_STEP_COUNT = -(-ROW_COUNT // BATCH_SIZE)

@@ -28,6 +28,8 @@ from tests.data.table_writers import create_rows
 from tests.data.test_growing_shard import ENCODING
 from tests.workspace import TRAIN
 
+pytestmark = pytest.mark.usefixtures("scale_down_segments")
+
 BATCH_SIZE = 10
 DELETION_VECTORS = {"delta.enableDeletionVectors": "true"}
 
