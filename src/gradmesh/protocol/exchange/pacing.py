@@ -19,7 +19,7 @@ _SLACK_ROUNDS = 0.3
 # A term's first round has no earlier pushes that could replace late ones.
 _FIRST_SLACK_ROUNDS = 4.0
 # Without the defence, the limit is this multiple of the time that half of the subtree has taken.
-_TRUSTED_SLACK_FACTOR = 8
+_TRUSTED_SLACK_FACTOR = 3
 _DELAY_SAMPLE_COUNT = 9
 _MAX_TIMED_ROUNDS = 64
 
