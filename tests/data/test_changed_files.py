@@ -7,6 +7,7 @@ from functools import partial
 
 import pytest
 
+from gradmesh.data import csv_files
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
 from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.sampler import ShardSampler
@@ -199,3 +200,30 @@ def test_rotation_of_a_log_that_ends_inside_a_line_keeps_its_rows(
     worker.append_bytes("log.csv", b",3")
     rows = worker.restart_shard() if is_restarted else worker.read_rows(scan_count=1)
     assert rows == list(range(30))
+
+
+def test_rolling_window_follows_a_deletion_and_an_arrival_in_each_scan(worker):
+    for row in range(10, 20):
+        worker.append_bytes(f"{row}.csv", HEADER + format_rows(row, row + 1))
+    worker.restart_shard()
+    worker.read_rows(scan_count=1)
+    for row in range(20, 24):
+        (worker.path / f"{row - 10}.csv").unlink()
+        worker.append_bytes(f"{row}.csv", HEADER + format_rows(row, row + 1))
+        rows = worker.read_rows(scan_count=1)
+    assert rows == [*range(10), *range(14, 23)]
+
+
+def test_unreadable_new_file_does_not_prevent_a_restart(worker, monkeypatch):
+    def open_readable(file, open_file=csv_files.open_decompressed):
+        if file.name == "new.csv":
+            raise PermissionError
+        return open_file(file)
+
+    worker.append_bytes("old.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    (worker.path / "old.csv").rename(worker.path / "new.csv")
+    with monkeypatch.context() as patch:
+        patch.setattr(csv_files, "open_decompressed", open_readable)
+        assert worker.restart_shard() == list(range(10))
+    assert worker.read_rows(scan_count=2) == list(range(20))

@@ -72,3 +72,11 @@ def test_wildcard_skips_temporary_directories(write_file, tmp_path):
     path = write_file("_data/site/a.csv", "label\n1\n")
     write_file("_data/_temporary/0/a.csv", "label\n1\n")
     assert find_shards(DataConfig(shards="_data/**/*.csv"), tmp_path) == [path]
+    assert find_shards(DataConfig(shards="_d*/*/*.csv"), tmp_path) == [path]
+
+
+def test_shards_may_link_to_one_file_without_rows(write_file, tmp_path):
+    for name in "ab":
+        path = write_file(f"shards/{name}/rows.csv", "label\n1\n")
+        path.with_name("empty.csv").symlink_to(write_file("blob", "label\n"))
+    assert len(find_shards(DataConfig(shards="shards/*"), tmp_path)) == 2

@@ -62,6 +62,7 @@ class FileScanner:
         self._report_rejection = report_rejection
         self._cancellation = cancellation
         self._previous_files: FileSet = frozenset()
+        self._is_delayed = False
         self._verdicts: dict[FileVersion, InputError | None] = {}
         self._identities: dict[FileVersion, _Identity] = {}
 
@@ -84,6 +85,7 @@ class FileScanner:
         files = self.list_files(accepted_files)
         # `restore_files` may replace the attribute on another thread.
         identities = defaultdict(lambda: _Identity(0, 0), self._identities)
+        was_delayed, self._is_delayed = self._is_delayed, False
         previous_files, self._previous_files = self._previous_files, frozenset(files)
         self._verdicts = {key: value for key, value in self._verdicts.items() if key in files}
         accepted = {version.name: version for version in accepted_files}
@@ -100,7 +102,11 @@ class FileScanner:
             return None
         # A removal waits one scan for new names, which may hold its rows after a compaction.
         names, previous_names = ({file.name for file in scan} for scan in (files, previous_files))
-        if (previous_names - names) & accepted.keys() and skipped_files - previous_files:
+        is_compaction = (
+            previous_names - names
+        ) & accepted.keys() and skipped_files - previous_files
+        if is_compaction and not was_delayed:
+            self._is_delayed = True
             return None
 
         def is_rotated(old: FileVersion) -> bool:
@@ -165,9 +171,9 @@ class FileScanner:
                     self._check_file(file, accepted.get(version.name))
                 restored[version] = file
             except InputError as error:
-                if isinstance(error, ReadError):
-                    raise
                 if version.name in accepted:
+                    if isinstance(error, ReadError):
+                        raise
                     errors[accepted[version.name]] = error
                 problem = str(error)
         added = {

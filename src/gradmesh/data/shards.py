@@ -4,9 +4,10 @@ import glob
 import os
 import re
 from collections.abc import Iterable
+from fnmatch import fnmatch
 from pathlib import Path
 
-from gradmesh.data.config import DataConfig
+from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile, parse_partition_values
 from gradmesh.data.tables.snapshot import TableEntry, detect_format, find_table, load_entries
 from gradmesh.errors import InputError
@@ -27,7 +28,7 @@ def find_shards(config: DataConfig, base_directory: Path) -> list[Path]:
         raise InputError('data.shards is empty; set it to a pattern such as "shards/*"')
     shards = [path for pattern in patterns for path in _expand_pattern(pattern, base_directory)]
     holdout = None if config.holdout is None else base_directory / config.holdout
-    _check_disjoint(shards, holdout)
+    _check_disjoint(shards, holdout, config.label)
     return shards
 
 
@@ -138,11 +139,14 @@ def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
         return [base_directory / pattern]
     names = glob.glob(pattern, root_dir=base_directory, recursive=True)
     # A wildcard does not match a directory such as Spark's `_temporary`.
-    literal_parts = set(Path(pattern).parts)
+    explicit_parts = [part for part in Path(pattern).parts if not _is_data_name(part)]
     paths = (
         base_directory / name
         for name in names
-        if all(map(_is_data_name, set(Path(name).parts) - literal_parts))
+        if all(
+            _is_data_name(part) or any(fnmatch(part, item) for item in explicit_parts)
+            for part in Path(name).parts
+        )
     )
     # A part of a table that has no current file is not a shard.
     matches = [
@@ -166,19 +170,30 @@ def compute_sort_key(name: str) -> tuple[list[str | int], str]:
     return [int(part) if index % 2 else part for index, part in enumerate(parts)], name
 
 
-def _check_disjoint(shards: list[Path], holdout: Path | None) -> None:
+def _check_disjoint(shards: list[Path], holdout: Path | None, label: str) -> None:
     """Reject rows that would be trained on twice, or both trained and evaluated on."""
-    paths = []
+    paths, link_targets = [], set[Path]()
     for selected in shards + ([holdout] if holdout else []):
         links: list[str] = []
         if selected.is_dir() and find_table(selected) is None:
             _scan_directory(selected, links)
         targets = {selected.resolve(), *(Path(link).resolve() for link in links)}
+        link_targets |= targets - {selected.resolve()}
         paths += sorted(target for target in targets if targets.isdisjoint(target.parents))
     first_indices = {path: index for index, path in reversed(list(enumerate(paths)))}
     for index, path in enumerate(paths):
         if first_indices[path] != index or any(parent in first_indices for parent in path.parents):
+            if path in link_targets and path.is_file() and not _has_rows(path, label):
+                continue
             raise InputError(
                 f"{path} is selected more than once by data.shards and data.holdout; "
                 "change them so that each file belongs to one worker or to the holdout"
             )
+
+
+def _has_rows(path: Path, label: str) -> bool:
+    # These import PyArrow, which a listing does not otherwise need.
+    from gradmesh.data.columns import ColumnSelection
+    from gradmesh.data.files import read_chunks
+
+    return any(read_chunks(DataFile(path), ColumnSelection([normalize_name(label)])))
