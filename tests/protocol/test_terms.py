@@ -127,6 +127,9 @@ def test_an_empty_disk_does_not_complete_a_quorum():
     simulator.queue.run_for(60)
     assert list_positions(simulator)[:2] == [stale_position, None]
     assert simulator.workers[1].get_status().term.required_workers == (2,)
+    isolate_workers(simulator, [])
+    run_until(simulator, simulator.workers[1].get_position)
+    assert simulator.workers[1].core.relay.version.id.number > 100
 
 
 def test_a_restart_of_all_workers_waits_for_no_timeout_and_lowers_no_round():

@@ -10,6 +10,7 @@ from gradmesh.client.states import read_durable_state
 from gradmesh.launcher.train import train_job
 from gradmesh.worker.observer import Observer
 from tests.provisioning.test_deployment import start_worker
+from tests.worker.jobs import wait_for_status
 from tests.worker.test_restored_amendments import resume_job, stop_workers, wait_for_progress
 from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS
 
@@ -60,3 +61,25 @@ def test_a_change_reaches_workers_that_have_already_read_their_kits(workspace):
     train_job(job_path, workspace.path / "run", create_observer=amend_run)
 
     assert len(read_durable_state(Path("run/workers/0")).amendments) == 1
+
+
+def test_a_removed_worker_that_can_dial_nobody_gives_its_rounds(workspace):
+    first, *others = workspace.reserve_addresses(4)
+    tables = (
+        "[network]\nstart_timeout_seconds = 5\n"
+        f'[[sites]]\nname = "a"\nworkers = 1\ndials = ["a"]\naddresses = ["{first}"]\n'
+        f'[[sites]]\nname = "b"\nworkers = 3\naddresses = {json.dumps(others)}\n'
+    )
+    gradmesh.provision_job(workspace.create_weight_job([2] * 4, ENDLESS_ROUNDS, tables), "kits")
+    workspace.set_step_seconds(HOLD_SECONDS)
+    Path("operator").symlink_to("kits")
+    workers = resume_job(workspace, range(4))
+    stop_workers(workspace, workers[::3])
+    gradmesh.waive_workers("kits", [3])
+    gradmesh.remove_member("kits", 0)
+    status = wait_for_status(workspace, lambda status: status.term.required_workers == (0,))
+
+    workspace.finish(start_worker(workspace, 0))
+
+    wait_for_status(workspace, lambda later: later.workers[1].round > status.workers[1].round + 5)
+    stop_workers(workspace, workers[1:3])

@@ -44,6 +44,8 @@ def stop_workers(workspace, workers):
 def test_a_revocation_survives_the_loss_of_all_logs_or_else_commands_fail(workspace):
     workers = start_job(workspace, 3)
     gradmesh.remove_member("operator", 2, "revoke")
+    Path("operator/worker-0/amendments.jsonl").unlink()
+    gradmesh.deliver_amendments("operator")
     wait_for_progress(workspace)
     stop_workers(workspace, workers)
     shutil.rmtree("state")
@@ -91,6 +93,20 @@ def test_a_restored_kit_continues_the_logged_amendments_or_names_its_conflict(wo
     stop_workers(workspace, workers)
 
 
+@pytest.mark.xfail(strict=True, reason="neither the kit nor the worker has the first amendment")
+def test_a_stale_worker_confirms_no_change_of_a_restored_kit(workspace):
+    stop_workers(workspace, start_job(workspace, 2))
+    exit_codes = []
+    for index in (0, 1):
+        worker = start_worker(workspace, index)
+        wait_for_status(workspace, bool, "operator")
+        exit_codes.append(workspace.start("members", "allow", "operator", index, 2).wait())
+        stop_workers(workspace, [worker])
+        Path("operator/amendments.jsonl").unlink()
+
+    assert exit_codes == [0, 1]
+
+
 def test_a_conflict_between_two_workers_has_a_remedy(workspace):
     stop_workers(workspace, start_job(workspace, 2))
     for index in (0, 1):
@@ -106,7 +122,8 @@ def test_a_conflict_between_two_workers_has_a_remedy(workspace):
         wait_until(lambda: not gradmesh.deliver_amendments("operator"))
     stop_workers(workspace, workers[1:])
     shutil.rmtree("state/1")
-    Path("kits/worker-1/amendments.jsonl").unlink()
+    for kit in ("kits/worker-1", "operator"):
+        Path(kit, "amendments.jsonl").unlink(missing_ok=True)
 
     workers[1:] = resume_job(workspace, [1])
     gradmesh.allow_member("operator", 1, 2)

@@ -161,7 +161,11 @@ def deliver_amendments(path: Path) -> list[int]:
     The result is empty for a run without reachable workers, which read the amendments at start.
     """
     cluster = open_cluster(path)
-    query = Query(fetch_amendments(cluster))
+    if (cluster.kit_directory / AUTHORITY_KEY_FILE_NAME).exists():
+        # Releases up to 0.4.0 did not update the workers' kits.
+        with _open_authority(path) as (cluster, _):
+            _store_amendments(cluster, cluster.kit.signed_amendments)
+    query = Query(cluster.kit.signed_amendments)
     deadline = time.monotonic() + _CONFIRMATION_TIMEOUT_SECONDS
     while (result := cluster.query_members(query)).answers and time.monotonic() < deadline:
         indexes = {answer.status.index for answer in result.answers}

@@ -103,8 +103,12 @@ class EndpointDriver(ABC):
         return executor
 
     async def _start_listening(self) -> None:
-        host = self.components.host
-        member = self.components.membership.members.get(self.components.index)
+        host, membership = self.components.host, self.components.membership
+        member = membership.members.get(self.components.index)
+        # Members may have to dial a removed worker, unless its successor has the address.
+        former = membership.former_members.get(self.components.index)
+        if former and former.address not in {m.address or "" for m in membership.members.values()}:
+            member = former
         if member and member.is_dialable and (address := host.get_listen_address(member)):
             host.report_port(await self._endpoint.listen(*address))
 

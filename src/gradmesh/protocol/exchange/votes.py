@@ -83,6 +83,8 @@ class Votes:
         That reporter may have lost the versions that followed, and the member may have returned.
         """
         roster, list_waived_workers = self.roster, self.roster.membership.list_waived_workers
+        # The operator restarts a removed worker for the sake of its intact log.
+        reports = [r for r in reports if r.index in roster.members or r.nonce & INCOMPLETE_LOG_FLAG]
         counts = sorted(get_amendment_count(report.nonce) for report in reports)
         honest_counts = counts[: len(counts) - roster.attacker_count * roster.is_defended]
         fresh_mask = create_mask(list_waived_workers(max([first_version, *honest_counts])))

@@ -15,7 +15,7 @@ class Departure:
     """Replaces the routing of the `ControlPlane`, whose plans have only members.
 
     Attributes:
-        exit_at: When the members no longer need this worker, or the start timeout has passed.
+        exit_at: When the members no longer need this worker, or are silent for a start timeout.
     """
 
     def __init__(
@@ -33,7 +33,9 @@ class Departure:
         membership = rosters.membership
         self._peers = cycle([i for i in membership.members if membership.can_dial(index, i)])
         self.deadline = now
-        self.exit_at = now + network.start_timeout_seconds
+        self._stay_seconds = network.start_timeout_seconds
+        self._is_needed = True
+        self.exit_at = now + self._stay_seconds
 
     def receive_message(self, peer: int, is_dialed: bool, message: Message, now: float) -> Link:
         links, rosters, term = self._control.links, self._rosters, message.version_id.term
@@ -42,7 +44,9 @@ class Departure:
         links.recent_links[link] = links.due_links[link] = None
         has_continued = rosters.has_roster(term) and rosters.is_removed(self._index, term)
         if has_continued or message.state.has_final:
-            self.exit_at = min(self.exit_at, now + self._tick_seconds)
+            self._is_needed, self.exit_at = False, min(self.exit_at, now + self._tick_seconds)
+        elif self._is_needed and peer in rosters.membership.members:
+            self.exit_at = now + self._stay_seconds
         return link
 
     def poll(self, now: float) -> None:

@@ -62,7 +62,7 @@ def _may_lose_rounds(trial: Trial) -> bool:
     """
     scenario, membership = trial.simulator.scenario, trial.simulator.membership
     damaged, restored = trial.list_damaged_disks(), trial.list_damaged_disks(DiskRollback)
-    lost = damaged and damaged.union(membership.former_members)
+    lost = damaged.union(membership.former_members if restored else ())
     has_timeout = bool(trial.list_log_messages("start_timeout"))
     return bool(membership.list_waived_workers(0)) or any(
         is_quorum(lost, earlier.members)

@@ -31,7 +31,9 @@ def find_connected_workers(simulator: Simulator, leader: int) -> set[int]:
     return set(connected)
 
 
-def has_connected_quorum(simulator: Simulator, empty_workers: frozenset[int]) -> bool:
+def has_connected_quorum(
+    simulator: Simulator, empty_workers: frozenset[int], caught_up: set[int]
+) -> bool:
     """Return whether a quorum that computes, and has rows, can reach a candidate that can step."""
     members, is_stalled = simulator.membership.members, simulator.schedule.is_stalled
     settings = simulator.scenario.settings
@@ -42,7 +44,7 @@ def has_connected_quorum(simulator: Simulator, empty_workers: frozenset[int]) ->
         if (
             group - empty_workers
             and is_quorum(group, members)
-            and _has_published_rounds(simulator, group)
+            and _has_published_rounds(simulator, group, caught_up)
             and not is_stalled(leader, "optimizer")
             and _has_cosigners(simulator, roster, leader)
         ):
@@ -65,10 +67,11 @@ def _has_cosigners(simulator: Simulator, roster: Roster, leader: int) -> bool:
     )
 
 
-def _has_published_rounds(simulator: Simulator, group: set[int]) -> bool:
+def _has_published_rounds(simulator: Simulator, group: set[int], caught_up: set[int]) -> bool:
     """Return whether `group` overlaps every quorum since its newest version in an intact disk."""
     cores = [core for index in sorted(group) if (core := simulator.workers[index].core)]
     header = max((core.relay.version.header for core in cores), key=lambda header: header.id)
+    cores = [core for core in cores if core.index not in caught_up]
     empty = [core for core in cores if core.admission.is_incomplete]
     lost = {core.index for core in empty if core.committer.pending.has_trained}
     incomplete = {core.index for core in empty} if header.number else lost

@@ -13,7 +13,7 @@ from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.injection import FaultInjector
 from gradmesh.verification.fuzz.reachability import find_connected_workers, has_connected_quorum
 from gradmesh.verification.history import Finding, History
-from gradmesh.verification.history.events import CompletionSent, Event, Write
+from gradmesh.verification.history.events import CompletionSent, Event, Start, Write
 from gradmesh.verification.history.formats import Header, VersionId
 from gradmesh.verification.history.recorder import Recorder
 from gradmesh.worker.observer import Observer
@@ -25,6 +25,8 @@ _MAX_STALL_WITH_QUORUM = 20
 _STALL_WITHOUT_QUORUM = 5
 _BUDGET_START_TIMEOUTS = 6
 _ASSISTANCE_START_TIMEOUTS = 3
+# After this many versions, a process that still counts itself as restarted excuses no stall.
+_MAX_CATCH_UP_VERSIONS = 12
 _MAX_VERSIONS_PER_ROUND = 100
 _MAX_EVENT_COUNT = 2_000_000
 
@@ -49,6 +51,7 @@ class Trial:
     def __init__(self, case: FuzzCase) -> None:
         self.case = case
         self.history = History()
+        self._version_counts: dict[int, int] = {}
         self._amendments = list(case.scenario.amendments)
         scenario = dataclasses.replace(
             case.scenario, create_observer=self._create_observer, amendments=self._amendments
@@ -117,7 +120,10 @@ class Trial:
         self.history.events.setdefault(index, []).append(event)
         if isinstance(event, CompletionSent):
             self.finished_workers.add(index)
+        elif isinstance(event, Start):
+            self._version_counts[index] = 0
         elif isinstance(event, Write):
+            self._version_counts[index] += event.version is not None
             self.injector.handle_write(event)
             if event.version and event.version.header.id not in self._version_ids:
                 self._record_version(index, event.version.header)
@@ -154,7 +160,12 @@ class Trial:
         seconds, timeout = simulator.queue.now - self._changed_at, network.liveness_timeout_seconds
         if seconds < _STALL_WITHOUT_QUORUM * timeout:
             return
-        if not self.finished_workers and has_connected_quorum(simulator, self.case.empty_workers):
+        caught_up = {
+            i for i, count in self._version_counts.items() if count > _MAX_CATCH_UP_VERSIONS
+        }
+        if not self.finished_workers and has_connected_quorum(
+            simulator, self.case.empty_workers, caught_up
+        ):
             if seconds < _MAX_STALL_WITH_QUORUM * timeout + self._compute_max_wait():
                 return
             message = f"a connected quorum made no version for {seconds:.0f} s"
@@ -165,7 +176,7 @@ class Trial:
             simulator.remove_fault(fault)
 
     def _assist_if_stalled(self) -> None:
-        """Start the workers that have exited, as `status` advises. Then waive removed ones."""
+        """Start finished and required workers. Waive removed ones without a link to a member."""
         simulator, network = self.simulator, self.case.scenario.settings.network
         seconds = simulator.queue.now - max(self._changed_at, self._assisted_at)
         if seconds < _ASSISTANCE_START_TIMEOUTS * network.start_timeout_seconds:
@@ -173,13 +184,16 @@ class Trial:
         self._assisted_at, membership = simulator.queue.now, simulator.membership
         statuses = filter(None, (worker.get_status() for worker in simulator.workers.values()))
         required = {index for status in statuses for index in status.term.required_workers}
-        waived = sorted(required & self._awaited_workers & membership.former_members.keys())
-        if waived:
+        removed = required & self._awaited_workers & membership.former_members.keys()
+        can_dial, members = membership.can_dial, membership.members
+        if waived := [
+            i for i in sorted(removed) if not any(can_dial(i, j) or can_dial(j, i) for j in members)
+        ]:
             member, version = membership.former_members[waived[0]], membership.version + 1
             waiver = Amendment(version, "waive", member, waived_indexes=tuple(waived))
             self._amendments[membership.version :] = [(-1.0, waiver)]
         for worker in simulator.workers.values():
-            if worker.last_status:
+            if worker.last_status and (worker.index in required or worker.last_status.final_digest):
                 worker.kill(is_power_loss=False)
         self._awaited_workers |= required
 
