@@ -1,5 +1,6 @@
 """What `train` and `members` accept for an existing run."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -77,6 +78,26 @@ def test_an_invalid_action_changes_nothing(action):
         gradmesh.remove_member("run", 1, action)
 
     assert len(load_kit(Path("run/kits")).signed_amendments) == 1
+
+
+def test_shards_with_one_file_name_may_move_after_a_removal(workspace):
+    workspace.create_weight_job([2] * 3, column_count=5)
+    edit_job("shards/*", "shards/*/train.csv")
+    for index in range(3):
+        os.renames(f"shards/{index}.csv", f"shards/{index}/train.csv")
+    list_shards()
+    for index in (3, 4):
+        workspace.write_unit_shard(f"shards/{index}/train.csv", index, 5)
+        gradmesh.add_member("run", data_path=f"shards/{index}/train.csv")
+    for index in (1, 3):
+        gradmesh.remove_member("run", index)
+    shutil.rmtree("shards/3")
+    assert list_shards() == {i: f"shards/{i}/train.csv" for i in (0, 2, 4)}
+
+    Path("shards").rename("data")
+    edit_job("shards/*", "data/*")
+
+    assert list_shards() == {i: f"data/{i}/train.csv" for i in (0, 2, 4)}
 
 
 def test_the_holdout_is_refused_as_a_shard(workspace):

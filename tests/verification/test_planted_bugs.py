@@ -161,6 +161,8 @@ def test_rows_that_are_repeated_or_skipped(monkeypatch, factor):
 def test_minority_that_finishes_alone(monkeypatch):
     for module in (roster, votes):
         monkeypatch.setattr(module, "is_quorum_of", lambda mask, _: bool(mask))
+    # The minority must also be able to elect a leader, because its term can end before the job.
+    monkeypatch.setattr(roster, "_compute_threshold", lambda _: 1)
     partition = TriggeredFault(Partition(), "round", "leader", 0.8, seconds=5)
     rules, audit = run_trial(partition, topology=FLAT)
     assert "final_agreement" in rules and audit.verdict == "failed"

@@ -120,14 +120,24 @@ def _locate_added_shards(
     run: RunDirectory, previous: RunRecord, job_directory: Path, shards: list[Path]
 ) -> dict[int, Path]:
     """They can move with the job file or with `shards`. Their workers verify their content."""
-    paths = {}
+    known_shards = {job_directory / name for name in previous.shards}
+    paths, new_shards = {}, [shard for shard in shards if shard not in known_shards]
     for link in run.added_shards_directory.glob("*"):
         path = link.resolve()
-        candidates = [path, *(shard for shard in shards if shard.name == path.name)]
+        candidates = [path, *_match_longest_suffix(path, new_shards)]
         if path.is_relative_to(previous.job_directory):
             candidates.insert(0, job_directory / path.relative_to(previous.job_directory))
         paths[int(link.name)] = next(filter(Path.exists, candidates), path).resolve()
     return paths
+
+
+def _match_longest_suffix(path: Path, others: list[Path]) -> list[Path]:
+    """Return the one path that shares more trailing parts with `path` than all others, if any."""
+    for count in range(1, len(path.parts) + 1):
+        others = [other for other in others if other.parts[-count:] == path.parts[-count:]]
+        if len(others) == 1:
+            return others
+    return []
 
 
 def _assign_shards(
@@ -139,8 +149,9 @@ def _assign_shards(
     names = [name for name in names if name not in former_names]
     if len(names) > len(members):
         # The shards of removed workers may have moved with the others.
-        former_names = {Path(name).name for name in former_names}
-        names = [name for name in names if Path(name).name not in former_names]
+        paths = [Path(name) for name in names if name not in previous.shards]
+        moved = {str(p) for name in former_names for p in _match_longest_suffix(Path(name), paths)}
+        names = [name for name in names if name not in moved]
     assigned = dict(zip(members, names, strict=False))
     is_reordered = any(
         name != members[i] and name in previous.shards for i, name in assigned.items()

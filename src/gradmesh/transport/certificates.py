@@ -227,6 +227,9 @@ def _load_certificate(pem: bytes) -> x509.Certificate:
         _ = certificate.subject, certificate.issuer, certificate.public_key()
     except (x509.InvalidVersion, UnsupportedAlgorithm, KeyError, TypeError) as error:
         raise ValueError(f"the certificate cannot be parsed: {error}") from None
+    # The library accepts a signature that claims unused bits, but OpenSSL does not.
+    if not certificate.public_bytes(Encoding.DER).endswith(b"\0" + certificate.signature):
+        raise ValueError("the signature of the certificate is not a whole number of bytes")
     return certificate
 
 
