@@ -80,3 +80,10 @@ def test_shards_may_link_to_one_file_without_rows(write_file, tmp_path):
         path = write_file(f"shards/{name}/rows.csv", "label\n1\n")
         path.with_name("empty.csv").symlink_to(write_file("blob", "label\n"))
     assert len(find_shards(DataConfig(shards="shards/*"), tmp_path)) == 2
+
+
+def test_empty_and_null_partitions_are_different_shards(tmp_path):
+    rows = create_rows(0, 2).append_column("site", [["", None]])
+    write_deltalake(tmp_path, rows, partition_by=["site"])
+    shards = find_shards(DataConfig(shards="site=*"), tmp_path)
+    assert sorted(read_column(shard, "row") for shard in shards) == [[0], [1]]

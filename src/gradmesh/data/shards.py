@@ -8,7 +8,7 @@ from fnmatch import fnmatch
 from pathlib import Path
 
 from gradmesh.data.config import DataConfig, normalize_name
-from gradmesh.data.data_file import DataFile, parse_partition_values
+from gradmesh.data.data_file import DataFile
 from gradmesh.data.tables.snapshot import TableEntry, detect_format, find_table, load_entries
 from gradmesh.errors import InputError
 
@@ -16,6 +16,7 @@ from gradmesh.errors import InputError
 _METADATA_PREFIXES = (".", "_", "~$")
 # Names under which programs write a file before they rename it.
 _TEMPORARY_SUFFIXES = (".tmp", ".part", ".partial", ".crdownload", ".filepart", "._COPYING_")
+_PARTITION_DIRECTORY = re.compile(r"([^/=]+)=([^/]*)/")
 _DIGITS = re.compile(r"([0-9]+)")
 
 _Entries = list[tuple[str, TableEntry | None]]
@@ -93,9 +94,9 @@ def _list_table_entries(path: Path) -> _Entries | None:
 
 def _check_partition_is_complete(path: Path, prefix: str, names: Iterable[str]) -> None:
     """Every file outside the directory must be in the directory of another partition."""
-    selected_values = parse_partition_values(prefix, keeps_zeros=True)
+    selected_values = dict(_PARTITION_DIRECTORY.findall(prefix))
     for name in names if selected_values else ():
-        values = parse_partition_values(name, keeps_zeros=True)
+        values = dict(_PARTITION_DIRECTORY.findall(name))
         is_other = any(values.get(key, value) != value for key, value in selected_values.items())
         if not (is_other or name.startswith(prefix)):
             raise InputError(
