@@ -40,7 +40,6 @@ With `t = 4`, the best of its 100 versions still won by chance in two of six rea
 
 ## Cost
 
-A job that does not overfit now runs all 2,000 rounds, where it ran 300 to 900. On a few thousand rows with many keys, logistic regression ends at
-its optimum, although an early version generalized 2% to 14% better.
+A job that does not overfit now runs all 2,000 rounds, where it ran 300 to 900. overfitted-linear-models.md has a later correction.
 
 `tests/protocol/test_stopping_evidence.py` shows the bug.

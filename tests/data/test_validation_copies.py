@@ -55,3 +55,20 @@ def test_validation_rows_stay_withheld_after_a_rewrite_as_float32(tmp_path, mean
         shard = ShardSampler(path, encoding, 512, 0)
         source, validation = split_shard(shard, 0.1, tmp_path, encoding)
         assert sorted(list_values(source.read_batch(0)) + list_values(validation)) == [*indexes]
+
+
+@pytest.mark.parametrize("copy_count", [1, 2])
+def test_compaction_releases_no_validation_row_for_good(tmp_path, copy_count):
+    write_values(tmp_path, "merged.parquet", range(300))
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path)
+        write_values(tmp_path, "parts.parquet", [*range(300)] * copy_count)
+        shard.scan_directory()
+        shard.scan_directory()
+        values = read_values(source, range(10, 60))
+        assert shard.row_count == 300 * (1 + copy_count)
+        assert values.isdisjoint(list_values(validation)) == (copy_count == 1)
+        (tmp_path / "shard" / "parts.parquet").unlink()
+        shard.scan_directory()
+        shard.scan_directory()
+        assert read_values(source, range(60, 90)).isdisjoint(list_values(validation))

@@ -105,3 +105,15 @@ def test_tolerance_follows_the_shard_that_has_the_positives():
         ShardSummary(1.0, 30, 0),
     ]
     assert compute_loss_tolerance(shards, 0.05, is_convex=True) == pytest.approx(8 / 150, rel=0.01)
+
+
+def test_small_linear_model_with_many_keys_returns_a_version_before_it_overfits(tmp_path):
+    generator = np.random.default_rng(0)
+    values, keys = generator.normal(size=3000), generator.integers(300, size=(3, 3000))
+    columns = {f"key{index}_id": column for index, column in enumerate(keys)}
+    columns |= {"value": values, "label": values - 2 > generator.logistic(size=3000)}
+    pq.write_table(pa.table(columns), tmp_path / "shard.parquet")
+    (tmp_path / "job.toml").write_text('data.shards = "shard.parquet"')
+    settings = check_job(tmp_path / "job.toml").manifest.create_protocol_settings()
+    assert settings.validation_tolerance < 0.01
+    assert simulate_job(tmp_path / "job.toml", None).best_round < 200

@@ -23,6 +23,8 @@ _FILE_NAME = "validation-rows.bin"
 _CHECKSUM_BYTES = 8
 DEFAULT_SAMPLE_ROW_COUNT = 1 << 16
 _MAX_REPLACEMENT_BATCHES = 64
+# During a compaction a shard has every row twice, which must not release the validation rows.
+_COMPACTION_COPY_FACTOR = 2
 
 
 class CountedSource(BatchSource, Protocol):
@@ -50,6 +52,7 @@ def split_shard(
     """Return the training rows and the validation rows, which can be none."""
     path = state_directory / _FILE_NAME if state_directory else None
     selection = _load_selection(path) if path else None
+    is_new = selection is None
     if selection is None:
         selection = _select_rows(shard, fraction, sample_row_count)
         if path and len(selection.rows):
@@ -58,14 +61,22 @@ def split_shard(
     validation_rows = unpack_rows(selection.rows, int(selection.numeric_count))
     if len(selection.excluded_hashes) == 0:
         return shard, validation_rows
-    return _TrainingRows(shard, selection, encoding), validation_rows
+    return _TrainingRows(shard, selection, encoding, is_new), validation_rows
 
 
 class _TrainingRows:
-    """Withholds each excluded row, until one epoch shows that the shard has further copies."""
+    """Withholds each excluded row, until one epoch shows that the shard has further copies.
+
+    Args:
+        is_new: Whether `selection` was made from the shard's present files.
+    """
 
     def __init__(
-        self, shard: CountedSource, selection: _Selection, encoding: FeatureEncoding | None
+        self,
+        shard: CountedSource,
+        selection: _Selection,
+        encoding: FeatureEncoding | None,
+        is_new: bool,
     ) -> None:
         self._shard = shard
         hashes = _hash_rows(selection.rows, generate_integers(0, selection.rows.shape[1]))
@@ -76,7 +87,8 @@ class _TrainingRows:
         self._is_withheld = np.ones(len(excluded), np.bool_)
         # For each row: the latest epoch that had it, and its positions in that epoch.
         self._occurrences: dict[int, tuple[int, set[int]]] = {}
-        self._file_set: object = None
+        self._file_set = getattr(shard, "file_set", None)
+        self._copy_factor = 1 if is_new else _COMPACTION_COPY_FACTOR
 
     def read_batch(self, step_index: int) -> Batch:
         # A batch without rows means an empty shard, so the next one replaces it.
@@ -93,13 +105,17 @@ class _TrainingRows:
     def _count_copies(self, positions: NDArray[np.intp], rows: NDArray[np.intp]) -> None:
         """An epoch has each row once, but other files are shuffled in another order."""
         if (file_set := getattr(self._shard, "file_set", None)) is not self._file_set:
+            if file_set and self._file_set and not file_set >= self._file_set:
+                # The copies may have been in the removed files.
+                self._is_withheld[:] = True
             self._file_set, self._occurrences = file_set, {}
+            self._copy_factor = _COMPACTION_COPY_FACTOR
         row_count = self._shard.known_row_count
         for position, row in zip(positions.tolist(), rows.tolist(), strict=True):
             epoch, epoch_positions = self._occurrences.get(row, (-1, set()))
             if epoch != position // row_count:
                 self._occurrences[row] = position // row_count, (epoch_positions := set())
-            if len(epoch_positions - {position}) < self._copy_counts[row]:
+            if len(epoch_positions - {position}) < self._copy_factor * self._copy_counts[row]:
                 epoch_positions.add(position)
             else:
                 self._is_withheld[row] = False

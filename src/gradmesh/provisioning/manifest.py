@@ -74,8 +74,12 @@ class Manifest(Struct, frozen=True, kw_only=True):
         if not training.early_stopping:
             return 0.0
         is_convex = model.kind == "logistic" and model.factory is None
+        input_count = self.encoding.numeric_count + self.encoding.bucket_count
         return self.loss_scale * compute_loss_tolerance(
-            self.summarize_shards(), training.validation_fraction, is_convex=is_convex
+            self.summarize_shards(),
+            training.validation_fraction,
+            is_convex=is_convex,
+            parameters_per_row=input_count / self.encoding.effective_row_count,
         )
 
     def create_hello(self) -> Hello:

@@ -22,8 +22,8 @@ _MIN_LOG_LIKELIHOOD_RATIO = 4.0
 # A convex model's last version is the objective's optimum, so it takes evidence that also holds for
 # the best of 100 versions.
 _CONVEX_LOG_LIKELIHOOD_RATIO = 8.0
-# On few rows a network overfits by more than they can prove. This is a part of the label entropy.
-_MAX_NETWORK_TOLERANCE = 0.02
+# On few rows a model can overfit by more than they prove. This is a part of the label entropy.
+_MAX_TOLERANCE = 0.02
 
 
 class ShardSummary(NamedTuple):
@@ -43,7 +43,11 @@ def count_sample_rows(shards: Sequence[ShardSummary], fraction: float) -> int:
 
 
 def compute_loss_tolerance(
-    shards: Sequence[ShardSummary], fraction: float, *, is_convex: bool
+    shards: Sequence[ShardSummary],
+    fraction: float,
+    *,
+    is_convex: bool,
+    parameters_per_row: float = 0.0,
 ) -> float:
     """Return the rise of the weighted sum of validation losses that chance can explain."""
     sample_row_count = count_sample_rows(shards, fraction)
@@ -54,13 +58,14 @@ def compute_loss_tolerance(
         for shard, variance in zip(shards, variances, strict=True)
         if (row_count := int(fraction * min(shard.row_count, sample_row_count)))
     ) / (math.fsum(variances) or 1.0)
-    if is_convex:
-        tolerance = _CONVEX_LOG_LIKELIHOOD_RATIO * row_weight
-    else:
-        rate = _compute_positive_rate(shards)
-        entropy = -rate * math.log(rate) - (1 - rate) * math.log1p(-rate)
-        max_tolerance = _MAX_NETWORK_TOLERANCE * entropy * sum(shard.weight for shard in shards)
-        tolerance = min(_MIN_LOG_LIKELIHOOD_RATIO * row_weight, max_tolerance)
+    tolerance = row_weight * (
+        _CONVEX_LOG_LIKELIHOOD_RATIO if is_convex else _MIN_LOG_LIKELIHOOD_RATIO
+    )
+    rate = _compute_positive_rate(shards)
+    max_tolerance = _MAX_TOLERANCE * (-rate * math.log(rate) - (1 - rate) * math.log1p(-rate))
+    # A convex model overfits by about half of its parameters for each row, as in the AIC.
+    if not is_convex or parameters_per_row / 2 > max_tolerance:
+        tolerance = min(tolerance, max_tolerance * sum(shard.weight for shard in shards))
     # Co-signers must agree on it, and the last bit of a logarithm depends on the C library.
     return float(f"{tolerance:.3g}")
 
