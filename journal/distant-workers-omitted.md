@@ -18,6 +18,9 @@ showed in simulation:
 gave the same scores (0.774 for all four shards' merchants). An allowance of one link timeout and two rounds dropped a
 simulated site for a third of its job, since the copies for co-signers multiply a site's traffic.
 
+The first fix had no limit without the defence. An independent test of it showed that one link of 64 kbit/s then stopped four healthy
+workers for minutes. Each wait now has a limit, and a parent backs off before it reports a worker again that was awaited in vain.
+
 **Cost.** A job runs at the pace of its slowest link. A hung worker, or a site that is lost whole, stops the job once for three
 liveness timeouts. Attackers can use the allowance. A defended job still omits, and names, a site that needs more than the allowance.
 

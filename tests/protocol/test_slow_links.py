@@ -48,7 +48,8 @@ def test_a_transfer_that_takes_many_link_timeouts_breaks_no_link():
     finish_job(simulator := create_job("worker", 50, vector_seconds=8.0))
     assert not simulator.count_omissions()
     assert len(set(list_events(simulator, "election"))) == 1
-    assert get_final_header(simulator).number == 51
+    assert len(simulator.omitted_masks) == 50
+    assert not get_final_header(simulator).progress.repeated_rounds
 
 
 @pytest.mark.parametrize("layout", ["worker", "defended_worker"])
@@ -72,6 +73,14 @@ def test_a_hung_worker_is_awaited_only_once(layout):
     simulator.inject_fault(Stall(workers=tuple(simulator.distant_indexes), operation="gradients"))
     run_to_position(simulator, 150)
     assert simulator.queue.now < regular_seconds + 8
+
+
+def test_a_nearly_dead_link_stops_the_others_only_briefly():
+    simulator = create_job("worker", 100_000)
+    run_to_position(simulator, 25)
+    simulator.vector_seconds = 1000.0
+    run_to_position(simulator, 500)
+    assert simulator.queue.now < 60
 
 
 def test_a_feigned_transfer_delays_a_defended_term_by_at_most_its_allowance():

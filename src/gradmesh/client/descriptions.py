@@ -27,8 +27,8 @@ _WAIT_DESCRIPTIONS = {
         "should not take this long, check their processors and the disks of their shards."
     ),
     "stragglers": (
-        "waiting for slow workers: the last part of the job needs a gradient from each. If they "
-        "take too long, the job ends without them and names them as missing."
+        "waiting for slow workers: each round needs a gradient from each. If they take too long, "
+        "the job continues without them, and names those that it still lacks at its end."
     ),
     "restart": (
         "waiting at the last round for workers whose weight is too low.{absent} Start them, or the "

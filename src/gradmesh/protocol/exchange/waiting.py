@@ -23,6 +23,8 @@ _REPAIR_ROUNDS = 20
 # A late worker counts as hung after this many times the liveness timeout and a typical gradient.
 # A new connection takes five round trips, each of which may take half of that timeout.
 _LATE_TIMEOUTS = 3
+# No wait exceeds the start timeout, plus these many liveness timeouts and times to a quorum.
+_MAX_LATE_TIMEOUTS, _MAX_LATE_ROUNDS = 10, 16
 
 
 class WaitLimits(NamedTuple):
@@ -62,6 +64,12 @@ class RoundTimer:
         end = max(inbox.started_at + inbox.pacer.grace_seconds, late_end)
         self._ready_at, self._grace_end = ready_at, end
         self._late_timeout_seconds = _LATE_TIMEOUTS * max_seconds
+        self._max_late_end = (
+            ready_at
+            + settings.network.start_timeout_seconds
+            + _MAX_LATE_TIMEOUTS * settings.network.liveness_timeout_seconds
+            + _MAX_LATE_ROUNDS * (ready_at - inbox.started_at)
+        )
         self.is_extended = False
         self.awaited_mask = self.overdue_mask = 0
 
@@ -79,7 +87,7 @@ class RoundTimer:
         late_mask = self._find_running_workers(connected_mask, limits)
         late_mask &= ~create_mask(totals) | budget.find_stragglers(totals)
         late_end = max(self._ready_at, limits.busy_at) + self._late_timeout_seconds
-        late_end = min(late_end, now + limits.remaining_seconds)
+        late_end = min(late_end, self._max_late_end, now + limits.remaining_seconds)
         self.is_extended = bool(late_mask) and self._grace_end <= now < late_end
         is_overdue = self.is_extended and now >= late_end - self._timeout_seconds
         self.overdue_mask = late_mask if is_overdue else 0

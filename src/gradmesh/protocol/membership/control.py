@@ -158,7 +158,7 @@ class ControlPlane:
             self._update_presence()
             self._omissions.inherited_mask = self._present_mask
             return
-        self.delays.handle_version(now)
+        self.delays.handle_version(version, now)
         self._has_changed |= bool(self.reports)
         self.reports = ()
         if not version.header.next_term:

@@ -15,6 +15,8 @@ from gradmesh.protocol.messages import Message
 
 # An observation outlasts a new connection's handshake, but not the leader's wait for a hung worker.
 _OBSERVATION_LINK_TIMEOUTS = 4
+# After a wait in vain, a worker is not reported again for this many times as long.
+_BACKOFF_FACTOR = 4
 
 
 class DelayMonitor:
@@ -37,6 +39,7 @@ class DelayMonitor:
         self._links = links
         self._router = router
         self._observation_times: dict[int, float] = {}
+        self._backoff_ends: dict[int, float] = {}
         self._child_masks: dict[Link, int] = {}
         self.lagging_mask = self.reconnecting_mask = self._failed_mask = 0
         self.computing_mask = 0
@@ -64,11 +67,16 @@ class DelayMonitor:
             self._observe_workers(mask, now)
         return bool(mask & ~self.lagging_mask)
 
-    def handle_version(self, now: float) -> None:
+    def handle_version(self, version: Version, now: float) -> None:
         """Observations expire only between rounds, so that none ends the leader's wait."""
         self.reconnecting_mask = self._failed_mask = 0
         min_time = now - _OBSERVATION_LINK_TIMEOUTS * self._links.timeout_seconds
-        self._observation_times = {i: t for i, t in self._observation_times.items() if t > min_time}
+        expired = [index for index, time in self._observation_times.items() if time <= min_time]
+        listed_mask = get_listed_mask(version.state.tally) if expired else 0
+        for index in expired:
+            seconds = now - self._observation_times.pop(index)
+            if not listed_mask >> index & 1:
+                self._backoff_ends[index] = now + _BACKOFF_FACTOR * seconds
 
     def update_delays(self, listed_mask: int, now: float, *, is_leading: bool) -> None:
         links, parent = self._links, self._router.push.parent
@@ -97,4 +105,6 @@ class DelayMonitor:
             self.is_leader_waiting = bool(parent and parent.state.is_waiting)
 
     def _observe_workers(self, mask: int, now: float) -> None:
-        self._observation_times.update(dict.fromkeys(list_indexes(mask), now))
+        for index in list_indexes(mask):
+            if now >= self._backoff_ends.get(index, now):
+                self._observation_times.setdefault(index, now)
