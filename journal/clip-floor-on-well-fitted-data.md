@@ -13,9 +13,12 @@ with the loss. On this task, the floor admitted eight times as much as the limit
 
 ## Fix
 
-- A push may shrink the model by at most 4 times the median loss. Only enlarging it was limited before. A model that fits
-  well has little curvature along itself, so flipped labels did nearly all their harm in that direction.
-- The floor falls in proportion to the median loss, once that is below 0.18 of the loss of a constant prediction.
+A push may shrink the model by at most 5 times the median loss. Only enlarging it was limited before. A model that fits
+well has little curvature along itself, so flipped labels did nearly all their harm in that direction.
+
+The first attempt let the floor fall with the median loss, below some fraction of the loss of a constant prediction. An
+independent test of the clip then had three honest shards with their own fraud pattern clipped to 0.14, which cost 19% of
+loss without any fault. That attempt is undone.
 
 These are lockstep simulations of 600 rounds, one run each. A pair is the rise of the held-out loss on two tasks, whose
 fault-free losses are 0.023 and 0.0023. The last column is the weight of an honest shard, 30% of whose frauds are of a
@@ -26,7 +29,9 @@ kind that no other shard has, with logistic regression.
 | Never | None | 34%, 486% | Not run | 1.00 |
 | 0.5 | None | 6.5%, 20% | 5.3%, 29% | 0.42 |
 | 0.3 | 4 | Not run | 17%, 45% | 0.67 |
-| **0.18** | **4** | 2.8%, 9.0% | 32%, 150% | 1.00 |
+| 0.18 | 4 | 2.8%, 9.0% | 32%, 150% | 1.00 |
+| Never | 4 | 2.8%, 9.0% | 32%, 373% | Not run |
+| **Never** | **5** | 4.1%, 10% | Not run | Not run |
 
 No statistic distinguishes that shard from an attacker, so a floor that admits one admits the other. The chosen rule
 prefers the fault-free job. An informed attack on an MLP that fits well therefore still exceeds the bound.
@@ -40,12 +45,14 @@ the tenfold gradient, to 0.0% and 0.9%. But the same fault at a scale of 0.03 or
 Without any floor or limit on shrinking, flipped labels still cost 2.0% and 18%, or 0.0004 on both tasks. The radius is
 then three times the noise of a minibatch average. The variance of that noise is proportional to the curvature, so a bias
 of that length costs a fixed amount, however small the loss is. A model that has not converged loses more: with the chosen
-rule and 200 rounds, a loss of 0.0036 rose by 0.0012. The stated bound therefore has an absolute part.
+rule and 200 rounds, a loss of 0.0036 rose by 0.0014. The stated bound therefore has an absolute part.
 
 ## Cost
 
-An honest shard whose frauds are all of its own kind was already clipped, to 0.46. It now keeps 0.32, and is named as before.
+Honest shards whose frauds are far harder to separate also shrink the model. Three such shards of 20 kept 0.82 with a limit
+of 4, and 0.997 with 5. With the MLP they keep only 0.64, which costs 0.7% of loss, and are named. A limit of 6 left them
+0.97, but let flipped labels cost 14% in a job of 200 rounds.
 
 ## Tests
 
-`tests/protocol/test_clip_calibration.py`. The informed attack and that last shard are expected failures there.
+`tests/protocol/test_clip_calibration.py`. The informed attack and a shard with only unusual frauds are expected failures there.

@@ -92,3 +92,10 @@ def test_an_outdated_copy_of_the_model_is_replaced(scale, is_outdated):
 def test_a_short_job_whose_model_overshoots_clips_no_honest_worker():
     report = check_seed(720627)
     assert report.passed, report
+
+
+def test_a_site_that_the_model_fits_worse_keeps_its_weight(tmp_path):
+    job_path, generator = write_job(tmp_path, 2.5), np.random.default_rng(1)
+    for index in range(4):
+        write_rows(tmp_path / f"shard-{index}.csv", 3000, generator, 1, unusual_fraction=1)
+    assert simulate_job(job_path).audit.clipped_workers == ()

@@ -12,7 +12,6 @@ version those of all workers, for the parents that have too few inputs.
 import math
 import statistics
 from collections.abc import Mapping, Sequence
-from decimal import Context, Decimal
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -33,9 +32,6 @@ _PARALLEL_FACTOR = 1.5
 _ORTHOGONAL_FACTOR = 0.9
 # Every shard gets the floor, so a larger one would let any attacker exceed `influence.limit`.
 _PARALLEL_FLOOR_FACTOR = 1.25
-# Only mispredicted rows have a gradient. So the floor falls in proportion to the loss, once that is
-# below this fraction of the loss of a constant prediction.
-_FULL_FLOOR_LOSS_FRACTION = 0.18
 _MIN_OVERALL_FRACTION = 0.5
 _MIN_ALIGNMENT = 0.5
 # Larger weights lengthen all gradients, and with them every radius. So a push may enlarge the model
@@ -43,7 +39,7 @@ _MIN_ALIGNMENT = 0.5
 _GROWTH_FACTOR = 0.3
 # A model that fits well has little curvature along itself, so shrinking it harms most. An honest
 # shard shrinks it by at most about its own loss.
-_SHRINKAGE_FACTOR = 4
+_SHRINKAGE_FACTOR = 5
 _TINY = 1e-100
 
 _WorkerValues = tuple[tuple[int, float], ...]
@@ -129,7 +125,7 @@ def compute_clip(
     reports = [job_medians or report for report in measured.reports]
     radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
     scores = np.fmax(
-        _score_norms(measured, expected, radii, rate, (job_medians or medians).loss),
+        _score_norms(measured, expected, radii, rate),
         _score_growths(measured, expected, job_medians or medians, limits, rate),
     )
     return ClipResult((1 / np.maximum(scores / expected.allowances, 1)).tolist(), medians)
@@ -175,7 +171,7 @@ def _compute_worker_norm(products: Products, medians: WorkerMedians) -> float:
 
 
 def _score_norms(
-    measured: _Measurements, expected: _Expectations, radii: Doubles, rate: float, loss: float
+    measured: _Measurements, expected: _Expectations, radii: Doubles, rate: float
 ) -> Doubles:
     """Return each input's length as a multiple of the largest permitted one in its direction."""
     weights, scales, spreads = expected.weights, expected.scales, expected.spreads
@@ -186,19 +182,13 @@ def _score_norms(
     alignments = parallel * spreads * (deviations > 0)
     alignments /= orthogonal * np.maximum(deviations, spreads / scales) + _TINY
     # A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
-    min_deviations = _compute_min_deviation(rate, loss) * scales * np.sqrt(weights)
+    min_deviations = _MIN_ALIGNMENT * rate * scales * np.sqrt(weights)
     explained = np.maximum(explained, _PARALLEL_FLOOR_FACTOR * unit * min_deviations)
     floors = np.maximum(_MIN_ALIGNMENT * spreads, min_deviations)
     extra = _ORTHOGONAL_FACTOR * unit * np.maximum(spreads * np.minimum(alignments, 1), floors)
     return _add_squares(
         parallel / _add_squares(radii, explained), orthogonal / _add_squares(radii, extra)
     )
-
-
-def _compute_min_deviation(rate: float, loss: float) -> float:
-    """Return the floor of a shard's label deviation. `math.log` depends on the C library."""
-    entropy = -math.fsum(p * float(Context(20).ln(Decimal(p))) for p in (rate, 1 - rate) if p)
-    return _MIN_ALIGNMENT * rate * min(1, loss / (_FULL_FLOOR_LOSS_FRACTION * entropy + _TINY))
 
 
 def _score_growths(
