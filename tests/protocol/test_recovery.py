@@ -233,6 +233,7 @@ def test_a_removal_does_not_end_the_wait_for_a_lost_disk():
     stop_workers(simulator, [2])
     stop_workers(simulator, [1], DiskLoss)
     start_workers(simulator, [0, 1])
+    run_until(simulator, lambda: len(list_cores(simulator)) == 2)
 
     amend_job(simulator, "remove", 2)
 
