@@ -20,6 +20,8 @@ simulated site for a third of its job, since the copies for co-signers multiply 
 
 The first fix had no limit without the defence. An independent test of it showed that one link of 64 kbit/s then stopped four healthy
 workers for minutes. Each wait now has a limit, and a parent backs off before it reports a worker again that was awaited in vain.
+That test also found that a slow worker's second hang stopped the job for three times its first. A gradient's expected time is now
+the median of the recent ones, not their maximum.
 
 **Cost.** A job runs at the pace of its slowest link. A hung worker, or a site that is lost whole, stops the job once for three
 liveness timeouts. Attackers can use the allowance. A defended job still omits, and names, a site that needs more than the allowance.

@@ -51,6 +51,19 @@ def test_a_long_gradient_on_half_of_the_workers_ends_no_term():
     assert list(map(get_term, list_cores(simulator))) == terms
 
 
+def test_a_slow_workers_first_hang_does_not_lengthen_the_wait_for_its_second():
+    faults = [{"kind": "slow", "workers": [4], "speed": 0.05}]
+    simulator = create_simulator(create_topology([5], None, [4]), 100_000, faults)
+    run_to_position(simulator, 100)
+    simulator.inject_fault(fault := Stall(workers=(4,), operation="gradients"))
+    simulator.queue.run_for(10)
+    simulator.remove_fault(fault)
+    simulator.inject_fault(fault)
+    started_at = simulator.queue.now
+    run_to_position(simulator, simulator.workers[0].get_position() + 200)
+    assert simulator.queue.now - started_at < 12
+
+
 def test_earlier_reroutes_do_not_excuse_a_leader_whose_sync_hangs():
     simulator = create_simulator(create_topology([5]), 10_000, network={"reroute_rounds": 10})
     run_to_position(simulator, 9)

@@ -143,7 +143,8 @@ class Contributor:
         needs_validation = is_validation_due(self._settings, position)
         task = GradientTask(version.state.model, step_index, step_count, position, needs_validation)
         self._task_version_id = version.id
-        self._task_deadline = now + _MAX_SLOWDOWN * max(self._step_durations, default=0.0)
+        step_seconds = statistics.median_low(self._step_durations or [0.0])
+        self._task_deadline = now + _MAX_SLOWDOWN * step_seconds
         run = partial(self._compute_totals, task, version, self._is_calibrating(version))
         finish = partial(self._finish_gradient, version.id, step_count, now)
         return Compute("gradients", run, finish)
