@@ -128,6 +128,14 @@ def test_workers_exit_only_once_divergences_leave_them_no_quorum():
         simulator.queue.run_for(10)
 
 
+def test_a_defended_job_ends_when_its_only_candidate_diverges():
+    simulator = create_simulator(create_topology([20], None, range(1, 20)), 100_000)
+    run_to_position(simulator, 5)
+    fail_workers(simulator, (0,))
+    with pytest.raises(DivergenceError, match=r"diverged at workers \[0\]"):
+        simulator.queue.run_for(5)
+
+
 def test_outdated_and_forged_notices_end_no_worker():
     simulator = create_simulator(create_topology([3]), 100_000)
     run_to_position(simulator, 5)

@@ -58,10 +58,8 @@ class FailureTracker:
         }
 
     def check_remaining_members(self, roster: Roster, running_mask: int) -> None:
-        """Raise the failed workers' error if one is honest, and the others cannot continue."""
+        """Raise the failed workers' error if the others cannot continue without them."""
         failed_mask = create_mask(self.notices) & roster.mask & ~running_mask
-        if failed_mask.bit_count() <= roster.attacker_count * roster.is_defended:
-            return
         mask, indexes = roster.mask & ~failed_mask, list_indexes(failed_mask)
         terms = range(roster.cycle_length)
         if roster.is_quorum(mask) and any(roster.can_sign(term, mask) for term in terms):
