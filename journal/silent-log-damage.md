@@ -5,10 +5,12 @@ new, and was truncated. It now counts as corrupt if a file is longer than a head
 reported.
 
 A program that copied its own state directory closed the lock file, which releases a POSIX lock, so a second
-worker could write the same log. The holder now also has a `flock` on the directory, which a forked child
+worker could write the same log. The holder now also has an open file description lock, which a forked child
 closes. After such a copy, `stop STATE_DIRECTORY` still cannot find the process. Neither fix has a cost. The
 tests are in `tests/storage/test_silent_damage.py`.
 
 Two related cases stay. A last record that is damaged after a power loss looks like a torn tail. Telling them
 apart takes a second sync for each commit, and every start already allows for an old disk. A read that fails
 with `EIO` ends the worker and leaves the log, because that error can be temporary.
+
+A `flock` on the directory was tried first. An independent test showed that it conflicts with a user's `flock RUN gradmesh train`.

@@ -109,6 +109,15 @@ def test_the_holdout_is_refused_as_a_shard(workspace):
         gradmesh.add_member("run", data_path="copy.parquet")
 
 
+def test_an_empty_part_of_the_holdout_matches_no_shard(workspace):
+    workspace.create_weight_job([2], data='holdout = "holdout"', column_count=3)
+    for name, index, row_count in (("holdout/a", 1, 0), ("holdout/b", 1, 2), ("added", 2, 2)):
+        workspace.write_unit_shard(f"{name}.csv", index, 3, row_count)
+    list_shards()
+
+    assert gradmesh.add_member("run", data_path="added.csv")[0] == 1
+
+
 def test_setting_the_default_rounds_is_a_change(workspace):
     workspace.create_fraud_job(2)
     edit_job("rounds = 300", "# default")

@@ -1,5 +1,6 @@
 """Damage and interference that must not go unnoticed."""
 
+import fcntl
 import os
 import shutil
 import subprocess
@@ -53,3 +54,12 @@ def test_a_forked_child_does_not_keep_the_lock(tmp_path):
     finally:
         os.write(resume, b"x")
         os.waitpid(pid, 0)
+
+
+def test_a_flock_of_the_user_on_the_directory_is_no_conflict(tmp_path):
+    descriptor = os.open(tmp_path, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+
+    with closing(DirectoryDisk(tmp_path)) as disk:
+        assert CommitLog(disk).recover() == []
+    os.close(descriptor)

@@ -3,7 +3,7 @@
 It is a POSIX record lock, because unlike flock() such a lock is not inherited by a forked child
 and can be tested without being taken. A process loses it by closing any descriptor of the lock
 file, so a process that holds the lock must never open that file again. A user's program may, as
-for a backup, so a flock() on the directory also keeps a second writer out.
+for a backup, so an open file description lock on the next byte also keeps a second writer out.
 """
 
 import fcntl
@@ -38,23 +38,21 @@ class DirectoryLock:
         self._key = directory.resolve()
         if self._key in _held_locks:
             raise DirectoryLockedError(directory)
-        self._descriptors = [
-            os.open(directory / LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o644),
-            os.open(directory, os.O_RDONLY),
-        ]
+        self._descriptor = os.open(directory / LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o644)
         _held_locks[self._key] = self
         try:
-            os.lockf(self._descriptors[0], os.F_TLOCK, 0)
-            fcntl.flock(self._descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+            os.lockf(self._descriptor, os.F_TLOCK, 1)
+            request = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 1, 1, 0)
+            fcntl.fcntl(self._descriptor, fcntl.F_OFD_SETLK, request)
         except (BlockingIOError, PermissionError):
             self.release()
             raise DirectoryLockedError(directory) from None
 
     def release(self) -> None:
-        if self._descriptors:
+        if self._descriptor >= 0:
+            os.close(self._descriptor)
+            self._descriptor = -1
             del _held_locks[self._key]
-        while self._descriptors:
-            os.close(self._descriptors.pop())
 
 
 def is_directory_locked(directory: Path) -> bool:
@@ -83,7 +81,7 @@ def find_lock_holder(descriptor: int, offset: int = 0) -> int | None:
 
 
 def _close_inherited_locks() -> None:
-    """A forked child, such as a loader's, must not keep a flock() after its parent has died."""
+    """A forked child, such as a loader's, must not keep a lock after its parent has died."""
     for lock in list(_held_locks.values()):
         lock.release()
 
