@@ -1,0 +1,58 @@
+"""Early stopping on a few thousand rows, judged on a large holdout."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from gradmesh.client.report import evaluate_holdout
+from gradmesh.provisioning.preflight import check_job
+from gradmesh.simulation import job_simulation
+from gradmesh.worker.job_worker import create_worker_learner
+
+NUMERIC_COUNT, KEY_COUNT = 20, 300
+
+
+def write_job(directory):
+    generator, job_path = np.random.default_rng(0), directory / "job.toml"
+    weights = generator.normal(size=NUMERIC_COUNT) * 1.3 / NUMERIC_COUNT**0.5
+    key_effects = generator.normal(size=KEY_COUNT) * 0.5
+    for name, row_count in [("shard-0", 1500), ("shard-1", 1500), ("holdout", 50_000)]:
+        values = generator.normal(size=(row_count, NUMERIC_COUNT))
+        keys = generator.integers(KEY_COUNT, size=row_count)
+        positive_rates = 1 / (1 + np.exp(2.5 - values @ weights - key_effects[keys]))
+        columns = {f"x{index}": column for index, column in enumerate(values.T)}
+        columns["key"] = np.char.add("k", keys.astype(str))
+        columns["label"] = generator.random(row_count) < positive_rates
+        pq.write_table(pa.table(columns), directory / f"{name}.parquet")
+    job_path.write_text('[data]\nshards = "shard-*"\nholdout = "holdout.parquet"')
+    return job_path
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="round 60 replaces a better version of the warm-up"
+)
+def test_a_small_logistic_job_returns_its_best_validated_version(tmp_path, monkeypatch):
+    validated_models = {}
+
+    class RecordingSource:
+        def __init__(self, source):
+            self.source = source
+
+        def compute_gradient(self, task):
+            if task.needs_validation:
+                validated_models[task.position] = task.model.copy()
+            return self.source.compute_gradient(task)
+
+    def create_recording_learner(*arguments):
+        source, optimizer = create_worker_learner(*arguments)
+        return RecordingSource(source), optimizer
+
+    monkeypatch.setattr(job_simulation, "create_worker_learner", create_recording_learner)
+    job_path = write_job(tmp_path)
+    report, manifest = job_simulation.simulate_job(job_path), check_job(job_path).manifest
+    best_loss = min(
+        evaluate_holdout(manifest, model, tmp_path / "holdout.parquet").log_loss
+        for model in validated_models.values()
+    )
+    assert report.metrics.log_loss < 1.02 * best_loss

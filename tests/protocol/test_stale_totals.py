@@ -1,0 +1,73 @@
+"""A worker whose gradients stall ends with its fault-free loss, or the audit names it."""
+
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+import pytest
+
+from gradmesh.optimizers import create_root_optimizer
+from gradmesh.protocol import Gradient
+from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.scenario import Scenario
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology
+from gradmesh.training.layout import ParameterLayout, TensorSpec
+from gradmesh.training.learner import RestartAdapter
+from tests.optimizers.test_root import create_config
+from tests.protocol.cluster import create_settings
+
+ROUND_COUNT, KEY_COUNT, BATCH_SIZE, FAULTY_INDEX = 1000, 200, 32, 2
+POSITIVE_RATES = np.random.default_rng(0).uniform(0.1, 0.6, (3, KEY_COUNT))
+
+
+@dataclass
+class PrivateKeySource:
+    """Logistic regression with one logit for each key. No two workers share a key."""
+
+    index: int
+
+    def compute_gradient(self, task):
+        generator = np.random.default_rng([self.index, task.position])
+        keys = self.index * KEY_COUNT + generator.integers(KEY_COUNT, size=BATCH_SIZE)
+        labels = generator.random(BATCH_SIZE) < POSITIVE_RATES.flat[keys]
+        residuals = 1 / (1 + np.exp(-task.model[keys])) - labels
+        values = np.bincount(keys, residuals / BATCH_SIZE, len(task.model)).astype(np.float32)
+        return Gradient(values, self.compute_loss(task.model), task.step_index + task.step_count)
+
+    def compute_loss(self, model):
+        logits = model.reshape(POSITIVE_RATES.shape)[self.index]
+        return float(np.mean(np.logaddexp(0, logits) - POSITIVE_RATES[self.index] * logits))
+
+
+def run_job(faults):
+    """Return the final loss of worker `FAULTY_INDEX`, and the audit."""
+    model = np.zeros(POSITIVE_RATES.size, np.float32)
+    layout = ParameterLayout([TensorSpec("logits", model.shape)])
+    config = create_config(
+        rounds=ROUND_COUNT, optimizer="adam", schedule="constant", learning_rate=0.02
+    )
+
+    def create_learner(index):
+        optimizer = RestartAdapter(create_root_optimizer(layout, config), model.copy)
+        return PrivateKeySource(index), optimizer
+
+    topology = create_topology([3], outbound_only=[FAULTY_INDEX])
+    settings, plan = create_settings(ROUND_COUNT), msgspec.convert({"faults": faults}, FaultPlan)
+    simulator = Simulator(Scenario(settings, *topology, model, create_learner, faults=plan))
+    simulator.run_until_finished()
+    loss = PrivateKeySource(FAULTY_INDEX).compute_loss(simulator.get_final_models()[0])
+    return loss, simulator.audit()
+
+
+REUSES_STALE_TOTAL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a reused total counts as present"
+)
+
+
+@pytest.mark.parametrize("kind", ["kill", pytest.param("stall", marks=REUSES_STALE_TOTAL)])
+def test_a_worker_without_new_gradients_keeps_its_loss_or_is_named(kind):
+    expected_loss, _ = run_job([])
+    loss, audit = run_job([{"kind": kind, "workers": [FAULTY_INDEX], "start": 0.9, "end": 0.92}])
+    is_named = FAULTY_INDEX in (*audit.missing_workers, *audit.underweighted_workers)
+    assert is_named or loss < 1.005 * expected_loss
