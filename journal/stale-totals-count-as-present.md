@@ -9,4 +9,4 @@ weight stays 1, and nothing is rolled back. An adaptive optimizer follows that o
 **Fix.** None yet.
 
 **Test.** The `stall` case of `tests/protocol/test_stale_totals.py` is an expected failure. In that simulation, the stalled worker
-ends with 0.9% more loss. The `kill` case has the same interval, and passes.
+ends with 0.9% more loss. The `kill` case has the same interval, ends with 0.3% more, and passes.
