@@ -85,8 +85,10 @@ def count_elections(simulator):
 
 def test_workers_leave_an_aggregator_that_omits_them():
     simulator = create_job(core_types={AGGREGATOR: OmittingCore})
+    aggregator = simulator.workers[AGGREGATOR]
+    run_until(simulator, lambda: aggregator.core and aggregator.core.control.router.children)
     assert not count_omissions(simulator, 25)
-    assert not simulator.workers[AGGREGATOR].core.control.router.children
+    assert not aggregator.core.control.router.children
 
 
 def test_the_last_part_names_whom_it_awaits_so_that_no_version_omits_them():
