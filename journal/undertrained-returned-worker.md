@@ -47,7 +47,9 @@ back to it, which assumes nothing about the model. An added or removed worker is
   above half of its worker's remaining budget draws on that allowance.
 - The tally of release 0.4.0 has no rates. A savepoint of such a version showed no deficit, and a resumed job rolled back to it without end. It is never a savepoint now.
 - An independent test of the fix restarted one worker at round 940 of 1,000 with Adagrad. The rollback discarded its sums, and every loss rose by 6%.
-  A PyTorch optimizer now loses only `momentum_buffer` and `exp_avg`.
+  An optimizer of `torch.optim` now loses only `momentum_buffer` and `exp_avg`. Any other is reset, because a second test found that a kept iterate
+  reapplied the discarded steps. **Open:** Adagrad's sums keep the discarded rounds, which raised the healthy workers' loss by 5% after a long absence.
+  A full fix needs the optimizer's state in the savepoint, which only the roots have.
 
 ## Cost
 

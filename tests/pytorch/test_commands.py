@@ -140,11 +140,16 @@ def test_simulation_with_dropout_and_a_restart_is_reproducible(tmp_path):
 
 
 def test_fraud_example_learns_with_a_smaller_table(tmp_path):
+    """The loss of so short a job varies by 0.012 with the seed and with rounding errors."""
     factory = "tests.pytorch.test_commands:create_small_fraud_trainer"
     training = "rounds = 20\nlocal_steps = 8\nbatch_size = 64"
-    report = simulate_job(write_job(tmp_path, factory, training))
-    assert report.audit.passed
-    assert report.metrics.log_loss < MAX_LOG_LOSS
+    reports = [
+        simulate_job(write_job(tmp_path / str(seed), factory, f"{training}\nseed = {seed}"))
+        for seed in range(8)
+    ]
+    assert all(report.audit.passed for report in reports)
+    losses = [report.metrics.log_loss for report in reports]
+    assert sum(losses) / len(losses) < 0.285 and max(losses) < 0.325
 
 
 def test_fraud_example_has_40_million_parameters(directory):

@@ -12,6 +12,10 @@ from gradmesh.training.pytorch.root_optimizer import (  # noqa: E402
 )
 
 
+class CustomAdagrad(torch.optim.Adagrad):
+    pass
+
+
 def test_the_summary_shows_a_rate_that_the_loop_has_set():
     module = torch.nn.Linear(1, 1)
     flat_module, sgd = FlatModule(module), torch.optim.SGD(module.parameters(), 0.1)
@@ -29,9 +33,15 @@ def test_the_summary_shows_a_rate_that_the_loop_has_set():
 
 @pytest.mark.parametrize(
     ("optimizer_type", "options", "expected_step"),
-    [(torch.optim.Adagrad, {}, 0.05), (torch.optim.SGD, {"momentum": 0.9}, 0.1)],
+    [
+        (torch.optim.Adagrad, {}, 0.05),
+        (CustomAdagrad, {}, 0.1),
+        (torch.optim.SGD, {"momentum": 0.9}, 0.1),
+    ],
 )
-def test_a_rollback_discards_only_the_momentum(optimizer_type, options, expected_step):
+def test_a_rollback_keeps_only_known_state_without_a_direction(
+    optimizer_type, options, expected_step
+):
     module = torch.nn.Linear(1, 1)
     flat_module, optimizer = FlatModule(module), optimizer_type(module.parameters(), 0.1, **options)
     root, model = TorchRootOptimizer(flat_module, [optimizer], []), flat_module.create_vector()
@@ -40,3 +50,15 @@ def test_a_rollback_discards_only_the_momentum(optimizer_type, options, expected
     root.discard_momentum()
     step = root.compute_step(model, np.ones_like(model), 3)
     np.testing.assert_allclose(step, expected_step, rtol=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a savepoint has no optimizer state")
+def test_discarded_steps_do_not_change_a_repeated_step():
+    module = torch.nn.Linear(1, 1)
+    flat_module, optimizer = FlatModule(module), torch.optim.Adagrad(module.parameters(), 0.1)
+    root, model = TorchRootOptimizer(flat_module, [optimizer], []), flat_module.create_vector()
+    steps = [root.compute_step(model, np.ones_like(model), position) for position in range(8)]
+    root.discard_momentum()
+    np.testing.assert_allclose(
+        root.compute_step(model, np.ones_like(model), 2), steps[2], rtol=0.02
+    )

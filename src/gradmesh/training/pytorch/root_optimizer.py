@@ -157,7 +157,12 @@ class TorchRootOptimizer:
             self._codec.load_attributes(optimizer, attributes)
 
     def discard_momentum(self) -> None:
-        """Keep the other state, because it can determine the rate, as Adagrad's sums do."""
+        """Keep the other state, because it can determine the rate, as Adagrad's sums do.
+
+        The state of an optimizer from outside `torch.optim` may hold the discarded steps.
+        """
+        if not all(type(item).__module__.startswith("torch.optim") for item in self._optimizers):
+            self.load_state(None)
         for state in (
             state for optimizer in self._optimizers for state in optimizer.state.values()
         ):
