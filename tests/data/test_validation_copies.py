@@ -4,6 +4,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import safetensors.numpy
+import xxhash
 from msgspec.structs import replace
 
 from gradmesh.data.encoding import NumericFeature
@@ -67,8 +69,58 @@ def test_compaction_releases_no_validation_row_for_good(tmp_path, copy_count):
         shard.scan_directory()
         values = read_values(source, range(10, 60))
         assert shard.row_count == 300 * (1 + copy_count)
-        assert values.isdisjoint(list_values(validation)) == (copy_count == 1)
+        assert values.isdisjoint(list_values(validation))
         (tmp_path / "shard" / "parts.parquet").unlink()
         shard.scan_directory()
         shard.scan_directory()
         assert read_values(source, range(60, 90)).isdisjoint(list_values(validation))
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(("merged_row_count", "attempt_count"), [(300, 2), (300, 6), (60, 2)])
+def test_retried_compaction_releases_only_a_frequent_row(
+    tmp_path, merged_row_count, attempt_count, is_restarted
+):
+    write_values(tmp_path, "parts.parquet", range(300))
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path)
+        frequent_value = list_values(validation)[0]
+        write_values(tmp_path, "frequent.parquet", [int(frequent_value)] * 30)
+        for index in range(attempt_count):
+            write_values(tmp_path, f"merged-{index}.parquet", range(merged_row_count))
+        shard.scan_directory()
+        shard.scan_directory()
+        shard.read_batch(10)
+        if is_restarted:
+            source, validation = split_shard(shard, 0.1, tmp_path)
+        assert read_values(source, range(10, 200)) & {*list_values(validation)} == {frequent_value}
+        (tmp_path / "shard" / "frequent.parquet").unlink()
+        shard.scan_directory()
+        shard.scan_directory()
+        assert read_values(source, range(200, 400)).isdisjoint(list_values(validation))
+
+
+def test_selection_stored_without_a_row_count_is_loaded(tmp_path):
+    write_values(tmp_path, "a.parquet", range(300))
+    with open_shard(tmp_path) as shard:
+        expected = list_values(split_shard(shard, 0.1, tmp_path)[1])
+        path = tmp_path / "validation-rows.bin"
+        tensors = safetensors.numpy.load(path.read_bytes()[8:])
+        del tensors["shard_row_count"]
+        content = safetensors.numpy.save(tensors)
+        path.write_bytes(xxhash.xxh3_64_digest(content) + content)
+        source, validation = split_shard(shard, 0.2, tmp_path)
+        assert list_values(validation) == expected
+        assert read_values(source, range(50)) == set(range(300)) - set(expected)
+
+
+@pytest.mark.xfail(strict=True, reason="Copies of a small part exceed the shard's growth factor")
+def test_repeated_compaction_of_a_small_part_releases_no_validation_row(tmp_path):
+    write_values(tmp_path, "parts.parquet", range(1000))
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path)
+        for index in range(3):
+            write_values(tmp_path, f"merged-{index}.parquet", range(100))
+        shard.scan_directory()
+        shard.scan_directory()
+        assert read_values(source, range(10, 200)).isdisjoint(list_values(validation))

@@ -4,6 +4,7 @@ They are selected once, from the first shuffled rows of the shard, and stored. T
 them by content, so they stay excluded when files are added, rewritten or reordered.
 """
 
+import math
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -23,7 +24,7 @@ _FILE_NAME = "validation-rows.bin"
 _CHECKSUM_BYTES = 8
 DEFAULT_SAMPLE_ROW_COUNT = 1 << 16
 _MAX_REPLACEMENT_BATCHES = 64
-# During a compaction a shard has every row twice, which must not release the validation rows.
+# A compaction of a few files has their rows twice, although the shard hardly grows.
 _COMPACTION_COPY_FACTOR = 2
 
 
@@ -35,11 +36,15 @@ class CountedSource(BatchSource, Protocol):
 
 
 class _Selection(NamedTuple):
-    """`excluded_hashes` is sorted. It omits each row that has an identical row in training."""
+    """`excluded_hashes` is sorted. It omits each row that has an identical row in training.
+
+    `shard_row_count` is the count at the selection. Files of earlier releases have none.
+    """
 
     rows: Rows
     numeric_count: NDArray[np.int64]
     excluded_hashes: NDArray[np.uint64]
+    shard_row_count: NDArray[np.int64] | None = None
 
 
 def split_shard(
@@ -88,7 +93,8 @@ class _TrainingRows:
         # For each row: the latest epoch that had it, and its positions in that epoch.
         self._occurrences: dict[int, tuple[int, set[int]]] = {}
         self._file_set = getattr(shard, "file_set", None)
-        self._copy_factor = 1 if is_new else _COMPACTION_COPY_FACTOR
+        self._has_original_files = is_new
+        self._original_row_count = int(selection.shard_row_count or 0)
 
     def read_batch(self, step_index: int) -> Batch:
         # A batch without rows means an empty shard, so the next one replaces it.
@@ -109,13 +115,17 @@ class _TrainingRows:
                 # The copies may have been in the removed files.
                 self._is_withheld[:] = True
             self._file_set, self._occurrences = file_set, {}
-            self._copy_factor = _COMPACTION_COPY_FACTOR
+            self._has_original_files = False
         row_count = self._shard.known_row_count
+        self._original_row_count = self._original_row_count or row_count
+        # Redundant files multiply the shard's row count together with the copies of each row.
+        growth = max(row_count / max(self._original_row_count, 1), 1)
+        copy_factor = 1 if self._has_original_files else math.ceil(_COMPACTION_COPY_FACTOR * growth)
         for position, row in zip(positions.tolist(), rows.tolist(), strict=True):
             epoch, epoch_positions = self._occurrences.get(row, (-1, set()))
             if epoch != position // row_count:
                 self._occurrences[row] = position // row_count, (epoch_positions := set())
-            if len(epoch_positions - {position}) < self._copy_factor * self._copy_counts[row]:
+            if len(epoch_positions - {position}) < copy_factor * self._copy_counts[row]:
                 epoch_positions.add(position)
             else:
                 self._is_withheld[row] = False
@@ -133,7 +143,12 @@ def _select_rows(shard: CountedSource, fraction: float, sample_row_count: int) -
         hashes[start : start + batch_size] = _hash_rows(rows, multipliers)
         parts.append(rows[is_selected[start : start + batch_size]])
     excluded_hashes = np.setdiff1d(hashes[is_selected], hashes[~is_selected])
-    return _Selection(np.concatenate(parts), np.array(numeric_count), excluded_hashes)
+    return _Selection(
+        np.concatenate(parts),
+        np.array(numeric_count),
+        excluded_hashes,
+        np.array(shard.known_row_count),
+    )
 
 
 def _load_selection(path: Path) -> _Selection | None:
