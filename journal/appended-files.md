@@ -17,3 +17,8 @@ histories have none, and the mistaken prefix consists of valid rows that the sca
 
 The cost is one more pass over an appended file at a restart. The history's format is unchanged.
 `tests/data/test_changed_files.py` has appends, rotation and a slow rewrite.
+
+An independent review then rotated a log by copy, compression and truncation, and no new file joined: the accepted bytes were
+compared with compressed ones. They are now also sought in the decompressed content, at the cost of one more pass over each new compressed
+file while a file is overwritten. `test_rotation_with_compression_keeps_its_rows` shows the bug. A copy to another directory
+leaves nothing to tell it from a slow rewrite, so other changes still wait until that log is the same in two scans.

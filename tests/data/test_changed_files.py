@@ -227,3 +227,39 @@ def test_unreadable_new_file_does_not_prevent_a_restart(worker, monkeypatch):
         patch.setattr(csv_files, "open_decompressed", open_readable)
         assert worker.restart_shard() == list(range(10))
     assert worker.read_rows(scan_count=2) == list(range(20))
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(("appended", "row_count"), [(b",30\n", 31), (b",3", 30)])
+def test_rotation_with_compression_keeps_its_rows(worker, appended, row_count, is_restarted):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    worker.append_bytes("log-1.csv.gz", HEADER + format_rows(10, 30))
+    (worker.path / "log.csv").write_bytes(HEADER + b"0")
+    worker.read_rows(scan_count=1)
+    worker.append_bytes("log.csv", appended)
+    rows = worker.restart_shard() if is_restarted else worker.read_rows(scan_count=1)
+    assert rows == list(range(row_count))
+
+
+@pytest.mark.parametrize("stop", [22, 40])
+def test_unrelated_compressed_file_is_not_a_rotation(worker, stop):
+    worker.append_bytes("export.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    worker.append_bytes("new.csv.gz", HEADER + format_rows(20, stop))
+    (worker.path / "export.csv").write_bytes(HEADER)
+    for row in range(10, 13):
+        worker.append_bytes("export.csv", format_rows(row, row + 1))
+        assert worker.read_rows(scan_count=1) == list(range(20))
+
+
+@pytest.mark.xfail(strict=True, reason="The truncated log is treated as a rewrite in progress")
+def test_new_file_joins_after_a_log_is_copied_out_of_the_shard(worker):
+    worker.append_bytes("log.csv", HEADER + format_rows(100, 500))
+    worker.restart_shard()
+    (worker.path / "log.csv").write_bytes(HEADER)
+    worker.append_bytes("new.csv", HEADER + format_rows(20, 30))
+    for row in range(30, 50):
+        worker.append_bytes("log.csv", format_rows(row, row + 1))
+        rows = worker.read_rows(scan_count=1)
+    assert set(rows) >= set(range(20, 30))

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import xxhash
 from msgspec.structs import replace
 
-from gradmesh.data.csv_files import CODECS
+from gradmesh.data.csv_files import CODECS, open_decompressed
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.file_history import (
@@ -27,6 +27,7 @@ from gradmesh.data.reader import encode_file
 from gradmesh.errors import InputError
 
 _TAIL_BYTES = 4096
+_BLOCK_BYTES = 1 << 20
 
 
 class _Identity(NamedTuple):
@@ -110,10 +111,12 @@ class FileScanner:
             return None
 
         def is_rotated(old: FileVersion) -> bool:
-            paths = (files[version].path for version in new_files - skipped_files)
+            added = (files[version] for version in new_files - skipped_files)
             digest = identities[old].tail_digest
             return bool(digest) and any(
-                _read_identity(path, old.size).tail_digest == digest for path in paths
+                _read_identity(file.path, old.size).tail_digest == digest
+                or xxhash.xxh3_64_intdigest(_read_decompressed_tail(file, old.size)) == digest
+                for file in added
             )
 
         for version in skipped_files:
@@ -132,8 +135,8 @@ class FileScanner:
                 files[version] = file
             else:
                 raise InputError(
-                    f"{file}: the file was overwritten, and is incomplete or invalid; other "
-                    "changes to the shard take effect once it is valid or deleted"
+                    f"{file}: the file was overwritten, and is invalid or still changing; other "
+                    "changes to the shard take effect once it is valid and unchanged, or deleted"
                 )
         return files
 
@@ -181,7 +184,11 @@ class FileScanner:
         }
         for old, old_error in errors.items():
             # After a rotation, another file begins with as many bytes of whole rows.
-            if not any(self._has_valid_prefix(added[new], new.size, old.size) for new in added):
+            if not any(
+                self._has_valid_prefix(file, new.size, old.size)
+                or _read_decompressed_tail(file, old.size).endswith((b"\n", b"\r"))
+                for new, file in added.items()
+            ):
                 raise old_error
         if not restored:
             raise InputError(problem)
@@ -252,3 +259,15 @@ def _read_identity(path: Path, size: int) -> _Identity:
         tail = os.pread(stream.fileno(), count, size - count)
         return _Identity(os.fstat(stream.fileno()).st_ino, xxhash.xxh3_64_intdigest(tail))
     return _Identity(0, 0)
+
+
+def _read_decompressed_tail(file: DataFile, size: int) -> bytes:
+    """Return the tail of the first `size` bytes, or none if `file` is shorter or uncompressed."""
+    if file.path.suffix not in CODECS:
+        return b""
+    tail = b""
+    with translate_read_errors(file.path), open_decompressed(file) as stream:
+        while size and (block := stream.read(min(size, _BLOCK_BYTES))):
+            tail = (tail + block)[-_TAIL_BYTES:]
+            size -= len(block)
+    return b"" if size else tail
