@@ -15,8 +15,15 @@ edit to that round, if the job's value equals its own or leads to it. Taking the
 let one leader set the rate of all later ones, and a record on each disk would not help a late worker.
 
 The first version recorded only each item's latest edit. A second test restarted a worker after two milestones,
-and it led a rollback with 10 times the rate. The summary now has up to 64 earlier rates of each group, which a
-loop takes within the limits that apply to a co-signer.
+and it led a rollback with 10 times the rate. The second version kept 64 earlier rates and silently ignored
+unusual ones. An independent review then measured 51 times the rate with a decay every 4 rounds, and a tenth of
+it after a warm-up whose edits cancel out, so that the restarted loop showed no edit at all.
+
+Skipped rounds now always get the job's rates, and the loop's own rate holds from its current round. The summary
+keeps 1,024 earlier rates (about 14 kB), or 64 for each group if that is more, and marks a truncation. A rate that
+is truncated, or above 16 times the loop's highest, is unknown: a worker that must step such a round raises an
+error. Still open, with an expected failure as its test: the summary omits a rate that is edited in consecutive
+rounds, so a restarted loop that multiplies it in every round repeats earlier rounds at the initial rate.
 
 Schedulers are copied through every object that refers to the optimizer. Only edits before the first call of
 `iterate_batches` count as made by a worker with an empty loader too.

@@ -7,7 +7,7 @@ import torch
 from torch import nn
 from torch.optim.lr_scheduler import CosineAnnealingLR, ExponentialLR, LRScheduler, MultiStepLR
 
-from gradmesh.errors import InputError
+from gradmesh.errors import GradmeshError, InputError
 from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from gradmesh.training.pytorch.flat_module import FlatModule
 
@@ -192,3 +192,67 @@ def test_flag_set_before_a_restarted_loop_holds_from_round_0():
     loop.root.record_setup(b"")
     loop.run_body(0)
     assert not loop.module[0].requires_grad
+
+
+def create_restarted_loop(factors, restart_round, scheduler_name="steps"):
+    """Return a loop that starts in `restart_round`, and the steps of an uninterrupted one."""
+
+    def scale_rate(loop, position):
+        for milestone, factor in list(factors.items())[loop.edit_count :]:
+            if position >= milestone:
+                loop.sgd.param_groups[0]["lr"] *= factor
+                loop.edit_count += 1
+
+    unbroken, restarted = (Loop(scheduler_name, scale_rate) for _ in range(2))
+    expected = []
+    for position in range(restart_round + 5):
+        if position == restart_round:
+            restarted.root.start_round(position)
+            restarted.root.record_setup(unbroken.root.export_summary())
+            restarted.run_body(position, unbroken.root.export_summary())
+        unbroken.run_body(position)
+        expected.append(pytest.approx(unbroken.compute_step(position), abs=1e-6))
+    return restarted, expected
+
+
+@pytest.mark.parametrize("scheduler_name", ["steps", "nested"])
+@pytest.mark.parametrize(
+    ("factors", "restart_round"),
+    [
+        pytest.param(dict.fromkeys(range(4, 400, 4), 0.98), 302, id="many_edits"),
+        pytest.param({3: 10, 22: 0.05}, 25, id="high_peak"),
+        pytest.param({3: 8, 22: 0.125}, 25, id="no_net_change"),
+        pytest.param({3: 0.01, 7: 100}, 9, id="low_minimum"),
+        pytest.param({3: 0.5, 25: 0.5}, 25, id="restart_at_milestone"),
+    ],
+)
+def test_restarted_leader_repeats_the_rates_of_the_job(factors, restart_round, scheduler_name):
+    loop, expected = create_restarted_loop(factors, restart_round, scheduler_name)
+    for position, step in enumerate(expected):
+        loop.run_body(position)
+        assert loop.compute_step(position) == step, position
+
+
+@pytest.mark.parametrize(
+    ("factors", "restart_round"),
+    [
+        pytest.param(dict.fromkeys(range(4, 2100, 2), 0.999), 2101, id="truncated_history"),
+        pytest.param({4: 1000, 22: 0.0001}, 25, id="implausible_rate"),
+        pytest.param(
+            dict.fromkeys(range(4, 20), 0.9),
+            25,
+            id="consecutive_rounds",
+            marks=pytest.mark.xfail(
+                strict=True, reason="the summary omits a rate that is edited in consecutive rounds"
+            ),
+        ),
+    ],
+)
+def test_restarted_leader_refuses_only_rounds_with_an_unknown_rate(factors, restart_round):
+    loop, expected = create_restarted_loop(factors, restart_round)
+    loop.run_body(9)
+    with pytest.raises(GradmeshError, match="learning rate of round 9 is unknown"):
+        loop.compute_step(9)
+    for position in (3, restart_round - 2, restart_round):
+        loop.run_body(position)
+        assert loop.compute_step(position) == expected[position], position

@@ -33,7 +33,9 @@ from gradmesh.training.pytorch.root_optimizer import LoopSettings, TorchRootOpti
 # affect a norm.
 _EDIT_FLAG = 2.0**-20
 # These bound the size of a summary.
-_MAX_ORIGIN_COUNT, _MAX_NAME_LENGTH, _MAX_EARLIER_COUNT = 1024, 32, 64
+_MAX_ORIGIN_COUNT, _MAX_NAME_LENGTH = 1024, 32
+# The groups share the first count of earlier rates, but each keeps at least the second.
+_TOTAL_EARLIER_COUNT, _MIN_EARLIER_COUNT = 1024, 64
 
 
 class _Proposal(msgspec.Struct, frozen=True, array_like=True):
@@ -42,6 +44,7 @@ class _Proposal(msgspec.Struct, frozen=True, array_like=True):
     Attributes:
         rates: Those that the loop has set, by the index of the optimizer and of the group.
         inactive_groups: Those that the loop added in a later round than `position`.
+        has_unknown_rate: Whether `rates` may differ from the job's rates in that round.
     """
 
     position: int = 0
@@ -49,6 +52,7 @@ class _Proposal(msgspec.Struct, frozen=True, array_like=True):
     rates: dict[tuple[int, int], float] = {}
     inactive_groups: frozenset[tuple[int, int]] = frozenset()
     origins: dict[ItemKey, Origin | None] = {}
+    has_unknown_rate: bool = False
 
 
 _decode_proposal = create_checked_decoder(msgspec.msgpack.Decoder(_Proposal))
@@ -111,6 +115,7 @@ class LoopOptimizer(TorchRootOptimizer):
             _collect_rates(edits),
             frozenset(key for key in keys if not schedule.is_group_active(*key)),
             dict(schedule.origins),
+            schedule.has_unknown_rate(),
         )
         self._loop_state, self._is_loader_empty = (edits, proposal), is_loader_empty
         self._has_settings.set()
@@ -144,10 +149,13 @@ class LoopOptimizer(TorchRootOptimizer):
     def export_summary(self) -> bytes:
         """Return the first round of each added group, and the latest edits of each item."""
         origins = _decode_summary(self._summary)
+        rate_count = sum(name == "lr" for *_, name in origins)
+        max_count = max(_TOTAL_EARLIER_COUNT // max(rate_count, 1), _MIN_EARLIER_COUNT)
         for key, origin in (self._proposal or _Proposal()).origins.items():
             known = origins.pop(key, None)
             if origin and len(key[2]) <= _MAX_NAME_LENGTH:
-                origins[key] = _merge_origins(key[2], known, Origin(origin.round, origin.value))
+                latest = Origin(origin.round, origin.value)
+                origins[key] = _merge_origins(key[2], known, latest, max_count)
         keys = sorted(origins, key=lambda key: (key[2] not in (ADDITION, "lr"), key))
         kept = {key: origins[key] for key in keys[:_MAX_ORIGIN_COUNT]}
         return msgspec.msgpack.encode(kept) if kept else b""
@@ -157,6 +165,13 @@ class LoopOptimizer(TorchRootOptimizer):
 
     def _select_settings(self) -> LoopSettings:
         own_edits, own = self._loop_state
+        if own.has_unknown_rate:
+            raise GradmeshError(
+                f"the learning rate of round {own.position} is unknown: the job repeats rounds "
+                "that this worker's loop skipped, and its record of the edits of param_groups is "
+                f"truncated there, or exceeds {MAX_RATE_RATIO} times this loop's rates; restart "
+                "this worker, or pass a scheduler instead"
+            )
         proposal = self._proposal or own
         edits = [list(map(Group, groups)) for groups in own_edits]
         proposed_rates = self._scale_rates(proposal)
@@ -185,7 +200,7 @@ class LoopOptimizer(TorchRootOptimizer):
         keys = {key for key in keys if key[2] != GRADIENT_FLAG}
         if any(name == "params" for *_, name in keys):
             self._flat_module.check_optimizers(self._loop_optimizers)
-        self._edited_keys |= keys
+        self._edited_keys |= keys | self._loop_schedule.job_rates.keys()
         self._update_peak_rates()
         return bool(keys)
 
@@ -204,17 +219,19 @@ class LoopOptimizer(TorchRootOptimizer):
         return edits + [{"params": []}] * (self._group_counts[index] - len(edits))
 
 
-def _merge_origins(name: str, known: Origin | None, new: Origin) -> Origin:
+def _merge_origins(name: str, known: Origin | None, new: Origin, max_count: int) -> Origin:
     if known is None:
         return new
     if name == ADDITION:
         return new if new.round < known.round else known
     if new.round <= known.round:
         return known
-    earlier = known.earlier
+    earlier, truncated_round = known.earlier, known.truncated_round
     if name == "lr" and known.value is not None:
-        earlier = (*earlier, (known.round, known.value))[-_MAX_EARLIER_COUNT:]
-    return Origin(new.round, new.value, earlier)
+        earlier = (*earlier, (known.round, known.value))
+    if truncated_round is None and len(earlier) > max_count:
+        truncated_round = earlier[0][0]
+    return Origin(new.round, new.value, earlier[-max_count:], truncated_round)
 
 
 def _decode_summary(summary: bytes) -> dict[ItemKey, Origin]:

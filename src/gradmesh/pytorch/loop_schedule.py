@@ -36,18 +36,23 @@ class Origin(NamedTuple):
 
     Attributes:
         earlier: The rounds and values of the job's earlier edits, for a learning rate.
+        truncated_round: That of the first edit, if `earlier` has lost its oldest entries.
     """
 
     round: int
     value: float | None
     earlier: tuple[tuple[int, float], ...] = ()
+    truncated_round: int | None = None
+
+    def select_values(self, start: int, stop: int) -> dict[int, float | None]:
+        """Return the edits from round `start` to before `stop`, by round."""
+        edits = (*self.earlier, (self.round, self.value))
+        return {edit_round: value for edit_round, value in edits if start <= edit_round < stop}
 
     def select_rounds(self, start: int, stop: int) -> "Origin | None":
-        """Return the latest edit from round `start` to before `stop`, with the others there."""
-        earlier = tuple(edit for edit in self.earlier if start <= edit[0] < min(stop, self.round))
-        if start <= self.round < stop:
-            return Origin(self.round, self.value, earlier)
-        return Origin(*earlier[-1], earlier[:-1]) if earlier else None
+        """Return the latest edit from round `start` to before `stop`."""
+        values = self.select_values(start, stop)
+        return Origin(max(values), values[max(values)]) if values else None
 
 
 class _GradientFlags(Optimizer):
@@ -90,10 +95,15 @@ class LoopSchedule(ClockSchedule):
         self._known_groups = list(map(copy_groups, optimizers))
         # The loop has skipped the rounds between these two.
         self._previous_round = self._started_round = -1
+        # The loop has run no round from this one to before `_started_round`.
+        self._first_skipped_round = 0
+        # The job's edits in skipped rounds. None starts a range of rounds with an unknown rate.
+        self.job_rates: dict[ItemKey, dict[int, Any]] = {}
 
     def start_round(self, position: int) -> None:
         if position != self._started_round:
             self._previous_round = self._started_round if self._started_round < position else -1
+            self._first_skipped_round = max(self._first_skipped_round, self._started_round + 1)
         self._started_round = position
         self.set_round(position)
         for (index, group_index, name), values in self._edits.items():
@@ -108,18 +118,32 @@ class LoopSchedule(ClockSchedule):
         addition = self._additions.get((optimizer_index, group_index))
         return addition is None or addition[0] <= self.round
 
+    def has_unknown_rate(self) -> bool:
+        """Return True in a repeat of skipped rounds for which the job has no usable rate."""
+        for key, job_rates in self.job_rates.items():
+            if None not in job_rates.values():
+                continue
+            rates = job_rates | self._edits.get(key, {})
+            rounds = [edit_round for edit_round in rates if edit_round <= self.round]
+            if rounds and rates[max(rounds)] is None:
+                return True
+        return False
+
     def record_edits(
         self, job_origins: Mapping[ItemKey, Origin], *, is_setup: bool
     ) -> set[ItemKey]:
         """Return the items that the loop has set since the previous call of any method."""
         self._flags.read_flags()
         changes: dict[ItemKey, Any] = {}
+        rates: dict[ItemKey, Any] = {}
         first_round = self.round
         for index, groups in enumerate(map(copy_groups, self._optimizers)):
             pairs = zip_longest(self._known_groups[index], groups, fillvalue=Group())
             for group_index, (known, group) in enumerate(pairs):
                 items = find_group_changes(known, group)
                 changes |= {(index, group_index, name): value for name, value in items.items()}
+                if group.get("lr") is not None and ("lr" in items or not is_setup):
+                    rates[index, group_index, "lr"] = group["lr"]
                 if not known:
                     origin = job_origins.get(key := (index, group_index, ADDITION))
                     added_round = min(max(origin.round, 0), self.round) if origin else self.round
@@ -131,6 +155,8 @@ class LoopSchedule(ClockSchedule):
         # A flag that the program sets before its loop holds from round 0, whatever followed it.
         flags = (key for key in edits if is_setup and key[2] == GRADIENT_FLAG)
         job_origins = {**job_origins, **{key: Origin(0, float(edits[key])) for key in flags}}
+        for key in edits.keys() & self.job_rates.keys():
+            self.job_rates[key].pop(self.round, None)
         moved = self._move_edits(edits, job_origins, first_round)
         for key, value in edits.items():
             if key in moved:
@@ -143,6 +169,7 @@ class LoopSchedule(ClockSchedule):
                 origin = Origin(self.round, _convert_number(value))
                 self.origins[key] = None if is_repeated else origin
         self.origins |= moved
+        self._add_earlier_rates(rates, job_origins, edits)
         self._apply_edits()
         self._known_groups = list(map(copy_groups, self._optimizers))
         return set(changes)
@@ -175,26 +202,41 @@ class LoopSchedule(ClockSchedule):
                 break
             for key in unexplained:
                 del self._edits[key][moved.pop(key).round]
-        self._add_earlier_rates(moved)
         return moved
 
-    def _add_earlier_rates(self, moved: dict[ItemKey, Origin]) -> None:
-        """A loop that catches up makes several edits at once, and shows only the last one's value.
+    def _add_earlier_rates(
+        self,
+        rates: Mapping[ItemKey, Any],
+        job_origins: Mapping[ItemKey, Origin],
+        edits: Mapping[ItemKey, Any],
+    ) -> None:
+        """A loop that catches up makes several edits at once, and shows only the final `rates`.
 
-        The others are taken from the job, unless they are far outside the rates that it has seen.
+        Skipped rounds get the job's rates. One that is far above the loop's own counts as unknown.
         """
+        start = self._first_skipped_round
         first_round = current_round = self.round
-        for key, (_, rate, earlier) in moved.items():
-            if key[2] != "lr" or rate is None:
+        for key in rates.keys() & job_origins.keys():
+            origin, own_edits = job_origins[key], self._edits.get(key, {})
+            values = origin.select_values(start, current_round)
+            if origin.truncated_round is not None and origin.earlier:
+                unknown_round = max(start, origin.truncated_round)
+                if unknown_round < min(origin.earlier[0][0], current_round):
+                    values[unknown_round] = None
+            rounds = values.keys() - own_edits.keys() - self.job_rates.get(key, {}).keys()
+            if not rounds:
                 continue
-            initial_rates = (
-                float(group["lr"]) for group in self._initial_checkpoint.groups[key[0]]
-            )
-            max_rate = MAX_PEAK_RATIO * max(rate, *initial_rates)
-            for edit_round, edit_rate in earlier:
-                if rate / MAX_RATE_RATIO <= edit_rate <= max_rate:
-                    self._edits[key].setdefault(edit_round, edit_rate)
-                    first_round = min(first_round, edit_round)
+            initial_rates = (group["lr"] for group in self._initial_checkpoint.groups[key[0]])
+            own_rates = (rates[key], self._peak_rate, *initial_rates, *own_edits.values())
+            max_rate = MAX_RATE_RATIO * max(map(float, own_rates))
+            job_rates = self.job_rates.setdefault(key, {})
+            for edit_round in rounds:
+                rate = values[edit_round]
+                job_rates[edit_round] = rate if rate is not None and 0 <= rate <= max_rate else None
+            if key not in edits:
+                # The loop's edits may cancel out. Its own rate holds from the current round.
+                job_rates[current_round] = rates[key]
+            first_round = min(first_round, *rounds)
         # The replay replaces the checkpoints.
         self.set_round(first_round)
         self.set_round(current_round)
@@ -224,6 +266,9 @@ class LoopSchedule(ClockSchedule):
 
     def _apply_edits(self) -> None:
         """This follows the loop's body, which may repeat an edit such as `lr *= 0.1` itself."""
+        for (index, group_index, name), rates in self.job_rates.items():
+            if (rate := rates.get(self.round)) is not None:
+                self._update_group(index, group_index, {name: rate})
         for (index, group_index, name), values in self._edits.items():
             if self.round in values:
                 self._update_group(index, group_index, {name: values[self.round]})
