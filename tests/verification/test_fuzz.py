@@ -10,7 +10,19 @@ from gradmesh.verification.fuzz.__main__ import check_seeds
 from gradmesh.verification.fuzz.checks import check_seed
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 
-REGRESSION_SEEDS = [700184, 710090, 720124, 720161, 720282, 720485, 720627, 720929, 720967, 721001]
+REGRESSION_SEEDS = [
+    700184,
+    710090,
+    720061,
+    720124,
+    720161,
+    720282,
+    720485,
+    720627,
+    720929,
+    720967,
+    721001,
+]
 
 
 @pytest.mark.parametrize("seed", [*range(1, 5), *REGRESSION_SEEDS])

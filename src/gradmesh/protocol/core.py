@@ -358,8 +358,8 @@ class WorkerCore:
         self._log_push(NO_VERSION_ID, None)
         if not self.root:
             # Nor for its disk. This entry is no vote and has no total, so it needs no sync.
-            round_number, nonce = self.committer.durable.round, self.admission.nonce
-            entry = Entry(self.index, self._term, NO_VERSION_ID, round_number, nonce, None)
+            # A round from a corrupt log is not synced yet, and a nonce must come with the round.
+            entry = Entry(self.index, self._term, NO_VERSION_ID, round=0, nonce=0, total=None)
             self._node.inbox.add_push(Push((entry,), None), now)
         if election.certificate.complaints and election.certificate.term == self._term:
             message = f"worker {election.leader} leads term {format_term(self._term)}"
