@@ -32,6 +32,7 @@ from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 
 LOSS_RATE = 0.003
+MAX_ERROR = 2e-5
 SAMPLE_ROUNDS = 5
 SITE_COUNT = 6
 LAYOUT = ParameterLayout([TensorSpec("mean", (BLOCK_SIZE,))])
@@ -161,6 +162,8 @@ def main():
     error, plain_error, plain_control_error, control_error = (r[0][-1] for r in results.values())
     if not results["gradmesh, with losses"][2] or error > 1.5 * control_error:
         sys.exit("expected an exact audit, and at most 1.5 times the error of a run without losses")
+    if error > MAX_ERROR:
+        sys.exit(f"expected an error of at most {MAX_ERROR:g} with lost pushes")
     if plain_error < 100 * plain_control_error:
         sys.exit("expected a 100 times larger error for lost plain pushes")
 

@@ -305,7 +305,7 @@ def test_a_start_finds_the_leader_that_enough_workers_reach(seed):
     assert report.passed, str(report)
 
 
-@pytest.mark.parametrize("seed", [1, 3, 20])
+@pytest.mark.parametrize("seed", [1, 2, 3, 15, 20])
 def test_a_seed_with_restarts_and_amendments_passes(seed):
     report = check_seed(seed, create_recovery_case)
     assert report.passed, str(report)
