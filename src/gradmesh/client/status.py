@@ -87,6 +87,7 @@ def get_job_status(path: Path) -> JobStatus:
     view = select_view(statuses, cluster)
     workers = _summarize_view(cluster, view)
     _merge_rounds(workers, statuses)
+    _merge_recovering_states(workers, statuses)
     _merge_restrictions(workers, statuses)
     if cluster.run is not None:
         _add_local_processes(workers, cluster, cluster.run, has_view=view is not None)
@@ -163,6 +164,16 @@ def _merge_rounds(workers: dict[int, WorkerSummary], statuses: Sequence[WorkerSt
     for member in (member for status in statuses for member in status.members):
         if worker := workers.get(member.index):
             worker.round = max(worker.round, member.round)
+
+
+def _merge_recovering_states(
+    workers: dict[int, WorkerSummary], statuses: Sequence[WorkerStatus]
+) -> None:
+    """Versions list a restarted worker before it has caught up, which only that worker knows."""
+    for status in statuses:
+        worker = workers.get(status.index)
+        if worker and (worker.state, status.state) == ("training", "recovering"):
+            worker.state = "recovering"
 
 
 def _merge_restrictions(
