@@ -67,6 +67,14 @@ def test_a_returned_worker_has_its_fault_free_result(optimizer, start, end):
     assert progress.repeated_rounds < 300 * (end - start) + 20
 
 
+@pytest.mark.parametrize("optimizer", ["momentum", "adam", "soap"])
+def test_a_rollback_restores_a_built_in_optimizer_across_handovers(optimizer):
+    options = {"rounds": 100, "optimizer": optimizer, "network": {"reroute_rounds": 20}}
+    simulator = run_job([create_kill(3, 0.25, 0.7)], **options)
+    assert get_final_header(simulator).progress.repeated_rounds > 40
+    np.testing.assert_allclose(get_model(simulator), get_model(run_job(**options)), rtol=1e-3)
+
+
 @pytest.mark.parametrize("rounds", [30, 100])
 def test_a_defended_job_repairs_an_absence_from_most_of_it(rounds):
     topology = create_topology([20])

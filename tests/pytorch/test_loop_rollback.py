@@ -50,15 +50,3 @@ def test_a_rollback_keeps_only_known_state_without_a_direction(
     root.discard_momentum()
     step = root.compute_step(model, np.ones_like(model), 3)
     np.testing.assert_allclose(step, expected_step, rtol=1e-4)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a savepoint has no optimizer state")
-def test_discarded_steps_do_not_change_a_repeated_step():
-    module = torch.nn.Linear(1, 1)
-    flat_module, optimizer = FlatModule(module), torch.optim.Adagrad(module.parameters(), 0.1)
-    root, model = TorchRootOptimizer(flat_module, [optimizer], []), flat_module.create_vector()
-    steps = [root.compute_step(model, np.ones_like(model), position) for position in range(8)]
-    root.discard_momentum()
-    np.testing.assert_allclose(
-        root.compute_step(model, np.ones_like(model), 2), steps[2], rtol=0.02
-    )

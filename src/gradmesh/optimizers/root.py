@@ -177,8 +177,8 @@ class _Optimizer:
     def is_reproducible(self) -> bool:
         return True
 
-    def matches_state(self, state: Buffer) -> bool:
-        return self.export_state() == bytes(state)
+    def matches_state(self, state: Buffer, expected: Buffer | None = None) -> bool:
+        return (expected or self.export_state()) == bytes(state)
 
     def export_summary(self) -> bytes:
         """Encode the job's step count, and the mean squares of gradients and initial tables."""
@@ -192,6 +192,9 @@ class _Optimizer:
             np.copyto(values, decoded, where=np.isfinite(decoded) & (decoded > 0))
         self._job_step_count = int(values[0])
         self._mean_squares, self._initial_squares = np.split(values[1:], 2)
+
+    def restore_summary(self, summary: bytes) -> None:
+        self.load_summary(summary)
 
     def propose_settings(self) -> bytes:
         return b""

@@ -16,6 +16,7 @@ class OptimizerWrapper:
         self.matches_state = optimizer.matches_state
         self.export_summary = optimizer.export_summary
         self.load_summary = optimizer.load_summary
+        self.restore_summary = optimizer.restore_summary
         self.propose_settings = optimizer.propose_settings
         self.load_settings = optimizer.load_settings
         if hasattr(optimizer, "has_unscheduled_rates"):

@@ -89,8 +89,11 @@ class RootOptimizer(Protocol):
         """Return whether its steps have the same bits on every processor."""
         ...
 
-    def matches_state(self, state: Buffer) -> bool:
-        """Return whether another root's `export_state` equals this one's, within rounding."""
+    def matches_state(self, state: Buffer, expected: Buffer | None = None) -> bool:
+        """Return whether another root's `export_state` equals `expected`, within rounding.
+
+        `expected` is a result of this optimizer's `export_state`, by default the current one.
+        """
         ...
 
     def export_summary(self) -> bytes:
@@ -99,6 +102,10 @@ class RootOptimizer(Protocol):
 
     def load_summary(self, summary: bytes) -> None:
         """Continue from a version's summary. That of the initial version is empty."""
+        ...
+
+    def restore_summary(self, summary: bytes) -> None:
+        """Return to an earlier version's summary, as far as it describes discarded steps."""
         ...
 
     def propose_settings(self) -> bytes:

@@ -73,6 +73,7 @@ class Contributor:
         self._validation_offset: float | None = None
         self._exact_indexes = exact_indexes
         self._smoother = GradientSmoother(exact_indexes)
+        self._repeated_rounds = 0
         self._block_shapes = block_shapes
         self._latest_version_id = INITIAL_VERSION_ID
         self._task_version_id: VersionId | None = None
@@ -205,6 +206,11 @@ class Contributor:
                 gradient = self._compute_gradient(zeroed, attempt_count=1)
                 calibration = self._encode_total(gradient, task, number, horizon)
         gradient, local_steps = self._compute_gradient(first_task), self._settings.local_steps
+        progress = version.header.progress
+        if progress.repeated_rounds != self._repeated_rounds and not progress.is_repeating:
+            # The average has gradients at models that a rollback has discarded.
+            self._smoother = GradientSmoother(self._exact_indexes)
+        self._repeated_rounds = progress.repeated_rounds
         if self.is_defended and gradient.values is not None:
             unused_blocks = encode_unused_blocks(gradient.values, self._block_shapes)
             steps = range(task.step_index, task.step_index + task.step_count)

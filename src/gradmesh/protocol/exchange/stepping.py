@@ -26,6 +26,7 @@ from gradmesh.protocol.exchange.blocks import (
     is_within_limit,
 )
 from gradmesh.protocol.exchange.positions import RoundPlan, may_hand_over, plan_round
+from gradmesh.protocol.exchange.root_state import SavedState, decode_root_state, encode_root_state
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.summing import (
     compute_mean_gradient,
@@ -82,21 +83,30 @@ class Stepper:
     signer: Signer
     inverter: SmoothingInverter = dataclasses.field(default_factory=SmoothingInverter)
     rate_table: schedule.RateTable = dataclasses.field(init=False)
+    saved: SavedState | None = None
 
     def __post_init__(self) -> None:
         # A user's scheduler can take seconds to reach the last round, which a leader does not have.
         self.rate_table = schedule.RateTable(self.settings.rounds, self.optimizer.get_rate_factor)
 
     def load_state(self, state: Buffer | None) -> None:
-        self.inverter.previous, optimizer_state = split_state(state)
+        current, saved = decode_root_state(state)
+        self.inverter.previous, optimizer_state = split_state(current)
         self.optimizer.load_state(optimizer_state)
+        # The copy releases the message that it arrived in.
+        self.saved = saved._replace(optimizer_state=bytes(saved.optimizer_state)) if saved else None
 
     def matches_state(self, state: Buffer) -> bool:
         """Return whether another root's state equals this one's, within rounding."""
-        _, optimizer_state = split_state(state)
+        (current, saved), own = decode_root_state(state), self.saved
+        _, optimizer_state = split_state(current)
+        if saved and own and own.optimizer_state:
+            is_close = self.optimizer.matches_state(saved.optimizer_state, own.optimizer_state)
+            saved = saved._replace(optimizer_state=own.optimizer_state) if is_close else None
         return (
             optimizer_state is not None
-            and self.inverter.join_state(optimizer_state) == bytes(state)
+            and saved == own
+            and self.inverter.join_state(optimizer_state) == bytes(current)
             and self.optimizer.matches_state(optimizer_state)
         )
 
@@ -118,23 +128,48 @@ class Stepper:
         self.optimizer.load_summary(parent.header.optimizer_summary)
         self.optimizer.load_settings(closed.optimizer_settings)
         plan = plan_round(self.settings, self.optimizer, self.rate_table, closed)
+        plan = self._follow_savepoint(parent, plan)
         delta = plan.delta
-        if delta.savepoint_action == SavepointAction.ROLL_BACK:
-            self.optimizer.discard_momentum()
         if plan.step:
             delta, root_input = self._add_step(delta, closed, totals, *plan.step)
         header = self._create_header(closed, totals, plan, root_input)
         return apply_delta(parent, header, delta), root_input
 
+    def _follow_savepoint(self, parent: Version, plan: RoundPlan) -> RoundPlan:
+        """Save or restore the optimizer's state together with the model. A failover loses it."""
+        action, progress, saved = plan.delta.savepoint_action, plan.progress, self.saved
+        if action not in (SavepointAction.KEEP, SavepointAction.SAVE_BEST):
+            self.saved = None
+        if action == SavepointAction.SAVE_PARENT:
+            header, state = parent.header, self.optimizer.export_state() or b""
+            # `progress` already counts this round's step.
+            recovery_rounds = progress.recovery_rounds + (progress.recovery_rounds > 0)
+            self.saved = SavedState(
+                header.progress.position, recovery_rounds, header.optimizer_summary, state
+            )
+        if action == SavepointAction.ROLL_BACK:
+            self.optimizer.load_state((saved and saved.optimizer_state) or None)
+            if saved:
+                self.optimizer.restore_summary(saved.summary)
+            if saved and saved.position == progress.position:
+                progress = replace(progress, recovery_rounds=saved.recovery_rounds)
+            elif saved:
+                # `SAVE_BEST` has moved the savepoint back from `saved.position`.
+                self.optimizer.discard_momentum()
+        return plan._replace(progress=progress)
+
     def _export_state(self, parameter_count: int) -> Buffer | None:
         state = self.inverter.join_state(self.optimizer.export_state())
-        if state and len(state) > (max_bytes := compute_max_state_bytes(parameter_count)):
+        max_bytes = compute_max_state_bytes(parameter_count)
+        if self.saved and len(state or b"") + len(self.saved.optimizer_state) > max_bytes:
+            self.saved = None
+        if state and len(state) > max_bytes:
             raise InputError(
                 f"the optimizer's state has {len(state)} bytes, and a leader can hand over at most "
                 f"{max_bytes} for {parameter_count} parameters; use an optimizer with a smaller "
                 "state, such as one with blocked preconditioners"
             )
-        return state
+        return encode_root_state(state, self.saved)
 
     def _add_step(
         self,
@@ -203,6 +238,7 @@ class Stepper:
             step = self.optimizer.compute_step(model, gradient, position)
         else:
             self.optimizer.load_state(None)
+            self.optimizer.restore_summary(b"")
             # A buffer may have infinite values.
             step = np.subtract(model, target, out=np.zeros_like(model), where=model != target)
         exact_step = b""

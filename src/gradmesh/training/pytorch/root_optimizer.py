@@ -173,14 +173,17 @@ class TorchRootOptimizer:
     def is_reproducible(self) -> bool:
         return False
 
-    def matches_state(self, state: Buffer) -> bool:
-        return are_states_close(self._optimizers, self.export_state(), state)
+    def matches_state(self, state: Buffer, expected: Buffer | None = None) -> bool:
+        return are_states_close(self._optimizers, expected or self.export_state(), state)
 
     def export_summary(self) -> bytes:
         return b""
 
     def load_summary(self, summary: bytes) -> None:
         """Do nothing, because the meaning of a user's optimizer state is unknown."""
+
+    def restore_summary(self, summary: bytes) -> None:
+        """Do nothing, because a loop's edits stay valid when their rounds repeat."""
 
     def propose_settings(self) -> bytes:
         return b""

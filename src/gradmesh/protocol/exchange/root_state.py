@@ -1,0 +1,40 @@
+"""What the roots of a term hand over: their current state, and the optimizer's at the savepoint."""
+
+import struct
+from typing import NamedTuple
+
+from gradmesh.arrays import Buffer
+
+# Whether there is a `SavedState`, its two numbers, and the lengths of its other two fields.
+_HEADER = struct.Struct("<?7xQQQQ")
+
+
+class SavedState(NamedTuple):
+    """The optimizer before the step at `position`, with `Progress.recovery_rounds` there."""
+
+    position: int = 0
+    recovery_rounds: int = 0
+    summary: bytes = b""
+    optimizer_state: Buffer = b""
+
+
+def encode_root_state(current: Buffer | None, saved: SavedState | None) -> bytes | None:
+    if not (current or saved):
+        return None
+    position, recovery_rounds, summary, state = saved or SavedState()
+    header = _HEADER.pack(bool(saved), position, recovery_rounds, len(summary), len(state))
+    return b"".join([header, summary, state, current or b""])
+
+
+def decode_root_state(state: Buffer | None) -> tuple[Buffer, SavedState | None]:
+    """Return views of `state`. A malformed one has empty or truncated parts."""
+    view = memoryview(state or b"")
+    if len(view) < _HEADER.size:
+        return b"", None
+    has_saved, position, recovery_rounds, summary_bytes, state_bytes = _HEADER.unpack_from(view)
+    summary, view = (
+        bytes(view[_HEADER.size :][:summary_bytes]),
+        view[_HEADER.size + summary_bytes :],
+    )
+    saved = SavedState(position, recovery_rounds, summary, view[:state_bytes])
+    return view[state_bytes:], saved if has_saved else None
