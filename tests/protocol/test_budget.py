@@ -65,17 +65,22 @@ def test_a_worker_that_never_pushes_is_not_awaited_at_the_end():
     assert_equal_weights(simulator, missing=[5])
 
 
-def test_a_flapping_worker_does_not_double_the_time():
+# The repair of the last 5 rounds fits between two outages, and that of the last 25 does not.
+@pytest.mark.parametrize(("position", "is_repaired"), [(145, True), (125, False)])
+def test_a_flapping_worker_does_not_double_the_time(position, is_repaired):
     network = SHORT_TIMEOUTS | {"reroute_rounds": 1000}
     simulator = create_simulator(TWENTY, 150, network=network)
-    run_to_position(simulator, 145)
-    regular_seconds, index = simulator.queue.now, list_leaves(simulator)[0]
+    run_to_position(simulator, position)
+    regular_seconds, index = simulator.queue.now * 145 / position, list_leaves(simulator)[0]
     while not simulator.get_final_models():
         isolate_briefly(simulator, index)
         wait_for_seconds(simulator, 0.1)
     assert 1.3 * regular_seconds < simulator.queue.now < 2 * regular_seconds
     simulator.run_until_finished()
-    assert simulator.audit().missing_workers == (index,)
+    if is_repaired:
+        assert_equal_weights(simulator)
+    else:
+        assert simulator.audit().missing_workers == (index,)
 
 
 @pytest.mark.parametrize(
