@@ -152,17 +152,7 @@ def test_a_returned_worker_has_its_result_although_the_rates_are_unknown():
     assert simulator.audit().verdict == "passed"
 
 
-@pytest.mark.parametrize(
-    ("edit_position", "departures"),
-    [
-        (155, []),
-        pytest.param(
-            0,
-            [create_kill(5, 0.052)],
-            marks=pytest.mark.xfail(strict=True, reason="a deferred repair assumes equal rates"),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("edit_position", "departures"), [(155, []), (0, [create_kill(5, 0.052)])])
 def test_a_short_absence_before_an_unknown_drop_of_the_rate_is_repaired(edit_position, departures):
     scenario = create_simulator("flat", 1500, [*departures, create_kill(1, 0.1, 0.102)]).scenario
 
@@ -181,6 +171,7 @@ def test_a_short_absence_before_an_unknown_drop_of_the_rate_is_repaired(edit_pos
         optimizer.load_summary, optimizer.export_summary = load_summary, lambda: bytes(summary)
         optimizer.compute_step = compute_step
         optimizer.has_unscheduled_rates = lambda: bool(summary)
+        optimizer.compute_rate_ratio = lambda position: 1.0 if position < 155 else 0.01
         return source, optimizer
 
     simulator = Simulator(dataclasses.replace(scenario, create_learner=create_learner))

@@ -71,6 +71,19 @@ def set_rate_in_every_round(loop, position):
     loop.sgd.param_groups[0]["lr"] = 1 / (2 + position)
 
 
+def scale_rate_in_every_round(loop, position):
+    loop.sgd.param_groups[0]["lr"] *= 0.95
+
+
+def scale_rate_in_early_rounds(loop, position):
+    if position < 15:
+        loop.sgd.param_groups[0]["lr"] *= 0.95
+
+
+def set_exponential_rate(loop, position):
+    loop.sgd.param_groups[0]["lr"] = 0.95**position
+
+
 def set_weight_decay(loop, position):
     if position >= 5:
         loop.sgd.param_groups[0]["weight_decay"] = 1.0
@@ -123,6 +136,9 @@ def shorten_checkpoint_interval(monkeypatch):
         scale_rate_once,
         scale_rate_at_milestones,
         set_rate_in_every_round,
+        scale_rate_in_every_round,
+        scale_rate_in_early_rounds,
+        set_exponential_rate,
         set_weight_decay,
     ],
 )
@@ -224,6 +240,7 @@ def create_restarted_loop(factors, restart_round, scheduler_name="steps"):
         pytest.param({3: 8, 22: 0.125}, 25, id="no_net_change"),
         pytest.param({3: 0.01, 7: 100}, 9, id="low_minimum"),
         pytest.param({3: 0.5, 25: 0.5}, 25, id="restart_at_milestone"),
+        pytest.param(dict.fromkeys(range(4, 20), 0.9), 25, id="consecutive_rounds"),
     ],
 )
 def test_restarted_leader_repeats_the_rates_of_the_job(factors, restart_round, scheduler_name):
@@ -238,14 +255,6 @@ def test_restarted_leader_repeats_the_rates_of_the_job(factors, restart_round, s
     [
         pytest.param(dict.fromkeys(range(4, 2100, 2), 0.999), 2101, id="truncated_history"),
         pytest.param({4: 1000, 22: 0.0001}, 25, id="implausible_rate"),
-        pytest.param(
-            dict.fromkeys(range(4, 20), 0.9),
-            25,
-            id="consecutive_rounds",
-            marks=pytest.mark.xfail(
-                strict=True, reason="the summary omits a rate that is edited in consecutive rounds"
-            ),
-        ),
     ],
 )
 def test_restarted_leader_refuses_only_rounds_with_an_unknown_rate(factors, restart_round):
@@ -256,3 +265,41 @@ def test_restarted_leader_refuses_only_rounds_with_an_unknown_rate(factors, rest
     for position in (3, restart_round - 2, restart_round):
         loop.run_body(position)
         assert loop.compute_step(position) == expected[position], position
+
+
+@pytest.mark.parametrize("edit_groups", [scale_rate_in_every_round, set_exponential_rate])
+def test_loop_that_skips_rounds_has_the_rates_of_the_job(edit_groups):
+    plain, leader, slow = (Loop("steps", edit_groups) for _ in range(3))
+    for position, step in enumerate(plain.compute_plain_steps()):
+        if position in (0, 3, 5, 6, 6, 12, 21, 23):
+            slow.run_body(position, leader.root.export_summary())
+            assert slow.compute_step(position) == step, position
+        leader.run_body(position)
+        leader.compute_step(position)
+
+
+def test_only_a_multiplied_rate_needs_the_record_of_a_repeated_round(monkeypatch):
+    monkeypatch.setattr("gradmesh.pytorch.loop_schedule._MAX_EDIT_COUNT", 40)
+
+    def set_plateau_rate(loop, position):
+        loop.sgd.param_groups[0]["lr"] = min(1.0, (position + 1) / 3, 6 / (position + 1))
+
+    assigned, multiplied = Loop("steps", set_plateau_rate), Loop("steps", scale_rate_in_every_round)
+    for position in range(100):
+        assigned.run_body(position)
+        multiplied.run_body(position)
+    assigned.run_body(4)
+    assert assigned.compute_step(4) == [1, 0]
+    with pytest.raises(InputError, match="learning rate of round 4 is unknown"):
+        multiplied.run_body(4)
+
+
+@pytest.mark.parametrize("edit_groups", [edit_nothing, set_rate_once, set_rate_in_every_round])
+def test_tally_gets_the_rate_of_each_step(edit_groups):
+    loop = Loop("cosine", edit_groups)
+    for position in range(ROUND_COUNT):
+        loop.run_body(position)
+        step = loop.compute_step(position)[0]
+        rate = loop.root.get_rate_factor(position) * loop.root.compute_rate_ratio(position)
+        assert rate == pytest.approx(step, abs=1e-6)
+    assert loop.root.has_unscheduled_rates() == (edit_groups is not edit_nothing)

@@ -21,3 +21,5 @@ class OptimizerWrapper:
         self.load_settings = optimizer.load_settings
         if hasattr(optimizer, "has_unscheduled_rates"):
             self.has_unscheduled_rates = optimizer.has_unscheduled_rates
+        if hasattr(optimizer, "compute_rate_ratio"):
+            self.compute_rate_ratio = optimizer.compute_rate_ratio

@@ -140,6 +140,11 @@ def has_unscheduled_rates(optimizer: RootOptimizer) -> bool:
     return hasattr(optimizer, "has_unscheduled_rates") and optimizer.has_unscheduled_rates()
 
 
+def compute_rate_ratio(optimizer: RootOptimizer, position: int) -> float:
+    """Return the factor by which its loaded summary and settings scale the scheduled rate."""
+    return getattr(optimizer, "compute_rate_ratio", lambda _: 1.0)(position)
+
+
 class RestartableOptimizer(Protocol):
     """A `RootOptimizer` whose job can roll back to its initial model."""
 

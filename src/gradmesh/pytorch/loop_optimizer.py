@@ -9,6 +9,7 @@ import threading
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
@@ -146,6 +147,22 @@ class LoopOptimizer(TorchRootOptimizer):
     def has_unscheduled_rates(self) -> bool:
         return any(name == "lr" for *_, name in _decode_summary(self._summary))
 
+    def compute_rate_ratio(self, position: int) -> float:
+        """Return the sum of the leader's rates, as a multiple of the scheduled one."""
+        self._schedule.set_round(position)
+        scheduled = _collect_rates([template.param_groups for template in self._templates])
+        origins, proposal = _decode_summary(self._summary), self._proposal or _Proposal()
+        # A restarted leader proposes nothing before the first step of its loop.
+        recorded = {key[:2]: origins[key].value or 0.0 for key in origins if key[2] == "lr"}
+        rates = scheduled | (self._scale_rates(proposal) if self._proposal else recorded)
+        total = sum(rate for key, rate in rates.items() if key not in proposal.inactive_groups)
+        # All roots need the same tally, and the last bits of a scheduler's cosine can differ.
+        return (
+            float(np.float32(total / (sum(scheduled.values()) or 1.0)))
+            if origins or proposal.rates
+            else 1.0
+        )
+
     def export_summary(self) -> bytes:
         """Return the first round of each added group, and the latest edits of each item."""
         origins = _decode_summary(self._summary)
@@ -154,7 +171,7 @@ class LoopOptimizer(TorchRootOptimizer):
         for key, origin in (self._proposal or _Proposal()).origins.items():
             known = origins.pop(key, None)
             if origin and len(key[2]) <= _MAX_NAME_LENGTH:
-                latest = Origin(origin.round, origin.value)
+                latest = Origin(origin.round, origin.value, factor=origin.factor)
                 origins[key] = _merge_origins(key[2], known, latest, max_count)
         keys = sorted(origins, key=lambda key: (key[2] not in (ADDITION, "lr"), key))
         kept = {key: origins[key] for key in keys[:_MAX_ORIGIN_COUNT]}
@@ -231,7 +248,7 @@ def _merge_origins(name: str, known: Origin | None, new: Origin, max_count: int)
         earlier = (*earlier, (known.round, known.value))
     if truncated_round is None and len(earlier) > max_count:
         truncated_round = earlier[0][0]
-    return Origin(new.round, new.value, earlier[-max_count:], truncated_round)
+    return Origin(new.round, new.value, earlier[-max_count:], truncated_round, new.factor)
 
 
 def _decode_summary(summary: bytes) -> dict[ItemKey, Origin]:

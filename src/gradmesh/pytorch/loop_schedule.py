@@ -13,6 +13,7 @@ from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from gradmesh.errors import InputError
 from gradmesh.training.pytorch.optimizer_copies import (
     Group,
     copy_group,
@@ -29,6 +30,8 @@ ADDITION = ""
 MAX_RATE_RATIO = 16
 MAX_PEAK_RATIO = 2
 GRADIENT_FLAG = "requires_grad"
+# The edits of one rate that a loop retains. They reach further back than its checkpoints.
+_MAX_EDIT_COUNT = 2560
 
 
 class Origin(NamedTuple):
@@ -37,12 +40,14 @@ class Origin(NamedTuple):
     Attributes:
         earlier: The rounds and values of the job's earlier edits, for a learning rate.
         truncated_round: That of the first edit, if `earlier` has lost its oldest entries.
+        factor: By which the edit changed a rate that the loop had also set in the previous round.
     """
 
     round: int
     value: float | None
     earlier: tuple[tuple[int, float], ...] = ()
     truncated_round: int | None = None
+    factor: float | None = None
 
     def select_values(self, start: int, stop: int) -> dict[int, float | None]:
         """Return the edits from round `start` to before `stop`, by round."""
@@ -76,7 +81,8 @@ class LoopSchedule(ClockSchedule):
     """Call `start_round` before the loop's body, and `record_edits` after it.
 
     Attributes:
-        origins: That of the latest edit of each item, or None if the loop sets it in every round.
+        origins: That of the latest edit of each item, or None if the loop sets it in every round
+            and it is no learning rate.
     """
 
     def __init__(
@@ -99,8 +105,12 @@ class LoopSchedule(ClockSchedule):
         self._first_skipped_round = 0
         # The job's edits in skipped rounds. None starts a range of rounds with an unknown rate.
         self.job_rates: dict[ItemKey, dict[int, Any]] = {}
+        self._factors: dict[ItemKey, float | None] = {}
+        # Whether the loop's latest step was in this round or in the previous one, without a repeat.
+        self._is_in_sequence = True
 
     def start_round(self, position: int) -> None:
+        self._is_in_sequence = position in (0, self._started_round + 1)
         if position != self._started_round:
             self._previous_round = self._started_round if self._started_round < position else -1
             self._first_skipped_round = max(self._first_skipped_round, self._started_round + 1)
@@ -110,6 +120,10 @@ class LoopSchedule(ClockSchedule):
             # Unlike other edits, these must precede the backward pass.
             if name == GRADIENT_FLAG and position in values:
                 self._update_group(index, group_index, {name: values[position]})
+        for key in self._list_unknown_rates():
+            # An assignment then shows as an edit, also if the rate happens to have that value.
+            rate = self._get_group(key).get("lr", 0.0)
+            self._update_group(*key[:2], {"lr": rate * (1 + 2**-20) + 1e-30})
         self._flags.write_flags()
         self._known_groups = list(map(copy_groups, self._optimizers))
 
@@ -120,14 +134,18 @@ class LoopSchedule(ClockSchedule):
 
     def has_unknown_rate(self) -> bool:
         """Return True in a repeat of skipped rounds for which the job has no usable rate."""
+        return bool(self._list_unknown_rates())
+
+    def _list_unknown_rates(self) -> list[ItemKey]:
+        keys = []
         for key, job_rates in self.job_rates.items():
-            if None not in job_rates.values():
+            if self.round in self._edits.get(key, {}) or None not in job_rates.values():
                 continue
             rates = job_rates | self._edits.get(key, {})
             rounds = [edit_round for edit_round in rates if edit_round <= self.round]
             if rounds and rates[max(rounds)] is None:
-                return True
-        return False
+                keys.append(key)
+        return keys
 
     def record_edits(
         self, job_origins: Mapping[ItemKey, Origin], *, is_setup: bool
@@ -136,6 +154,7 @@ class LoopSchedule(ClockSchedule):
         self._flags.read_flags()
         changes: dict[ItemKey, Any] = {}
         rates: dict[ItemKey, Any] = {}
+        factors: dict[ItemKey, float] = {}
         first_round = self.round
         for index, groups in enumerate(map(copy_groups, self._optimizers)):
             pairs = zip_longest(self._known_groups[index], groups, fillvalue=Group())
@@ -144,6 +163,8 @@ class LoopSchedule(ClockSchedule):
                 changes |= {(index, group_index, name): value for name, value in items.items()}
                 if group.get("lr") is not None and ("lr" in items or not is_setup):
                     rates[index, group_index, "lr"] = group["lr"]
+                if items.get("lr") is not None and known.get("lr"):
+                    factors[index, group_index, "lr"] = float(items["lr"] / known["lr"])
                 if not known:
                     origin = job_origins.get(key := (index, group_index, ADDITION))
                     added_round = min(max(origin.round, 0), self.round) if origin else self.round
@@ -157,10 +178,16 @@ class LoopSchedule(ClockSchedule):
         job_origins = {**job_origins, **{key: Origin(0, float(edits[key])) for key in flags}}
         for key in edits.keys() & self.job_rates.keys():
             self.job_rates[key].pop(self.round, None)
-        moved = self._move_edits(edits, job_origins, first_round)
+        scaled = {} if is_setup else self._select_scaled_rates(factors, job_origins)
+        movable = {key: value for key, value in edits.items() if key not in scaled}
+        moved = self._move_edits(movable, job_origins, first_round)
         for key, value in edits.items():
             if key in moved:
                 self._edits[key].pop(self.round, None)
+            elif key[2] == "lr":
+                is_repeated = self.round - 1 in self._edits.get(key, {}) and self._is_in_sequence
+                self._factors[key] = factors.get(key) if is_repeated or key in scaled else None
+                self._record_rate(key, value)
             else:
                 values = self._edits.setdefault(key, {})
                 is_repeated = self._previous_round in values
@@ -170,9 +197,54 @@ class LoopSchedule(ClockSchedule):
                 self.origins[key] = None if is_repeated else origin
         self.origins |= moved
         self._add_earlier_rates(rates, job_origins, edits)
+        self._rescale_rates(scaled)
         self._apply_edits()
         self._known_groups = list(map(copy_groups, self._optimizers))
+        self._is_in_sequence |= not is_setup
         return set(changes)
+
+    def _record_rate(self, key: ItemKey, rate: Any) -> None:
+        """The oldest edits become a range of rounds with an unknown rate."""
+        own_rates, job_rates = self._edits.setdefault(key, {}), self.job_rates.get(key, {})
+        own_rates[self.round] = rate
+        self.origins[key] = Origin(self.round, _convert_number(rate), factor=self._factors[key])
+        if len(own_rates) + len(job_rates) > 2 * _MAX_EDIT_COUNT:
+            rounds = sorted(own_rates.keys() | job_rates.keys())
+            for edit_round in rounds[:-_MAX_EDIT_COUNT]:
+                job_rates.pop(edit_round, None)
+                if edit_round != self.round:
+                    own_rates.pop(edit_round, None)
+            self.job_rates[key] = job_rates | {rounds[0]: None}
+
+    def _select_scaled_rates(
+        self, factors: Mapping[ItemKey, float], job_origins: Mapping[ItemKey, Origin]
+    ) -> dict[ItemKey, float]:
+        """Select the edits that have the factor of one step, although the round has jumped.
+
+        Such a loop multiplies its rate in every step, so it has started from an outdated one.
+        """
+        selected = {}
+        for key, factor in ({} if self._is_in_sequence else factors).items():
+            candidates = self._factors.get(key), job_origins.get(key, Origin(0, None)).factor
+            if any(math.isclose(factor, other) for other in candidates if other):
+                selected[key] = factor
+        return selected
+
+    def _rescale_rates(self, factors: Mapping[ItemKey, float]) -> None:
+        """Apply `factors` to the rates that the job had before this round's edit."""
+        if not factors:
+            return
+        self.set_round(self.round - 1)
+        is_unknown = factors.keys() & self._list_unknown_rates()
+        self.set_round(self.round + 1)
+        if is_unknown:
+            raise InputError(
+                f"the learning rate of round {self.round} is unknown: the loop multiplies it in "
+                "every step, and the job repeats rounds that are older than its record of the "
+                "rates; compute the rate from optimizer.round, or pass a scheduler instead"
+            )
+        for key, factor in factors.items():
+            self._record_rate(key, self._get_group(key)["lr"] * factor)
 
     def _move_edits(
         self, edits: dict[ItemKey, Any], job_origins: Mapping[ItemKey, Origin], first_round: int
@@ -233,8 +305,9 @@ class LoopSchedule(ClockSchedule):
             for edit_round in rounds:
                 rate = values[edit_round]
                 job_rates[edit_round] = rate if rate is not None and 0 <= rate <= max_rate else None
-            if key not in edits:
-                # The loop's edits may cancel out. Its own rate holds from the current round.
+            if key not in edits and not (origin.factor and start == 0):
+                # The loop's edits may cancel out, so its own rate holds from the current round.
+                # But a restarted loop does not catch up with edits that it makes in every step.
                 job_rates[current_round] = rates[key]
             first_round = min(first_round, *rounds)
         # The replay replaces the checkpoints.
@@ -242,10 +315,13 @@ class LoopSchedule(ClockSchedule):
         self.set_round(current_round)
 
     def _has_rate(self, key: ItemKey, rate: Any) -> bool:
-        index, group_index, name = key
-        group = self._optimizers[index].param_groups[group_index]
-        actual, expected = _convert_number(group[name]), _convert_number(rate)
-        return name == "lr" and bool(actual and expected and math.isclose(actual, expected))
+        actual, expected = _convert_number(self._get_group(key)[key[2]]), _convert_number(rate)
+        return key[2] == "lr" and bool(actual and expected and math.isclose(actual, expected))
+
+    def _get_group(self, key: ItemKey) -> Group:
+        """Return an empty one if the loop has removed the group."""
+        groups = self._optimizers[key[0]].param_groups
+        return groups[key[1]] if key[1] < len(groups) else {}
 
     def _advance_round(self) -> None:
         self._apply_edits()

@@ -24,7 +24,12 @@ from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.stopping import judge_version
 from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE, StepRates, sum_wrong_rates
 from gradmesh.protocol.exchange.versions import Delta, Progress, RoundTimes, SavepointAction
-from gradmesh.protocol.learning import RestartableOptimizer, RootOptimizer, has_unscheduled_rates
+from gradmesh.protocol.learning import (
+    RestartableOptimizer,
+    RootOptimizer,
+    compute_rate_ratio,
+    has_unscheduled_rates,
+)
 from gradmesh.protocol.membership.roster import create_mask, encode_mask
 from gradmesh.protocol.settings import ProtocolSettings
 
@@ -34,6 +39,8 @@ _EARLY_REPEAT_FRACTION = 0.05
 # The job relies on only this part of the remaining rates, because those of some parameters may
 # decay faster than the schedule.
 _EXPECTED_RATE_FRACTION = 0.5
+# The tally's columns have 64 bits, and must hold the rates of repeated rounds too.
+_MAX_RATE_SUM = 2**59
 
 
 class Step(NamedTuple):
@@ -186,7 +193,7 @@ class _Planner(NamedTuple):
         is_short = progress.repeated_rounds + count <= _EARLY_REPEAT_FRACTION * settings.rounds
         is_immediate = is_complete or is_short
         if has_unscheduled_rates(self.optimizer):
-            # Later steps could seem to outweigh the absence, although their rates are lower.
+            # Nothing shows whether the later rates will outweigh the absence.
             return is_immediate or not (savepoint and remaining_rounds)
         if settings.validation_rounds:
             # Until the job has first ended, enough steps may follow to outweigh the absence.
@@ -203,7 +210,10 @@ class _Planner(NamedTuple):
         # A tally that an earlier release stored has no rates.
         has_rates = self.budget.tally["reported_rate"].any()
         prior_rate = None if has_rates else self.rate_table.sum_remaining_rates(0) - before
-        return StepRates(before - after, int(fraction * after), prior_rate)
+        rate = (before - after) * compute_rate_ratio(self.optimizer, position)
+        # A ratio of NaN gives the least rate.
+        rate = min(max(1, rate), _MAX_RATE_SUM // self.settings.rounds)
+        return StepRates(int(rate), int(fraction * after), prior_rate)
 
     def _count_repeated_rounds(self, progress: Progress) -> NDArray[np.int64]:
         """Return how far the schedule goes back for each worker, without a rollback."""

@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.membership.roster import create_mask, list_indexes
-from gradmesh.protocol.settings import Count, Counter
+from gradmesh.protocol.settings import Count
 
 # A worker whose applied weight is further below the largest one is named as missing.
 WEIGHT_TOLERANCE = 0.02
@@ -73,7 +73,7 @@ Tally = NDArray[np.void]
 class StepRates(NamedTuple):
     """With `prior_rate`, the rate columns start anew, after steps whose rates have that sum."""
 
-    rate: Counter
+    rate: Count
     expected_rate: Count
     prior_rate: Count | None = None
 
