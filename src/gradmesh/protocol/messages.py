@@ -28,7 +28,7 @@ from gradmesh.protocol.membership.certificates import (
     TermCertificate,
 )
 from gradmesh.protocol.membership.failures import FailureNotice
-from gradmesh.protocol.membership.members import Mask, WorkerIndex
+from gradmesh.protocol.membership.members import MAX_WORKER_COUNT, Mask, WorkerIndex
 from gradmesh.protocol.membership.reports import StateReport
 from gradmesh.protocol.settings import Count, Unsigned
 from gradmesh.protocol.status import SignedFinding, WaitReason
@@ -44,7 +44,8 @@ _MAX_VECTOR_BYTES_PER_PARAMETER = 32
 _MAX_CONTROL_BYTES = 2**23
 MAX_HOP_COUNT = 16
 
-Path = tuple[WorkerIndex, ...] | None
+_PER_WORKER = Meta(max_length=MAX_WORKER_COUNT)
+Path = Annotated[tuple[WorkerIndex, ...], _PER_WORKER] | None
 
 
 class LinkState(Struct, frozen=True, array_like=True):
@@ -92,8 +93,8 @@ class LinkState(Struct, frozen=True, array_like=True):
     reachable: Annotated[tuple[Mask, ...], Meta(max_length=MAX_HOP_COUNT)] = ()
     finding: SignedFinding | None = None
     required: Mask = b""
-    reports: tuple[StateReport, ...] = ()
-    failures: tuple[FailureNotice, ...] = ()
+    reports: Annotated[tuple[StateReport, ...], _PER_WORKER] = ()
+    failures: Annotated[tuple[FailureNotice, ...], _PER_WORKER] = ()
 
 
 class Message(Struct, array_like=True, omit_defaults=True):

@@ -3,17 +3,18 @@
 A connection authenticates only its two ends. Anything that travels further needs a signature.
 """
 
-from typing import Protocol, TypeVar
+from typing import Annotated, Protocol, TypeVar
 
 import msgspec
 from blake3 import blake3
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import astuple, replace
 
 from gradmesh.arrays import Buffer
 
 SIGNATURE_SIZE = 64
 
+Signature = Annotated[bytes, Meta(max_length=SIGNATURE_SIZE)]
 Statement = TypeVar("Statement", bound=Struct)
 
 

@@ -9,7 +9,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.protocol.actions import Compute, Log
-from gradmesh.protocol.defense.metric import count_bands
 from gradmesh.protocol.exchange.acceptance import (
     SAMPLE_SIZE,
     check_push,
@@ -19,7 +18,7 @@ from gradmesh.protocol.exchange.acceptance import (
     verify_push,
 )
 from gradmesh.protocol.exchange.aggregator import Inbox
-from gradmesh.protocol.exchange.blocks import compute_sum_bits
+from gradmesh.protocol.exchange.retention import detach_pushes
 from gradmesh.protocol.exchange.spot_checks import InputBatch, InputRequest, ReceivedPush, SpotCheck
 from gradmesh.protocol.exchange.summing import compute_sum
 from gradmesh.protocol.exchange.totals import Push
@@ -82,14 +81,15 @@ class Acceptor:
 
     def receive_push(self, push: Push, sender: int, now: float) -> None:
         check_push(push, sender, self._inbox.index, self._roster, self._inbox.version)
+        (push,) = self._detach_pushes((push,))
         if not self._roster.is_defended:
             self._inbox.add_push(push, now)
         elif sender not in self._faulty_senders:
-            self._check_size(push)
             self._queue_push(push, sender)
 
     def receive_inputs(self, batch: InputBatch, sender: int) -> None:
         check = self._spot_checks.get(sender)
+        batch = replace(batch, pushes=self._detach_pushes(batch.pushes))
         if check and (received := check.add_inputs(batch)):
             self._pending_checks.append((sender, received))
             if push := self._deferred_sums.get(sender):
@@ -108,15 +108,8 @@ class Acceptor:
     def _sampler(self) -> Random:
         return create_sampler(self._signer, self._term)
 
-    def _check_size(self, push: Push) -> None:
-        """A parent must be able to pass its inputs on, to a spot check or to a co-signer."""
-        size = len(self._inbox.version.state.model)
-        if push.share and push.share[0] > compute_sum_bits(self._settings.tracking.share_bits):
-            raise ValueError(f"a push has mantissas of {push.share[0]} bits, more than the job's")
-        if push.medians and len(push.medians.energies) > count_bands(self._settings.tensors, size):
-            raise ValueError("a push has more medians.energies than the model has bands")
-        if len(push.unused_blocks) > size // 8 + 1:
-            raise ValueError(f"a push has more unused_blocks than the model's {size} parameters")
+    def _detach_pushes(self, pushes: tuple[Push, ...]) -> tuple[Push, ...]:
+        return detach_pushes(pushes, self._settings, len(self._inbox.version.state.model))
 
     def _queue_push(self, push: Push, sender: int) -> None:
         self._deferred_sums.pop(sender, None)
@@ -172,6 +165,8 @@ class Acceptor:
         for sender in errors.keys() - self._faulty_senders:
             self._faulty_senders.add(sender)
             self._inbox.remove_child(sender)
+            self._spot_checks.pop(sender, None)
+            self._deferred_sums.pop(sender, None)
             self._log(Log("invalid_message", f"worker {sender}: {errors[sender]}", is_warning=True))
         for sender, (push, _, _) in batch.items():
             if sender not in self._faulty_senders:

@@ -11,6 +11,7 @@ from functools import partial
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol.actions import Action, Compute, Log
 from gradmesh.protocol.exchange.copies import Copies
+from gradmesh.protocol.exchange.retention import detach_pushes
 from gradmesh.protocol.exchange.review import Reviewer
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult, Receipt
@@ -61,9 +62,11 @@ class Cosigner:
 
     def receive_message(self, link: Link, message: Message) -> None:
         is_leader = link.peer == self._reviewer.leader
-        for push in message.copies:
-            if is_leader or push.entries[0].index == link.peer:
-                self._receive_copy(link.peer, push)
+        copies = [p for p in message.copies if is_leader or p.entries[0].index == link.peer]
+        # Only a peer's last copy for each sender is retained, so only those may keep the message.
+        copies = list({push.entries[0].index: push for push in copies}.values())
+        for push in detach_pushes(copies, self._reviewer.settings, len(self._version.state.model)):
+            self._receive_copy(link.peer, push)
         if is_leader and message.decision:
             link.needs_answer |= not self._receive_decision(message.decision)
         if is_leader and message.leader_result:

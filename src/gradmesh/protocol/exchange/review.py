@@ -34,6 +34,7 @@ class Reviewer:
         self.roster = votes.roster
         self.leader = self.roster.get_leader(term)
         self.signer = stepper.signer
+        self.settings = stepper.settings
         self._stepper = stepper
         self._votes = votes
         self._sampler = create_sampler(stepper.signer, term)
@@ -71,7 +72,7 @@ class Reviewer:
             decision.next_term,
             decision.optimizer_settings,
         )
-        check_times(self._stepper.settings, closed)
+        check_times(self.settings, closed)
         return self._stepper.compute_result(closed, decision.inherited_state).version
 
     def adopt_result(self, parent: Version, own: Version, result: LeaderResult) -> Version:

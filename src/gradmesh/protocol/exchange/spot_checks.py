@@ -13,6 +13,7 @@ from msgspec import Struct
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.settings import Counter
+from gradmesh.protocol.signatures import Signature
 
 # The distance between two checked sums is uniform up to this, so one sum in 8 is checked.
 MAX_CHECK_INTERVAL = 15
@@ -26,7 +27,7 @@ _MAX_BATCH_BITS = 224
 class InputRequest(Struct, frozen=True, array_like=True):
     """Asks for the inputs of the sum that has `signature`, from the one at index `start`."""
 
-    signature: bytes
+    signature: Signature
     start: Counter
 
 
@@ -67,13 +68,14 @@ class SpotCheck:
             self._selected, self._countdown = received, 0
 
     def add_inputs(self, batch: InputBatch) -> ReceivedPush | None:
-        """Return the selected sum once its inputs are complete."""
+        """Return the selected sum once it has an input for its sender and for each child."""
         if not self._selected or batch.request != self.request:
             return None
         self._selected = selected = self._selected._replace(
             inputs=self._selected.inputs + batch.pushes
         )
-        if sum(len(push.entries) for push in selected.inputs) < len(selected.push.entries):
+        own, *others = selected.push.entries
+        if len(selected.inputs) <= sum(entry.parent == own.index for entry in others):
             return None
         self._selected, self._countdown = None, self._sampler.randint(1, MAX_CHECK_INTERVAL)
         return selected

@@ -13,9 +13,9 @@ from gradmesh.arrays import Buffer
 from gradmesh.kernels.sketches import Sketch
 from gradmesh.protocol.defense.medians import WorkerMedians
 from gradmesh.protocol.exchange.versions import VersionId
-from gradmesh.protocol.membership.members import WorkerIndex
+from gradmesh.protocol.membership.members import MAX_WORKER_COUNT, WorkerIndex
 from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
-from gradmesh.protocol.signatures import SIGNATURE_SIZE, compute_digest
+from gradmesh.protocol.signatures import Signature, compute_digest
 
 # The encoder clips above this, so a larger sum is divided by a power of two first.
 MAX_ENCODED_BITS = 53
@@ -83,7 +83,7 @@ class Entry(Struct, frozen=True, array_like=True):
     nonce: Unsigned
     total: Total | None
     parent: WorkerIndex = 0
-    signature: Annotated[bytes, Meta(max_length=SIGNATURE_SIZE)] = b""
+    signature: Signature = b""
 
 
 class Clip(Struct, frozen=True, array_like=True):
@@ -109,15 +109,15 @@ class Push(Struct, frozen=True, array_like=True):
         unused_blocks: The mask of `defense.sparsity`.
     """
 
-    entries: Annotated[tuple[Entry, ...], Meta(min_length=1)]
+    entries: Annotated[tuple[Entry, ...], Meta(min_length=1, max_length=MAX_WORKER_COUNT)]
     share: Buffer | None
     shift: Annotated[int, Meta(ge=0, le=MAX_PUSH_SHIFT)] = 0
     rounding_checksum: Unsigned = 0
-    clips: tuple[Clip, ...] = ()
+    clips: Annotated[tuple[Clip, ...], Meta(max_length=2 * MAX_WORKER_COUNT)] = ()
     sequence: Count = 0
     held_seconds: Quantity = 0.0
     clip_version: VersionId | None = None
-    signature: bytes = b""
+    signature: Signature = b""
     medians: WorkerMedians | None = None
     unused_blocks: bytes = b""
 

@@ -6,9 +6,10 @@ repeats the decisions in order, and answers with its signature.
 """
 
 from collections.abc import Iterable
+from typing import Annotated
 
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from gradmesh.arrays import Buffer
@@ -16,11 +17,13 @@ from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.versions import EncodedVersion, Header, RoundTimes
 from gradmesh.protocol.membership.members import Mask, WorkerIndex
 from gradmesh.protocol.settings import Count
-from gradmesh.protocol.signatures import Signer, compute_digest
+from gradmesh.protocol.signatures import Signature, Signer, compute_digest
 
 # A co-signer that falls further behind takes no further part in the term.
 MIN_BACKLOG_ROUNDS, MAX_BACKLOG_ROUNDS = 2, 32
 MAX_BACKLOG_BYTES = 2**25
+
+_Digest = Annotated[bytes, Meta(max_length=32)]
 
 
 class Decision(Struct, frozen=True, array_like=True):
@@ -61,8 +64,8 @@ class Receipt(Struct, frozen=True, array_like=True):
     term: Count
     decided_number: Count = 0
     number: Count = 0
-    digests: tuple[bytes, bytes] = (b"", b"")
-    signature: bytes = b""
+    digests: tuple[_Digest, _Digest] = (b"", b"")
+    signature: Signature = b""
     missing: Mask = b""
 
     def matches(self, header: Header) -> bool:

@@ -13,7 +13,7 @@ from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership.members import WorkerIndex
 from gradmesh.protocol.membership.roster import Roster, create_mask, list_indexes
 from gradmesh.protocol.settings import Count
-from gradmesh.protocol.signatures import Signer, has_valid_signature, sign_struct
+from gradmesh.protocol.signatures import Signature, Signer, has_valid_signature, sign_struct
 
 # No total is this old, so a worker that is listed this many versions after its notice runs again.
 _RECOVERY_VERSION_COUNT = 128
@@ -25,7 +25,7 @@ class FailureNotice(Struct, frozen=True, array_like=True):
     index: WorkerIndex
     number: Count
     is_divergence: bool
-    signature: bytes = b""
+    signature: Signature = b""
 
 
 class FailureTracker:

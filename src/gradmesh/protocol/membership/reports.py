@@ -12,7 +12,7 @@ from msgspec import Struct
 from gradmesh.protocol.exchange.versions import VersionId
 from gradmesh.protocol.membership.members import WorkerIndex
 from gradmesh.protocol.settings import Count, Unsigned
-from gradmesh.protocol.signatures import Signer, has_valid_signature
+from gradmesh.protocol.signatures import Signature, Signer, has_valid_signature
 
 
 class StateReport(Struct, frozen=True, array_like=True):
@@ -22,7 +22,7 @@ class StateReport(Struct, frozen=True, array_like=True):
     term: Count
     version: VersionId
     nonce: Unsigned
-    signature: bytes = b""
+    signature: Signature = b""
 
 
 def merge_reports(

@@ -97,7 +97,9 @@ class Route:
         if link.state.term != self._term:
             return (link.peer,)
         path = link.state.pull_path if self._is_pull else link.state.push_path
-        return None if path is None or self._index in path else (link.peer, *path)
+        if path is None or self._index in path or len(path) >= len(self._members):
+            return None
+        return (link.peer, *path)
 
     def _find_planned_parent(self, now: float) -> Link | None:
         """An ancestor that answers has tried those above it, so their timeouts do not add up."""
