@@ -74,6 +74,8 @@ GROUPS = {
             "false_weight scale=1000 + label_flip scale=1000",
             f"{FORGED_SUM} scale=10 direction=ascent is_throttled=true",
             "gradient_scale scale=10 hides_gradient=true",
+            "false_medians scale=0",
+            f"{FORGED_SUM} scale=1000 direction=flip + false_medians scale=1000",
             "hoarded_share",
             "false_accusation",
             "omitted_share",

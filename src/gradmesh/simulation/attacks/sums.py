@@ -11,6 +11,7 @@ from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import convert_balance
 from gradmesh.kernels.sketches import compute_checksum
 from gradmesh.protocol import Entry, Push, sum_shares
+from gradmesh.protocol.defense.medians import MAX_MEDIAN, WorkerMedians
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, encode_vector
 from gradmesh.protocol.exchange.summing import sum_signed_checksums
 from gradmesh.protocol.exchange.totals import CLIP_DENOMINATOR, Clip
@@ -87,6 +88,8 @@ def _forge_sum(attacker: Attacker, attack: faults.Attack, push: Push) -> Push:
             return _add_clip(push, 1, len(push.entries), _FALSE_CLIP_FACTOR)
         case faults.GradientAttack(hides_gradient=True):
             return _add_clip(push, 0, 1, _FALSE_CLIP_FACTOR)
+        case faults.FalseMedians() if push.medians:
+            return replace(push, medians=_scale_medians(push.medians, abs(attack.scale)))
         case faults.FalseRefund():
             return replace(push, entries=(own,), clips=())
         case faults.FalseWeight():
@@ -99,6 +102,12 @@ def _forge_sum(attacker: Attacker, attack: faults.Attack, push: Push) -> Push:
             vector = decode_sum(push) * len(entries) / len(push.entries)
             return _replace_vector(replace(push, entries=entries), vector)
     return push
+
+
+def _scale_medians(medians: WorkerMedians, scale: float) -> WorkerMedians:
+    values = [medians.growth, medians.loss, *(scale * energy for energy in medians.energies)]
+    growth, loss, *energies = (min(scale * value, MAX_MEDIAN) for value in values)
+    return WorkerMedians(tuple(energies), medians.unexplained_fraction, growth, loss)
 
 
 def _decode_sum(model: FloatVector, push: Push) -> FloatVector:

@@ -12,6 +12,7 @@ from gradmesh.simulation.faults.attacks import (
     FalseDecision,
     FalseEntry,
     FalseFinal,
+    FalseMedians,
     FalseRefund,
     FalseSignature,
     FalseState,
@@ -83,6 +84,7 @@ __all__ = [
     "FalseDecision",
     "FalseEntry",
     "FalseFinal",
+    "FalseMedians",
     "FalseRefund",
     "FalseSignature",
     "FalseState",
@@ -172,6 +174,7 @@ Fault = (
     | FalseComplaint
     | FalseTerm
     | FalseFinal
+    | FalseMedians
     | SharedParent
     | FalseDecision
     | BlindSignature

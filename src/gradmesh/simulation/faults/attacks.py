@@ -99,6 +99,10 @@ class FalseAccusation(Attack, frozen=True, kw_only=True, tag="false_accusation")
     """Claims to have clipped its children to a hundredth, so that they are named."""
 
 
+class FalseMedians(Attack, frozen=True, kw_only=True, tag="false_medians"):
+    """Reports `scale` times the medians of its workers, from which its parent derives the radii."""
+
+
 class SumAttack(Attack, frozen=True, kw_only=True):
     """Alters its push.
 
