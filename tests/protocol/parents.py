@@ -9,6 +9,7 @@ from gradmesh.protocol.exchange.acceptor import Acceptor
 from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
 from gradmesh.protocol.exchange.blocks import encode_vector
 from gradmesh.protocol.exchange.pacing import Pacer
+from gradmesh.protocol.exchange.spot_checks import CheckHistory
 from gradmesh.protocol.exchange.totals import Total
 from gradmesh.protocol.exchange.transcripts import sign_push
 from gradmesh.protocol.exchange.versions import create_initial_version
@@ -35,7 +36,7 @@ def create_push(index, parent, scale=1.0):
 
 
 class Parent:
-    def __init__(self, index):
+    def __init__(self, index, history=None):
         self.inbox = Inbox(index, VERSION, Pacer(VERSION, 0, 0, is_bounded=False))
         self.inbox.add_push(create_push(index, index), 0)
         self.logs, self.requests, self.signer = [], {}, KeyedHashSigner(index)
@@ -45,6 +46,7 @@ class Parent:
             ROSTER,
             SETTINGS,
             self.signer,
+            history or CheckHistory(),
             self.requests.__setitem__,
             self.logs.append,
         )

@@ -140,13 +140,9 @@ def test_a_sum_is_bounded_by_the_other_sums_and_not_by_its_worker_count():
     assert 10 * factor == pytest.approx(LIMIT, rel=0.1) and set(others) == {1}
 
 
-@pytest.mark.parametrize(
-    "input_count",
-    [14, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="its medians are trusted"))],
-)
-def test_a_sum_of_most_workers_does_not_set_its_own_radius(input_count):
-    """The job tolerates 6 attackers, so fewer than 13 other workers have no honest majority."""
-    vectors = draw_vectors(input_count)
+def test_a_sum_of_most_workers_does_not_set_its_own_radius():
+    """The job tolerates 6 attackers. `test_held_sums.py` has fewer than 13 other workers."""
+    vectors = draw_vectors(14)
     vectors[0] *= 10_000
     assert 100 * compute_factors(vectors, [100])[0] == pytest.approx(LIMIT, rel=0.1)
 

@@ -243,7 +243,10 @@ def print_layout(layout: "TreeLayout", worker_count: int) -> None:
             f"of {layout.signature_count} roots"
         )
     else:
-        print("tolerated attackers: 0; the defense needs 20 workers and influence.enabled = true")
+        print(
+            "tolerated attackers: 0; the defense needs 20 workers and influence.enabled = true, "
+            "and its bound needs every shard to have at most 5% of the weight"
+        )
 
 
 def print_applied_weights(weights: "AppliedWeights") -> None:

@@ -39,6 +39,7 @@ from gradmesh.protocol.membership.members import (
     Site,
 )
 from gradmesh.protocol.membership.roster import (
+    MEMBERS_PER_ATTACKER,
     Roster,
     count_attackers,
     create_mask,
@@ -77,6 +78,7 @@ __all__ = [
     "LIMITED_WEIGHT",
     "MAX_ALLOWANCE",
     "MAX_WORKER_COUNT",
+    "MEMBERS_PER_ATTACKER",
     "MIN_SUM_BITS",
     "SIGNATURE_SIZE",
     "TICKS_PER_TIMEOUT",

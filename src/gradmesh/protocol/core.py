@@ -17,6 +17,7 @@ from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.review import Reviewer
 from gradmesh.protocol.exchange.root import Root
+from gradmesh.protocol.exchange.spot_checks import CheckHistory
 from gradmesh.protocol.exchange.stepping import RootResult, Stepper
 from gradmesh.protocol.exchange.totals import EncodedTotal, Entry, Push
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, EncodedVersion, Header, VersionId
@@ -88,6 +89,7 @@ class WorkerCore:
         self._outbox = Outbox(
             control.links, control.election, self.relay, control.handover, control.completion, nonce
         )
+        self._checks = CheckHistory()
         self.root: Root | None = None
         self.cosigner: Cosigner | None = None
         self._term = control.election.term
@@ -375,7 +377,7 @@ class WorkerCore:
         pacer = Pacer(version, min(self._round_seconds, max_seconds), now, is_bounded=is_bounded)
         inbox, signer = Inbox(self.index, version, pacer), self._stepper.signer
         self._node = PushNode(
-            self.settings, inbox, self.control, self._outbox, signer, self._add_action
+            self.settings, inbox, self.control, self._outbox, signer, self._checks, self._add_action
         )
 
     def _end_root_role(self) -> None:

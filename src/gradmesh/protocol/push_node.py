@@ -6,6 +6,7 @@ from functools import partial
 from gradmesh.protocol.actions import Action, Compute
 from gradmesh.protocol.exchange.acceptor import Acceptor
 from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
+from gradmesh.protocol.exchange.spot_checks import CheckHistory
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import sign_push
 from gradmesh.protocol.exchange.versions import Version
@@ -28,13 +29,14 @@ class PushNode:
         control: ControlPlane,
         outbox: Outbox,
         signer: Signer,
+        history: CheckHistory,
         add_action: Callable[[Action | None], None],
     ) -> None:
         self._term, self._roster = term, roster = control.election.term, control.election.roster
         self._control = control
         self._add_action = add_action
         self._acceptor = Acceptor(
-            term, inbox, roster, settings, signer, outbox.set_input_request, add_action
+            term, inbox, roster, settings, signer, history, outbox.set_input_request, add_action
         )
         self.inbox = inbox
         # A bound method would form a cycle, and keep the pushes in memory after the term.

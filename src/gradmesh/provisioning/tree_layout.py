@@ -1,11 +1,14 @@
 """What the spanning trees of a job will cost and survive, before the job runs."""
 
+import heapq
 from collections import Counter
 from collections.abc import Sequence
+from fractions import Fraction
+from itertools import accumulate
 
 from msgspec import Struct
 
-from gradmesh.protocol import Member, Roster, Site, TreePlan
+from gradmesh.protocol import MEMBERS_PER_ATTACKER, Member, Roster, Site, TreePlan
 from gradmesh.provisioning.site_graph import SiteGraph
 from gradmesh.provisioning.topology import create_fixed_membership
 
@@ -21,7 +24,7 @@ class TreeLayout(Struct, frozen=True, kw_only=True):
         sites_without_aggregator: For each site whose workers cannot dial one of their own, the
             vectors that they send to and get from other sites in each round. Other sites have 2.
         signature_count: The roots that sign each version. Fewer cannot forge one.
-        tolerated_attackers: The attackers whose influence is bounded.
+        tolerated_attackers: The attackers whose influence is bounded, whichever workers they are.
         tolerated_absences: Training continues without this many workers, whichever they are.
         critical_workers: The workers without any one of which the others cannot train.
         critical_sites: The same for whole sites.
@@ -85,13 +88,20 @@ def analyze_layout(roster: Roster, weights: Sequence[float]) -> TreeLayout:
             if count > 2 and not graph.has_aggregator(site)
         },
         signature_count=roster.signature_count,
-        tolerated_attackers=roster.attacker_count if roster.is_defended else 0,
+        tolerated_attackers=_count_tolerated_attackers(roster, weights),
         tolerated_absences=0 if critical else max(1, graph.bound_tolerated_absences(quorum_size)),
         critical_workers=critical,
         critical_sites=tuple(
             site for site, mask in graph.site_masks.items() if not graph.can_train_without(mask)
         ),
     )
+
+
+def _count_tolerated_attackers(roster: Roster, weights: Sequence[float]) -> int:
+    """Attackers choose their own rows, so they may have at most 5% of the objective's weight."""
+    max_weight = sum(map(Fraction, weights)) / MEMBERS_PER_ATTACKER
+    largest = heapq.nlargest(roster.attacker_count * roster.is_defended, map(Fraction, weights))
+    return sum(weight <= max_weight for weight in accumulate(largest))
 
 
 def _count_cross_site_copies(roster: Roster, term: int, push_paths: list[list[int]]) -> int:

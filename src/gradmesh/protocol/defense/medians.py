@@ -1,5 +1,6 @@
 """The weighted median, on which every radius and every scale of the clip rests."""
 
+import math
 from typing import Annotated
 
 import numpy as np
@@ -28,6 +29,10 @@ class WorkerMedians(Struct, frozen=True, array_like=True):
     unexplained_fraction: _Median
     growth: _Median
     loss: _Median
+
+    def compute_length(self) -> float:
+        """Return the Euclidean length to which the radius of a typical worker is proportional."""
+        return self.unexplained_fraction * math.sqrt(math.fsum(self.energies))
 
 
 def compute_medians(values: Doubles, votes: Doubles) -> Doubles:

@@ -17,9 +17,15 @@ from gradmesh.protocol.exchange.acceptance import (
     verify_inputs,
     verify_push,
 )
-from gradmesh.protocol.exchange.aggregator import Inbox
+from gradmesh.protocol.exchange.aggregator import Inbox, is_recent_version
 from gradmesh.protocol.exchange.retention import detach_pushes
-from gradmesh.protocol.exchange.spot_checks import InputBatch, InputRequest, ReceivedPush, SpotCheck
+from gradmesh.protocol.exchange.spot_checks import (
+    CheckHistory,
+    InputBatch,
+    InputRequest,
+    ReceivedPush,
+    SpotCheck,
+)
 from gradmesh.protocol.exchange.summing import compute_sum
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import has_sender_signature
@@ -29,6 +35,7 @@ from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer
 
 _MAX_VERSION_COUNT = 8
+_MAX_MEDIAN_RATIO = 2
 
 
 class Acceptor:
@@ -45,6 +52,7 @@ class Acceptor:
         roster: Roster,
         settings: ProtocolSettings,
         signer: Signer,
+        history: CheckHistory,
         send_request: Callable[[int, InputRequest | None], None],
         log: Callable[[Log], None],
     ) -> None:
@@ -53,6 +61,7 @@ class Acceptor:
         self._roster = roster
         self._settings = settings
         self._signer = signer
+        self._history = history
         self._send_request = send_request
         self._log = log
         self._versions: dict[VersionId | None, Version] = {}
@@ -64,6 +73,9 @@ class Acceptor:
         self._listed_indexes: dict[int, set[int]] = {}
         self._faulty_senders: set[int] = set()
         self._is_verifying = False
+        # A handover can end a term before an honest aggregator has answered a recent request.
+        is_handover = inbox.version.header.next_term is not None
+        history.start_term(lambda old_id: is_handover and is_recent_version(old_id, inbox.version))
         self.add_version(inbox.version)
 
     def add_version(self, version: Version) -> None:
@@ -84,7 +96,9 @@ class Acceptor:
         (push,) = self._detach_pushes((push,))
         if not self._roster.is_defended:
             self._inbox.add_push(push, now)
-        elif sender not in self._faulty_senders:
+        elif sender in self._faulty_senders:
+            self._inbox.refuse_push(push)
+        else:
             self._queue_push(push, sender)
 
     def receive_inputs(self, batch: InputBatch, sender: int) -> None:
@@ -92,6 +106,9 @@ class Acceptor:
         batch = replace(batch, pushes=self._detach_pushes(batch.pushes))
         if check and (received := check.add_inputs(batch)):
             self._pending_checks.append((sender, received))
+            self._history.record_answer(sender)
+            if received.is_held:
+                self._pending[sender] = received._replace(inputs=())
             if push := self._deferred_sums.get(sender):
                 self._queue_push(push, sender)
         self._send_request(sender, check.request if check else None)
@@ -117,16 +134,40 @@ class Acceptor:
             self._pending[sender] = ReceivedPush(push, self._inbox.version)
             return
         check = self._spot_checks.setdefault(sender, SpotCheck(self._sampler))
-        if (version := self._versions.get(push.clip_version)) and not check.is_overdue:
+        version, needs_check = self._versions.get(push.clip_version), self._needs_check(push, check)
+        if not version or check.is_overdue or (needs_check and check.request):
+            self._deferred_sums[sender] = push
+        elif needs_check:
+            check.hold_sum(ReceivedPush(push, version))
+        else:
             self._pending[sender] = ReceivedPush(push, version)
             check.count_sum(self._pending[sender])
-        else:
-            self._deferred_sums[sender] = push
+        if check.selected_id and (check.is_overdue or needs_check):
+            self._history.overdue_ids[sender] = check.selected_id
+        if self._history.held_counts[sender]:
+            self._inbox.refuse_push(push)
         self._send_request(sender, check.request)
+
+    def _needs_check(self, push: Push, check: SpotCheck) -> bool:
+        """Return whether `push` must pass a check before it counts.
+
+        A sum sets its own radius in a round whose other inputs have at most `2f` workers with
+        rows. So its medians must be near those that a check has confirmed.
+        """
+        if self._history.held_counts[push.entries[0].index]:
+            return True
+        roster, job_medians = self._roster, self._inbox.version.medians
+        indexes = {index for index, has_rows in roster.membership.has_rows.items() if not has_rows}
+        indexes.update(entry.index for entry in push.entries)
+        if len(indexes) + 2 * roster.attacker_count < roster.complaint_count:
+            return False
+        if (length := check.checked_length) is None:
+            length = job_medians.compute_length() if job_medians else 0.0
+        return not push.medians or push.medians.compute_length() > _MAX_MEDIAN_RATIO * length
 
     def _find_errors(self, batch: list[tuple[int, ReceivedPush]]) -> dict[int, ValueError]:
         errors = {}
-        for sender, (push, version, inputs) in batch:
+        for sender, (push, version, inputs, _) in batch:
             try:
                 verify_push(push, self._roster, version, self._signer)
                 self._verify_signatures(push)
@@ -164,11 +205,12 @@ class Acceptor:
         self._is_verifying = False
         for sender in errors.keys() - self._faulty_senders:
             self._faulty_senders.add(sender)
+            self._history.record_failure(sender)
             self._inbox.remove_child(sender)
             self._spot_checks.pop(sender, None)
             self._deferred_sums.pop(sender, None)
             self._log(Log("invalid_message", f"worker {sender}: {errors[sender]}", is_warning=True))
-        for sender, (push, _, _) in batch.items():
+        for sender, (push, *_) in batch.items():
             if sender not in self._faulty_senders:
                 self._listed_indexes[sender] = {entry.index for entry in push.entries}
                 self._inbox.add_push(push, now)

@@ -14,7 +14,7 @@ from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.summing import compute_sum
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, Version, VersionId
-from gradmesh.protocol.membership.roster import Roster, list_indexes
+from gradmesh.protocol.membership.roster import Roster, create_mask, list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, sign_struct
 
@@ -55,13 +55,14 @@ class Inbox:
     Attributes:
         newest_id: The newest version that any push has named.
         change_count: Rises whenever a push arrives or a child leaves.
+        refused_mask: The workers in a push that does not count, because its sender failed a check.
     """
 
     def __init__(self, index: int, version: Version, pacer: Pacer) -> None:
         self.index = index
         self.version = version
         self.newest_id = version.id
-        self.change_count = 0
+        self.change_count = self.refused_mask = 0
         self.pacer = pacer
         self.exclusions = Exclusions()
         self._held: dict[int, _HeldPush] = {}
@@ -108,6 +109,9 @@ class Inbox:
         self.pacer.forget_sender(child)
         self.change_count += 1
 
+    def refuse_push(self, push: Push) -> None:
+        self.refused_mask |= create_mask(entry.index for entry in push.entries)
+
     def add_push(self, push: Push, now: float) -> None:
         masks: dict[VersionId, int] = {}
         mask = 0
@@ -115,6 +119,7 @@ class Inbox:
             masks[entry.version] = masks.get(entry.version, 0) | 1 << entry.index
             mask |= 1 << entry.index
         sender, newest_id = push.entries[0].index, max(masks)
+        self.refused_mask &= ~mask
         previous = self._held.pop(sender, None)
         if previous is None or newest_id != previous.newest_id:
             self.pacer.record_delay(newest_id, now)

@@ -75,6 +75,8 @@ class Root:
 
     @property
     def awaited_mask(self) -> int:
+        if self.wait_reason == "gradients":
+            return self._inbox.refused_mask
         timer = self._timer if self.wait_reason == "stragglers" else None
         return timer.awaited_mask | timer.overdue_mask if timer else 0
 

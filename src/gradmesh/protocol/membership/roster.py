@@ -12,7 +12,7 @@ from itertools import islice
 from gradmesh.protocol.membership.members import Membership
 
 TERMS_PER_VERSION = 2**32
-_MEMBERS_PER_ATTACKER = 20
+MEMBERS_PER_ATTACKER = 20
 # A term has 3k + 1 roots, of which 2k + 1 sign a version. k is f, up to this.
 _MAX_SPARE_ROOTS = 2
 # With fewer candidates, each takes turns with several sets of co-signers. More sets survive more
@@ -60,7 +60,7 @@ def is_quorum_of(mask: int, member_mask: int) -> bool:
 
 def count_attackers(member_count: int) -> int:
     """Return the number `f` of attackers that a job tolerates."""
-    return member_count // _MEMBERS_PER_ATTACKER
+    return member_count // MEMBERS_PER_ATTACKER
 
 
 def _compute_threshold(member_mask: int) -> int:
