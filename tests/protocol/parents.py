@@ -1,5 +1,7 @@
 """Single nodes of a defended push tree, without a network."""
 
+import dataclasses
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -57,6 +59,10 @@ class Parent:
         self.acceptor.receive_push(push := sign_push(KeyedHashSigner(sender), push), sender, 0)
         self.run_checks()
         return push in self.inbox.select_pushes()[0]
+
+    def set_job_medians(self, medians):
+        """Without them, the first sum of most workers counts only after its spot check."""
+        self.inbox.version = dataclasses.replace(VERSION, medians=medians)
 
     def run_checks(self):
         if action := self.acceptor.poll():

@@ -46,7 +46,7 @@ EXCEEDS_BOUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="th
     ("distance", "model", "attack"),
     [
         (2, "logistic", FLIPPED_LABELS),
-        (3, "logistic", FLIPPED_LABELS),
+        pytest.param(3, "logistic", FLIPPED_LABELS, marks=EXCEEDS_BOUND),
         pytest.param(2, "mlp", INFORMED_BIAS, marks=EXCEEDS_BOUND),
     ],
     ids=["flipped_labels", "almost_separable", "informed_bias"],
@@ -57,7 +57,7 @@ def test_an_attack_stays_within_the_bound_if_the_model_fits_well(tmp_path, dista
     faults_path.write_text(f"[[faults]]\n{attack}\nworkers = [4]\n")
     reference, report = simulate_job(job_path), simulate_job(job_path, faults_path)
     loss = reference.metrics.log_loss
-    assert report.metrics.log_loss - loss < max(0.13 * loss, 0.002)
+    assert report.metrics.log_loss - loss < 0.13 * loss
     assert (reference.audit.clipped_workers, report.audit.clipped_workers) == ((), (4,))
 
 

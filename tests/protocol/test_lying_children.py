@@ -73,11 +73,13 @@ def test_an_invalid_push_excludes_its_sender_from_the_term(index, message, lie):
 @pytest.mark.parametrize(("index", "changes"), [(PARENT, {}), (LEADER, {"round": 7})])
 def test_a_forgery_for_a_listed_worker_is_always_found(index, changes):
     parent, push = Parent(index), create_parent(LIAR, OTHERS).create_sum(index)
+    parent.set_job_medians(push.medians)
     assert parent.receive_push(push) and not parent.receive_push(forge_entries(push, 1, **changes))
 
 
 def test_the_leader_samples_the_other_signatures():
     leader, push = Parent(LEADER), create_parent(LIAR, OTHERS).create_sum(LEADER)
+    leader.set_job_medians(push.medians)
     assert leader.receive_push(push)
     accepted_count = sum(leader.receive_push(forge_entries(push, 1)) for _ in range(200))
     assert accepted_count and "did not sign" in leader.logs[0].message

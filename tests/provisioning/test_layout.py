@@ -95,9 +95,7 @@ def test_cosigners_lower_the_tolerated_absences_below_those_of_a_quorum():
     ("member_count", "weights", "expected"),
     [(40, [0.1] * 40, 2), (40, [1] * 38, 1), (20, [1] * 18, 0), (40, [4] + [1] * 39, 0)],
 )
-def test_tolerated_attackers_have_at_most_5_percent_of_the_weight(
-    member_count, weights, expected
-):
+def test_tolerated_attackers_have_at_most_5_percent_of_the_weight(member_count, weights, expected):
     members = [Member(index, "a") for index in range(member_count)]
     roster = Roster(create_fixed_membership([Site("a", ("a",))], members), 0)
     assert analyze_layout(roster, weights).tolerated_attackers == expected

@@ -1,0 +1,26 @@
+"""What tolerated attackers achieve only with several roles at once."""
+
+import numpy as np
+import pytest
+
+from gradmesh.protocol import Membership, Roster
+from gradmesh.simulation.weight_test import create_topology
+from tests.simulation.attacked_jobs import run_attack
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the parent checks a sum")
+def test_a_leader_and_an_aggregator_cannot_drop_a_site_unnamed():
+    # Worker 0 leads every term, and worker 39 aggregates the second site.
+    topology = create_topology([20, 20], {0: [0], 1: [0, 1]}, outbound_only=range(1, 39))
+    attack = "swallowed_share concealment=rounding"
+    simulator = run_attack(topology, attack, attackers=(0, 39), is_defended=True)
+    weights, audit = simulator.get_final_models()[1], simulator.audit()
+    is_off = np.abs(weights / weights.max() - 1) > 0.02
+    assert set(np.flatnonzero(is_off)) <= {0, 39, *audit.missing_workers, *audit.clipped_workers}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two sets of signers share 3 roots")
+def test_attackers_cannot_be_all_the_roots_that_sign_two_versions_of_a_round():
+    roster = Roster(Membership(*create_topology([60]), None), 0)
+    root_count = 1 + len(roster.list_cosigners(1))
+    assert 2 * roster.signature_count - root_count > roster.attacker_count
