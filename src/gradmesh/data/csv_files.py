@@ -23,7 +23,7 @@ from gradmesh.data.csv_escapes import convert_escapes, detect_escapes
 from gradmesh.data.data_file import DataFile
 from gradmesh.errors import InputError
 
-CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _DELIMITERS = ",;\t|"
 _HEADER_SEARCH_LINE_COUNT = 50
 _BLOCK_BYTES = 1 << 20
@@ -54,6 +54,10 @@ def read_csv(file: DataFile, selection: ColumnSelection) -> Iterator[pa.RecordBa
         yield pa.concat_batches(group).rename_columns(list(indices))
 
 
+def get_codec(file: DataFile) -> str | None:
+    return _CODECS.get(file.path.suffix.lower())
+
+
 def open_decompressed(file: DataFile) -> pa.NativeFile:
     # PyArrow expands a leading "~" of a relative path.
     stream = pa.OSFile(str(file.path.absolute()))
@@ -61,7 +65,7 @@ def open_decompressed(file: DataFile) -> pa.NativeFile:
         if stream.size() < file.byte_count:
             raise InputError(f"{file}: the file was truncated after it was listed; copy it again")
         stream = stream.get_stream(0, file.byte_count)
-    return pa.input_stream(stream, compression=CODECS.get(file.path.suffix))
+    return pa.input_stream(stream, compression=get_codec(file))
 
 
 def _open_text(file: DataFile, skipped_line_count: int = 0) -> io.TextIOWrapper:
@@ -131,6 +135,7 @@ def _parse_escaped_blocks(
 
 def _find_header(file: DataFile, required: Collection[str]) -> _Header | None:
     """Return the line and delimiter that give the most `required` names; None if no row exists."""
+    csv.field_size_limit(max(csv.field_size_limit(), 2 * _BLOCK_BYTES))
     with _translate_encoding_errors(file):
         with _open_text(file) as stream:
             lines = [stream.readline(_BLOCK_BYTES) for _ in range(_HEADER_SEARCH_LINE_COUNT)]
@@ -199,8 +204,14 @@ def _parse_blocks(
     except pa.ArrowInvalid as error:
         if problems:
             raise InputError(f"{file}: {problems[0]}") from None
-        if "invalid UTF8" in str(error):
+        # A row with another field count reaches `handle_invalid_row` only if it is UTF-8.
+        if re.search(r"invalid UTF8|Expected \d+ columns", str(error)):
             raise _build_encoding_error(file) from None
+        if "straddling object" in str(error):
+            raise InputError(
+                f"{file}: a row is longer than {_BLOCK_BYTES >> 20} MiB, or a quote is not closed; "
+                "close the quote, shorten the value, or export the file as Parquet"
+            ) from None
         raise
 
 
@@ -216,7 +227,6 @@ def _has_value_like_rows(block: pa.RecordBatch, contents: list[bytes], delimiter
 
 def _check_quotes_closed(file: DataFile, header: _Header) -> None:
     """Arrow joins the rows from an unclosed quote to the next quote, or to the end of the file."""
-    csv.field_size_limit(max(csv.field_size_limit(), 2 * _BLOCK_BYTES))
     with _open_text(file, header.line_index) as stream:
         rows = csv.reader(stream, delimiter=header.delimiter, strict=True)
         while True:
@@ -283,5 +293,6 @@ def _translate_encoding_errors(file: DataFile) -> Iterator[None]:
 
 def _build_encoding_error(file: DataFile) -> InputError:
     return InputError(
-        f"{file}: the file is neither Parquet nor CSV in UTF-8; save it in one of these formats"
+        f"{file}: the file is neither Parquet nor CSV in UTF-8; save it in one of these formats, "
+        f"and give compressed CSV its suffix: {', '.join(_CODECS)}"
     )

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import xxhash
 from msgspec.structs import replace
 
-from gradmesh.data.csv_files import CODECS, open_decompressed
+from gradmesh.data.csv_files import get_codec, open_decompressed
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.file_history import (
@@ -246,7 +246,7 @@ def _describe_consequence(file: DataFile, error: InputError) -> str:
 
 def _has_line_break(file: DataFile, start: int, stop: int) -> bool:
     """Search a byte range of plain text. Other formats pass, since trailers show a truncation."""
-    if start < 0 or file.path.suffix in CODECS or is_parquet(file.path):
+    if start < 0 or get_codec(file) or is_parquet(file.path):
         return True
     with translate_read_errors(file.path), file.path.open("rb") as stream:
         content = os.pread(stream.fileno(), stop - start, start)
@@ -263,7 +263,7 @@ def _read_identity(path: Path, size: int) -> _Identity:
 
 def _read_decompressed_tail(file: DataFile, size: int) -> bytes:
     """Return the tail of the first `size` bytes, or none if `file` is shorter or uncompressed."""
-    if file.path.suffix not in CODECS:
+    if not get_codec(file):
         return b""
     tail = b""
     with translate_read_errors(file.path), open_decompressed(file) as stream:
