@@ -1,5 +1,7 @@
 """Layouts in which a directory's listing differs from its rows."""
 
+import json
+
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
@@ -87,3 +89,50 @@ def test_empty_and_null_partitions_are_different_shards(tmp_path):
     write_deltalake(tmp_path, rows, partition_by=["site"])
     shards = find_shards(DataConfig(shards="site=*"), tmp_path)
     assert sorted(read_column(shard, "row") for shard in shards) == [[0], [1]]
+
+
+def create_merge_on_read_table(root):
+    writers.create_hudi_table(root, {"table.type": "MERGE_ON_READ"})
+    return writers.commit_hudi_file(root, 0, "a-0", create_rows(0, 3), "deltacommit")
+
+
+@pytest.mark.parametrize("file_id", ["a-0", "b-0"])
+def test_hudi_log_files_of_a_pending_compaction_are_refused(tmp_path, file_id):
+    create_merge_on_read_table(tmp_path)
+    (tmp_path / ".hoodie/20240101000001000.compaction.requested").touch()
+    writers.commit_hudi_file(tmp_path, 2, "c-0", create_rows(3, 6), "deltacommit")
+    (tmp_path / f".{file_id}_20240101000001000.log.1_0-0-0").write_bytes(b"#HUDI#")
+    with pytest.raises(InputError, match="compact the table"):
+        read_column(tmp_path, "row")
+
+
+@pytest.mark.parametrize(("action", "file_id"), [("commit", "a-0"), ("replacecommit", "b-0")])
+def test_hudi_log_files_that_are_superseded_are_skipped(tmp_path, action, file_id):
+    instant = create_merge_on_read_table(tmp_path)
+    (tmp_path / f".a-0_{instant}.log.1_0-0-0").write_bytes(b"#HUDI#")
+    instant = writers.commit_hudi_file(tmp_path, 1, file_id, create_rows(3, 6), action)
+    if action == "replacecommit":
+        path = tmp_path / f".hoodie/{instant}.{action}"
+        replaced = {"partitionToReplaceFileIds": {"": ["a-0"]}}
+        path.write_text(json.dumps(json.loads(path.read_text()) | replaced))
+    assert read_column(tmp_path, "row") == [3, 4, 5]
+
+
+@pytest.mark.parametrize("is_uniform", [False, True])
+def test_logs_of_two_formats_must_agree_unless_one_is_generated(tmp_path, is_uniform):
+    write_deltalake(root := tmp_path / "table", create_rows(0, 3))
+    if is_uniform:
+        lines = (root / f"_delta_log/{0:020}.json").read_text().splitlines()
+        (action,) = (action for action in map(json.loads, lines) if "metaData" in action)
+        action["metaData"]["configuration"] = {"delta.universalFormat.enabledFormats": "iceberg"}
+        writers.commit_delta_actions(root, action)
+    table = writers.create_iceberg_table(root)
+    table.add_files([path.as_uri() for path in root.glob("*.parquet")])
+    assert read_column(root, "row") == [0, 1, 2]
+    if is_uniform:
+        write_deltalake(root, create_rows(3, 5), mode="overwrite")
+        assert read_column(root, "row") == [3, 4]
+    else:
+        table.overwrite(create_rows(3, 5))
+        with pytest.raises(InputError, match=r"_delta_log and the Iceberg log .* different rows"):
+            read_column(root, "row")

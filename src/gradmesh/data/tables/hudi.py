@@ -1,6 +1,7 @@
 """Hudi tables whose rows are all in base files: copy-on-write, or compacted merge-on-read."""
 
 import os
+import re
 from pathlib import Path
 
 from hudi import HudiTable
@@ -11,6 +12,12 @@ from gradmesh.errors import InputError
 
 # Base files end in their instant, and Hudi reserves this one.
 _SKELETON_SUFFIX = "_00000000000001.parquet"
+# The file group's ID and an instant. Change data capture files hold no current rows.
+_LOG_NAME = re.compile(r"\.(.+)_([0-9]+)\.log\.(?!.*cdc$)")
+_LOG_PROBLEM = "some updates are only in merge-on-read log files; compact the table"
+
+# A directory's name relative to the root, and the names of its subdirectories and files.
+_Directory = tuple[str, list[str], list[str]]
 
 
 def read_snapshot(root: Path) -> Snapshot:
@@ -20,7 +27,14 @@ def read_snapshot(root: Path) -> Snapshot:
         # This reads only the table's properties and file names, so the message has no row value.
         raise InputError(f"{error}; correct the table, or export it to Parquet") from None
     file_slices = table.get_file_slices()
-    _check_partitions_are_listed(root, {item.partition_path for item in file_slices})
+    if any(file_slice.has_log_files() for file_slice in file_slices):
+        raise InputError(_LOG_PROBLEM)
+    directories = _list_directories(root)
+    _check_partitions_are_listed(directories, {item.partition_path for item in file_slices})
+    instants = {
+        (item.partition_path, item.file_id): item.creation_instant_time for item in file_slices
+    }
+    _check_logs_are_compacted(root, directories, instants)
     if not file_slices:
         return Snapshot({})
     if any(root.glob(".hoodie/.schema/*.schemacommit")):
@@ -28,8 +42,6 @@ def read_snapshot(root: Path) -> Snapshot:
             "its library cannot apply the column renames of hoodie.schema.on.read.enable; export "
             "the table to Parquet"
         )
-    if any(file_slice.has_log_files() for file_slice in file_slices):
-        raise InputError("some updates are only in merge-on-read log files; compact the table")
     entries = {file_slice.base_file_relative_path(): TableEntry() for file_slice in file_slices}
     if any(name.endswith(_SKELETON_SUFFIX) for name in entries):
         raise InputError(
@@ -39,11 +51,45 @@ def read_snapshot(root: Path) -> Snapshot:
     return Snapshot(entries, records.encode_schema(columns))
 
 
-def _check_partitions_are_listed(root: Path, listed_names: set[str]) -> None:
-    """The library omits partitions with subdirectories."""
+def _list_directories(root: Path) -> list[_Directory]:
+    directories = []
     for directory, subdirectories, files in os.walk(root):
         subdirectories[:] = [name for name in subdirectories if name != ".hoodie"]
         name = os.path.relpath(directory, root).removeprefix(".")
+        directories.append((name, subdirectories, files))
+    return directories
+
+
+def _check_logs_are_compacted(
+    root: Path, directories: list[_Directory], base_instants: dict[tuple[str, str], str]
+) -> None:
+    """Require a later base file or a replacement of its file group for each log file.
+
+    The library omits the log files of a pending compaction. With a metadata table, it also omits
+    file groups without a base file.
+
+    Args:
+        base_instants: The instant of each current base file, by partition and file group ID.
+    """
+    unlisted_ids = set()
+    for name, _, files in directories:
+        for file_id, instant in (log.groups() for log in filter(None, map(_LOG_NAME.match, files))):
+            if (name, file_id) not in base_instants:
+                unlisted_ids.add(file_id)
+            elif instant >= base_instants[name, file_id]:
+                raise InputError(_LOG_PROBLEM)
+    for pattern in ("*.replacecommit", "timeline/*.replacecommit") if unlisted_ids else ():
+        for path in (root / ".hoodie").glob(pattern):
+            # A commit is JSON or uncompressed Avro.
+            content = path.read_bytes()
+            unlisted_ids = {file_id for file_id in unlisted_ids if file_id.encode() not in content}
+    if unlisted_ids:
+        raise InputError(_LOG_PROBLEM)
+
+
+def _check_partitions_are_listed(directories: list[_Directory], listed_names: set[str]) -> None:
+    """The library omits partitions with subdirectories."""
+    for name, subdirectories, files in directories:
         if not any(file.startswith(".hoodie_partition_metadata") for file in files):
             continue
         if subdirectories and name not in listed_names:

@@ -26,11 +26,14 @@ class TableFormat(NamedTuple):
     log_patterns: tuple[str, ...]
 
 
-# A Delta or Hudi table can also have Iceberg metadata, which may lag behind its own log.
-_FORMATS = (
+_TABLE_FORMATS = (
     TableFormat("Delta Lake", "delta", "_delta_log", ("_delta_log/*",)),
     TableFormat("Hudi", "hudi", ".hoodie", (".hoodie/*", ".hoodie/timeline/*")),
     TableFormat("Iceberg", "iceberg", "metadata/*.metadata.json", ("metadata/*.metadata.json",)),
+)
+# A streaming sink that was converted to a table keeps its outdated log.
+_FORMATS = (
+    *_TABLE_FORMATS,
     TableFormat("Spark streaming", "spark_stream", "_spark_metadata", ("_spark_metadata/*",)),
 )
 
@@ -56,10 +59,15 @@ class TableEntry(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Snapshot(Struct):
-    """The keys of `entries` are absolute, or relative to the root. `schema` applies to all."""
+    """The keys of `entries` are absolute, or relative to the root. `schema` applies to all.
+
+    Attributes:
+        derived_formats: The module names of the formats whose logs are generated from this one.
+    """
 
     entries: dict[str, TableEntry]
     schema: bytes = b""
+    derived_formats: str = ""
 
 
 _cached_entries: dict[Path, tuple[int, dict[str, TableEntry]]] = {}
@@ -67,13 +75,14 @@ _cached_entries: dict[Path, tuple[int, dict[str, TableEntry]]] = {}
 
 def detect_format(directory: Path) -> TableFormat | None:
     """Return the format of the table whose root is `directory`."""
-    for table_format in _FORMATS:
-        log_name, _, pattern = table_format.marker_pattern.partition("/")
-        if os.path.isdir(f"{directory}/{log_name}") and (
-            not pattern or any((directory / log_name).glob(pattern))
-        ):
-            return table_format
-    return None
+    return next((item for item in _FORMATS if _has_log(directory, item)), None)
+
+
+def _has_log(directory: Path, table_format: TableFormat) -> bool:
+    log_name, _, pattern = table_format.marker_pattern.partition("/")
+    return os.path.isdir(f"{directory}/{log_name}") and (
+        not pattern or any((directory / log_name).glob(pattern))
+    )
 
 
 def find_table(path: Path) -> tuple[Path, TableFormat] | None:
@@ -90,9 +99,10 @@ def find_table(path: Path) -> tuple[Path, TableFormat] | None:
 
 def load_entries(root: Path, table_format: TableFormat) -> dict[str, TableEntry]:
     """Return the current files by name. The library runs again only after the log has changed."""
-    log_hash = _hash_log(root, table_format)
+    log_hash = _hash_logs(root)
     if root not in _cached_entries or _cached_entries[root][0] != log_hash:
         snapshot = _read_snapshot(root, table_format)
+        _check_logs_agree(root, table_format, snapshot)
         entries = {
             name: msgspec.structs.replace(entry, name=name, schema=snapshot.schema)
             for name, entry in snapshot.entries.items()
@@ -101,9 +111,30 @@ def load_entries(root: Path, table_format: TableFormat) -> dict[str, TableEntry]
     return _cached_entries[root][1]
 
 
-def _hash_log(root: Path, table_format: TableFormat) -> int:
+def _check_logs_agree(root: Path, table_format: TableFormat, snapshot: Snapshot) -> None:
+    """After a conversion between formats, either log can be the outdated one."""
+
+    def list_rows(item: Snapshot) -> dict[str, bytes]:
+        return {name: entry.deletion_mask for name, entry in item.entries.items()}
+
+    for other in _TABLE_FORMATS:
+        if (
+            other != table_format
+            and other.module_name not in snapshot.derived_formats
+            and _has_log(root, other)
+            and list_rows(_read_snapshot(root, other)) != list_rows(snapshot)
+        ):
+            first, second = (item.marker_pattern.split("/")[0] for item in (table_format, other))
+            raise InputError(
+                f"{root}: the {table_format.title} log in {first} and the {other.title} log in "
+                f"{second} list different rows; synchronize them, or move the outdated log out of "
+                "the directory"
+            )
+
+
+def _hash_logs(root: Path) -> int:
     versions = set()
-    for pattern in table_format.log_patterns:
+    for pattern in (pattern for item in _FORMATS for pattern in item.log_patterns):
         for path in root.glob(pattern):
             try:
                 status = path.stat()
