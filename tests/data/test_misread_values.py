@@ -123,3 +123,53 @@ def test_close_scores_are_ranked():
 def test_groups_join_spellings_of_a_boolean(names, expected):
     groups = {name: [create_histogram([0.5], [1]).create_record()] for name in names}
     assert list(_create_evaluation(groups, "flag").groups) == list(expected)
+
+
+def write_site_numbers(write_file, name):
+    columns = {name: [f"t{row}" for row in range(2000)], "x": [0, 5] * 1000, "label": [0, 1] * 1000}
+    return [write_file(f"{site}.parquet", columns) for site in range(3)]
+
+
+@pytest.mark.parametrize("name", ["tx", "TransactionID", "event_id"])
+def test_row_identifier_that_each_site_numbers_itself_is_unused(write_file, fit_encoding, name):
+    assert fit_encoding(*write_site_numbers(write_file, name)).get_column_names() == ["x"]
+
+
+def test_key_that_occurs_once_in_every_shard_must_be_declared(write_file, fit_encoding):
+    paths = write_site_numbers(write_file, "id")
+    with pytest.raises(InputError, match=r"'id': no value repeats.*data\.ignore"):
+        fit_encoding(*paths)
+    assert fit_encoding(*paths, categorical=("id",)).get_column_names() == ["x", "id"]
+
+
+@pytest.mark.parametrize("keys", [("1.1", "1.10"), ("0123", "123")])
+@pytest.mark.parametrize(("name", "count"), [("a.csv", 1), ("a.parquet", 1), ("a.parquet", 70_000)])
+def test_different_keys_with_one_canonical_text_are_refused(
+    write_file, fit_encoding, keys, name, count
+):
+    columns = {"key": [keys[0]] * count + [keys[1]], "label": [0] * count + [1]}
+    with pytest.raises(InputError, match=f"data row {count + 1}: .* leading or trailing zeros"):
+        fit_encoding(write_file(name, columns), categorical=("key",))
+
+
+def test_other_spellings_of_a_key_are_equal(write_file, fit_encoding):
+    write_file("shard/a.csv", "key,label\n123,0\n123.0,1\n +123,0\n1.1,1\n")
+    shard = write_file("shard/b.csv", "key,label\n0123,0\n1.10,1\n").parent
+    assert fit_encoding(shard, categorical=("key",)).bucket_count == 3
+
+
+@pytest.mark.parametrize(
+    ("template", "message"),
+    [
+        ("{}kg", "a unit"),
+        ("USD{}.50", "a unit"),
+        ("{}JAN2024", "ISO 8601"),
+        ("{}JAN24:13:45:00", "ISO 8601"),
+    ],
+)
+def test_quantities_and_dates_without_spaces_are_refused(
+    write_file, fit_encoding, template, message
+):
+    path = write_file("a.csv", {"x": [template.format(day) for day in range(10, 30)], **LABELS})
+    with pytest.raises(InputError, match=message):
+        fit_encoding(path)

@@ -19,6 +19,23 @@ _QUANTITY_NAME = re.compile(
     r"|(^| )(amount|amt|balance|price|cents|count|total|bytes|at|ts|dt|ms)$"
     r"|(time|timestamp|date|epoch|seconds|population)$"
 )
+_ROW_NAME = re.compile(
+    r"(tx|txn|trx|trans|transaction|row|record|event) ?(id|key|number|num|nbr|nr|no|ref)?"
+)
+_RECURRING_NAME = re.compile(
+    r"(account|acct|card|client|cust|customer|device|member|merchant|product|store|user)"
+    r" ?(id|key|number|num|nbr|nr|no|name)?"
+)
+
+
+def is_recurring_name(name: str) -> bool:
+    """Return whether `name` identifies an entity that can have one row in each of many shards."""
+    return bool(_RECURRING_NAME.fullmatch(_extract_words(name)))
+
+
+def is_row_name(name: str) -> bool:
+    """Return whether `name` identifies a row, as txn_id does, and not an entity with many rows."""
+    return bool(_ROW_NAME.fullmatch(_extract_words(name)))
 
 
 def is_key_name(name: str) -> bool:

@@ -18,6 +18,7 @@ from gradmesh.data.column_names import is_key_name
 from gradmesh.data.columns import Column
 from gradmesh.data.distribution import Distribution, merge_distributions, summarize_numbers
 from gradmesh.data.frequencies import KeyCounter, KeyCounts
+from gradmesh.data.key_spellings import SpellingChecker
 from gradmesh.data.key_text import normalize_keys
 from gradmesh.errors import InputError
 
@@ -28,11 +29,12 @@ _MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
 _CURRENCY = r"(usd|eur|gbp|chf|jpy|cny|inr|cad|aud|kr|r\$)"
 _FORMATTED_DATE_PATTERN = (
     r"^(\d{1,4}[-/.]\d\d?[-/.]\d{1,4}([t ,].*)?|\d\d?:\d\d(:\d\d[.\d]*)?( ?[ap]m)?"
-    rf"|([a-z]+,? )?(\d\d?[a-z.]*[- ]{_MONTH}|{_MONTH}\.? \d\d?[a-z]*)[-, ]+\d\d.*)$"
+    rf"|([a-z]+,? )?(\d\d?[a-z.]*[- ]{_MONTH}|{_MONTH}\.? \d\d?[a-z]*)[-, ]+\d\d.*"
+    rf"|\d\d{_MONTH}\d\d(\d\d)?([: ]\d\d?:.*)?)$"
 )
 _FORMATTED_NUMBER_PATTERN = (
     rf"^[-+\x{{2212}}('=\x22]*({_CURRENCY}\pZ|\p{{Sc}}\pZ?)?-?[.,]?\d[\d.,'\x{{2019}}\pZ]*"
-    rf"(e[+-]?\d+)?({_CURRENCY}|\p{{Sc}}|%|\pZ\pL{{1,3}})?[-)\x22]?$"
+    rf"(e[+-]?\d+)?({_CURRENCY}|\p{{Sc}}|%|kg|lbs?|km|\pZ\pL{{1,3}})?[-)\x22]?$"
 )
 _AMOUNT_PATTERN = r"^-?([\d.]*\d,\d\d?|[\d,]+,\d{3}\.\d+|\p{Sc} ?[\d.,]+|[\d.,]+ ?\p{Sc})$"
 _ZERO_PADDED_PATTERN = r"^0\d+$"
@@ -44,6 +46,7 @@ _FORM_PATTERNS = (
     (values.BOOLEAN_PATTERN, "boolean", "boolean"),
     (values.TIMESTAMP_PATTERN, "timestamp", "timestamp"),
     (r"^\d{1,3}(\.(0|[1-9]\d{0,2})){3}$", "text", "text"),  # IPv4 addresses
+    (rf"^{_CURRENCY}[\d.,]*\d[.,]\d\d$", "formatted_number", "formatted_number"),
     # The next two patterns cannot match these values, and are slow to compile for each chunk.
     (r"^(\D*|[a-z][!-~]*)$", "text", "text"),
     (_FORMATTED_DATE_PATTERN, "formatted_date", "formatted_date"),
@@ -105,6 +108,7 @@ class ColumnProfiler:
         self._key_sketch: tuple[int, ...] = ()
         self._chunk_key_count = 0
         self._key_counter = KeyCounter()
+        self._spelling_checker = SpellingChecker()
         self._has_all_keys = True
         self._key_error: InputError | None = None
         self._long_repeat_count = 0
@@ -234,6 +238,9 @@ class ColumnProfiler:
             self._key_error = self._key_error or error
             return len(column.values)
         hashes = keys.hash_keys(text)
+        self._key_error = self._key_error or self._spelling_checker.add_keys(
+            column, hashes, key_indices
+        )
         self._key_counter.add_keys(hashes, np.bincount(key_indices, minlength=len(hashes)))
         self._smallest_hashes = np.union1d(self._smallest_hashes, hashes)[: keys.SKETCH_SIZE]
         digests = keys.compute_digests(hashes)

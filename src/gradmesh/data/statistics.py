@@ -11,7 +11,7 @@ import msgspec
 
 from gradmesh.data import keys
 from gradmesh.data.children import run_in_children
-from gradmesh.data.column_names import is_quantity_name
+from gradmesh.data.column_names import is_quantity_name, is_recurring_name, is_row_name
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile
@@ -120,7 +120,6 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
     """Return the job's encoding. Shards are weighted as they are in the objective."""
     shards, row_weights = _weigh_shards(statistics, config)
     positive_rate = _compute_positive_rate(shards, row_weights, config.label)
-    row_count = sum(shard.row_count for shard in shards)
     version = _get_common_version(shards)
     numeric, timestamps, categorical = [], [], []
     roles = config.get_roles()
@@ -143,7 +142,7 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
             timestamps.append(TimestampFeature(name=name, has_null_indicator=has_nulls))
         elif kind == "categorical":
             sketch = keys.merge_sketches([column.key_sketch for column in columns], version)
-            if name in roles or not _is_row_identifier(columns, sketch, row_count):
+            if name in roles or not _is_row_identifier(name, shards, sketch):
                 categorical.append(_allocate_buckets(name, sketch, config))
     encoding = FeatureEncoding(
         format_version=version,
@@ -233,21 +232,41 @@ def _is_row_number(name: str, shards: Sequence[ShardStatistics]) -> bool:
 
 
 def _is_row_identifier(
-    columns: Sequence[ColumnStatistics], sketch: tuple[int, ...], row_count: int
+    name: str, shards: Sequence[ShardStatistics], sketch: tuple[int, ...]
 ) -> bool:
     """Detect a key that never repeats. Its buckets could only memorize the training labels.
 
     The chunks' counts are exact but miss repetitions between chunks. The sketch covers those, with
     a margin of four standard errors. It saturates in a large job, so shards count their keys too.
+
+    Raises:
+        InputError: Each shard has the same keys once each, and `name` does not say what they are.
     """
+    columns = [shard.columns[name] for shard in shards]
+    row_count = sum(shard.row_count for shard in shards)
     max_digest_count = 1.05 * keys.estimate_digest_count(row_count)
     # Statistics of release 0.4.0 and earlier ones have no `key_count`.
     key_count = sum(item.key_count or keys.estimate_key_count(item.key_sketch) for item in columns)
-    return (
-        row_count >= _MIN_ROW_IDENTIFIER_COUNT
-        and sum(column.chunk_key_count for column in columns) >= 0.98 * row_count
-        and keys.estimate_key_count(sketch) >= 0.75 * min(row_count, max_digest_count)
-        and key_count >= 0.75 * row_count
+    if (
+        row_count < _MIN_ROW_IDENTIFIER_COUNT
+        or sum(column.chunk_key_count for column in columns) < 0.98 * row_count
+        or key_count < 0.75 * row_count
+    ):
+        return False
+    if (job_key_count := keys.estimate_key_count(sketch)) >= 0.75 * min(
+        row_count, max_digest_count
+    ):
+        return True
+    # Small shards can draw keys from a large common set without a repetition.
+    largest = max(shards, key=lambda shard: shard.row_count)
+    if largest.row_count < max(_MIN_ROW_IDENTIFIER_COUNT, 0.75 * job_key_count):
+        return False
+    if is_row_name(name) or is_recurring_name(name):
+        return is_row_name(name)
+    raise InputError(
+        f"{largest.path}: column {name!r}: no value repeats within a shard, but the shards have "
+        "values in common; add the column to data.ignore if each site numbers its rows itself, or "
+        "to data.categorical if a value means the same in every shard"
     )
 
 

@@ -1,0 +1,56 @@
+"""Detects different keys of one file that have the same canonical text, such as 1.1 and 1.10."""
+
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from gradmesh.data.columns import Column
+from gradmesh.errors import InputError
+
+# The number of keys, those with the smallest hashes, that are compared between chunks.
+_SAMPLE_KEY_COUNT = 1 << 14
+# A sign and a fraction of zeros distinguish no keys: data frames write 7 as 7.0.
+_NUMBER_PATTERN = r"^\s*[+-]?(?P<digits>\d+\.\d*[1-9]0*|\d+)(?:\.0*)?\s*$"
+
+
+class SpellingChecker:
+    """Accumulates the chunks of one column. Different files may spell a number differently."""
+
+    def __init__(self) -> None:
+        self._file = Path()
+        self._hashes = np.empty(0, np.uint64)
+        self._lengths = np.empty(0, np.int32)
+
+    def add_keys(
+        self, column: Column, hashes: NDArray[np.uint64], key_indices: NDArray[np.int32]
+    ) -> InputError | None:
+        """Return an error if the file has one number with different numbers of zeros.
+
+        Args:
+            hashes: Those of the canonical texts. `key_indices` has each row's index in them.
+        """
+        if not pa.types.is_string(column.values.type):
+            return None
+        if column.file != self._file:
+            self._file, self._hashes, self._lengths = column.file, hashes[:0], self._lengths[:0]
+        rows = np.unique(key_indices, return_index=True)[1]
+        matches = pc.extract_regex(column.values.take(rows), _NUMBER_PATTERN)
+        lengths = pc.binary_length(pc.struct_field(matches, "digits")).fill_null(0).to_numpy()
+        rows, lengths = rows[lengths > 0], lengths[lengths > 0]
+        all_hashes = np.append(self._hashes, hashes[key_indices[rows]])
+        unique_hashes, first, inverse = np.unique(all_hashes, True, True)
+        first_lengths = np.append(self._lengths, lengths)[first]
+        is_different = first_lengths[inverse[len(self._hashes) :]] != lengths
+        self._hashes = unique_hashes[:_SAMPLE_KEY_COUNT]
+        self._lengths = first_lengths[:_SAMPLE_KEY_COUNT]
+        if not is_different.any():
+            return None
+        return column.build_error(
+            "the key differs from an earlier one only in leading or trailing zeros, as 0123 from "
+            "123 or 1.10 from 1.1, so both would be one key; if they are different keys, prefix "
+            "all values with a letter, and otherwise write each key in one way",
+            int(rows[is_different.argmax()]),
+        )
