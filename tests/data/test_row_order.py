@@ -1,12 +1,14 @@
 """Any run of batches represents the shard, wherever its rare label is stored."""
 
 from contextlib import closing
+from threading import Event
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from gradmesh.data import segments
+from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
 from gradmesh.data.sampler import ShardSampler
 
@@ -86,3 +88,28 @@ def test_shard_sorted_by_a_key_mixes_all_keys(write_file, tmp_path, layout):
         rows = np.concatenate([shard.read_batch(step).numeric[:, 0] for step in range(10)])
     assert len(np.unique(keys[rows.astype(int)])) == 200
     assert any(tmp_path.glob("c/row-groups*")) == (layout == "mixed")
+
+
+@pytest.mark.parametrize("has_statistics", [False, True])
+def test_shard_in_segments_mixes_keys_that_are_partitioned_by_hash(write_file, has_statistics):
+    keys = ROWS // 2000 + 200 * (ROWS % 2)
+    columns = {"row": ROWS, "label": ROWS % 2, "mcc": keys}
+    path = write_file("a.parquet", columns, row_group_size=1000, write_statistics=has_statistics)
+    feature = CategoricalFeature(name="mcc", bucket_count=1024)
+    encoding = replace(ENCODING, categorical_features=(feature,))
+    with closing(ShardSampler(path, encoding, BATCH_SIZE, 0, memory_bytes=400_000)) as shard:
+        rows = np.concatenate([shard.read_batch(step).numeric[:, 0] for step in range(20)])
+    assert len(np.unique(keys[rows.astype(int)])) == 400
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [np.random.default_rng(0).zipf(1.1, ROW_COUNT) % 2**20, ROWS // 5, ROWS // 50_000],
+    ids=["long-tail", "short-sessions", "keys-that-reach-every-segment"],
+)
+def test_shard_that_segments_represent_is_not_cached_whole(write_file, keys):
+    columns = {"row": ROWS, "label": ROWS % 2, "key": keys}
+    path = write_file("a.parquet", columns, row_group_size=1000)
+    feature = CategoricalFeature(name="key", bucket_count=2**20)
+    encoding = replace(ENCODING, categorical_features=(feature,))
+    assert segments.plan_segments([DataFile(path)], encoding, 50_000, Event())[1] == 12

@@ -18,7 +18,7 @@ from gradmesh.data.config import normalize_name
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import is_parquet, read_chunks, translate_read_errors
-from gradmesh.data.key_ranges import is_sorted_by_key
+from gradmesh.data.keys import encode_keys
 from gradmesh.data.parquet_files import count_stored_rows, open_parquet, split_deletion_mask
 from gradmesh.data.values import parse_labels
 
@@ -26,6 +26,9 @@ from gradmesh.data.values import parse_labels
 MIN_ROW_GROUP_COUNT = 256
 # The smallest mean size of a segment, in memory budgets.
 MIN_SEGMENT_BUDGETS = 32
+# By chance, a key with this many rows in one segment is almost never absent from another.
+_MIN_FREQUENT_KEY_ROWS = 16
+_MAX_MISSING_KEY_FRACTION = 0.05
 
 
 class RowGroup(Struct, frozen=True, gc=False):
@@ -122,8 +125,8 @@ def plan_segments(
     # Two segments are cached at a time.
     if segment_count <= 2:
         return [], 1
-    key_names = [feature.name for feature in encoding.categorical_features]
-    if is_sorted_by_key([group[:2] for group in groups if group[2]], key_names, segment_count):
+    filled_groups = [(file, index) for file, index, row_count in groups if row_count]
+    if _has_clustered_keys(filled_groups, encoding, segment_count, cancellation):
         return [], 1
     positive_counts = np.concatenate(
         [_count_positives(file, encoding.label, row_counts[file]) for file in iterate_files()]
@@ -137,6 +140,38 @@ def plan_segments(
         for (file, index, row_count), stripe_count in zip(groups, stripe_counts, strict=True)
         if row_count
     ], segment_count
+
+
+def _has_clustered_keys(
+    groups: Sequence[tuple[DataFile, int]],
+    encoding: FeatureEncoding,
+    segment_count: int,
+    cancellation: Event,
+) -> bool:
+    """Return whether one random segment lacks keys that are frequent in another.
+
+    The keys are read, because footers do not show a partitioning by their hash.
+    """
+    generator = np.random.default_rng(0)
+    segments = [
+        StratifiedPartition(len(groups), segment_count, generator).get_items(0) for _ in range(2)
+    ]
+    # With fewer rows, a key would be absent from some segments in any row order.
+    min_row_count = max(_MIN_FREQUENT_KEY_ROWS, segment_count)
+    for feature in encoding.categorical_features:
+        counts = np.zeros((len(segments), feature.bucket_count), np.int64)
+        for bucket_counts, items in zip(counts, segments, strict=True):
+            for file, members in itertools.groupby(items, lambda item: groups[item][0]):
+                indexes = [groups[item][1] for item in members]
+                for chunk in read_chunks(file, ColumnSelection([feature.name]), indexes):
+                    if cancellation.is_set():
+                        raise CancelledError
+                    buckets = encode_keys(chunk[feature.name], feature, encoding.format_version)
+                    np.add.at(bucket_counts, buckets, 1)
+        is_missing = (counts >= min_row_count) & (counts[::-1] == 0)
+        if counts[is_missing].sum() > _MAX_MISSING_KEY_FRACTION * counts.sum():
+            return True
+    return False
 
 
 def _count_rows(file: DataFile) -> list[int]:
