@@ -8,13 +8,22 @@ import safetensors.numpy
 import xxhash
 from msgspec.structs import replace
 
-from gradmesh.data.encoding import NumericFeature
+from gradmesh.data.encoding import CategoricalFeature, NumericFeature
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.validation import split_shard
 from tests.data.test_validation import ENCODING, list_values, open_shard, read_values, write_values
 
 
-def test_copies_outside_the_sample_are_trained_on(tmp_path):
+@pytest.fixture(params=["records", "keys"])
+def row_kind(request, monkeypatch):
+    """With "keys", the values are treated as those of a categorical column, which can recur."""
+    if request.param == "keys":
+        monkeypatch.setattr("gradmesh.data.validation._MAX_RECORD_FRACTION", 0)
+    return request.param
+
+
+@pytest.mark.parametrize("row_kind", ["keys"], indirect=True)
+def test_copies_outside_the_sample_are_trained_on(tmp_path, row_kind):
     write_values(tmp_path, "a.parquet", np.arange(2**16).repeat(4))
     with open_shard(tmp_path, 1024) as shard:
         source, validation = split_shard(shard, 0.05, None)
@@ -22,7 +31,7 @@ def test_copies_outside_the_sample_are_trained_on(tmp_path):
     assert np.bincount(values + list_values(validation)).min() == 4
 
 
-def test_repeated_steps_and_new_files_reveal_no_copy(tmp_path):
+def test_repeated_steps_and_new_files_reveal_no_copy(tmp_path, row_kind):
     write_values(tmp_path, "a.parquet", range(1000))
     with open_shard(tmp_path) as shard:
         source, validation = split_shard(shard, 0.1, tmp_path)
@@ -60,7 +69,7 @@ def test_validation_rows_stay_withheld_after_a_rewrite_as_float32(tmp_path, mean
 
 
 @pytest.mark.parametrize("copy_count", [1, 2])
-def test_compaction_releases_no_validation_row_for_good(tmp_path, copy_count):
+def test_compaction_releases_no_validation_row_for_good(tmp_path, copy_count, row_kind):
     write_values(tmp_path, "merged.parquet", range(300))
     with open_shard(tmp_path) as shard:
         source, validation = split_shard(shard, 0.1, tmp_path)
@@ -76,10 +85,11 @@ def test_compaction_releases_no_validation_row_for_good(tmp_path, copy_count):
         assert read_values(source, range(60, 90)).isdisjoint(list_values(validation))
 
 
+@pytest.mark.parametrize("row_kind", ["keys"], indirect=True)
 @pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize(("merged_row_count", "attempt_count"), [(300, 2), (300, 6), (60, 2)])
 def test_retried_compaction_releases_only_a_frequent_row(
-    tmp_path, merged_row_count, attempt_count, is_restarted
+    tmp_path, merged_row_count, attempt_count, is_restarted, row_kind
 ):
     write_values(tmp_path, "parts.parquet", range(300))
     with open_shard(tmp_path) as shard:
@@ -106,7 +116,7 @@ def test_selection_stored_without_a_row_count_is_loaded(tmp_path):
         expected = list_values(split_shard(shard, 0.1, tmp_path)[1])
         path = tmp_path / "validation-rows.bin"
         tensors = safetensors.numpy.load(path.read_bytes()[8:])
-        del tensors["shard_row_count"]
+        del tensors["shard_row_count"], tensors["record_hashes"]
         content = safetensors.numpy.save(tensors)
         path.write_bytes(xxhash.xxh3_64_digest(content) + content)
         source, validation = split_shard(shard, 0.2, tmp_path)
@@ -114,8 +124,14 @@ def test_selection_stored_without_a_row_count_is_loaded(tmp_path):
         assert read_values(source, range(50)) == set(range(300)) - set(expected)
 
 
-@pytest.mark.xfail(strict=True, reason="Copies of a small part exceed the shard's growth factor")
-def test_repeated_compaction_of_a_small_part_releases_no_validation_row(tmp_path):
+KEYS_CAN_RECUR = pytest.mark.xfail(strict=True, reason="Duplicates look like recurring keys")
+ALL_ROW_KINDS = pytest.mark.parametrize(
+    "row_kind", ["records", pytest.param("keys", marks=KEYS_CAN_RECUR)], indirect=True
+)
+
+
+@ALL_ROW_KINDS
+def test_repeated_compaction_of_a_small_part_releases_no_validation_row(tmp_path, row_kind):
     write_values(tmp_path, "parts.parquet", range(1000))
     with open_shard(tmp_path) as shard:
         source, validation = split_shard(shard, 0.1, tmp_path)
@@ -124,3 +140,38 @@ def test_repeated_compaction_of_a_small_part_releases_no_validation_row(tmp_path
         shard.scan_directory()
         shard.scan_directory()
         assert read_values(source, range(10, 200)).isdisjoint(list_values(validation))
+
+
+@ALL_ROW_KINDS
+@pytest.mark.parametrize("sample_row_count", [2000, 2**16])
+@pytest.mark.parametrize("copy_counts", [(2, 2), (1, 20)], ids=["all-rows", "oversampled"])
+def test_duplicates_of_a_validation_row_are_withheld(
+    tmp_path, copy_counts, sample_row_count, row_kind
+):
+    write_values(tmp_path, "a.parquet", np.arange(2000).repeat(copy_counts * 1000))
+    with open_shard(tmp_path, 1000) as shard:
+        expected = split_shard(shard, 0.1, tmp_path, None, sample_row_count)[1]
+        source, validation = split_shard(shard, 0.1, tmp_path)
+        assert list_values(validation) == list_values(expected)
+        assert read_values(source, range(42)) == set(range(2000)) - set(list_values(validation))
+    assert len(validation.labels) == pytest.approx(
+        0.1 * min(sample_row_count, 1000 * sum(copy_counts)), rel=0.25
+    )
+    assert validation.labels.mean() == pytest.approx(copy_counts[1] / sum(copy_counts), abs=0.1)
+
+
+@pytest.mark.parametrize("numeric_input", ["none", "few-values", "attribute-of-the-key"])
+def test_rows_that_recur_by_chance_are_trained_on(write_file, numeric_input):
+    generator = np.random.default_rng(0)
+    keys = generator.integers(2000, size=40_000)
+    values = keys % 7 if numeric_input == "few-values" else generator.random(2000)[keys]
+    labels = generator.random(len(keys)) < 0.002
+    path = write_file("a.parquet", {"key": keys, "value": values, "label": labels})
+    encoding = replace(
+        ENCODING,
+        numeric_features=() if numeric_input == "none" else ENCODING.numeric_features,
+        categorical_features=(CategoricalFeature(name="key", bucket_count=2**24),),
+    )
+    shard = ShardSampler(path, encoding, len(keys), 0)
+    batch = split_shard(shard, 0.05, None, encoding, 8000)[0].read_batch(0)
+    assert len(np.unique(batch.categorical)) == 2000

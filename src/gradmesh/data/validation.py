@@ -26,6 +26,10 @@ DEFAULT_SAMPLE_ROW_COUNT = 1 << 16
 _MAX_REPLACEMENT_BATCHES = 64
 # A compaction of a few files has their rows twice, although the shard hardly grows.
 _COMPACTION_COPY_FACTOR = 2
+# Numeric inputs identify records if they distinguish this fraction of each label's distinct rows.
+_MIN_IDENTIFIED_FRACTION = 0.9
+# A row with a larger share of the sample is a frequent value, and not one duplicated record.
+_MAX_RECORD_FRACTION = 0.01
 
 
 class CountedSource(BatchSource, Protocol):
@@ -38,13 +42,15 @@ class CountedSource(BatchSource, Protocol):
 class _Selection(NamedTuple):
     """`excluded_hashes` is sorted. It omits each row that has an identical row in training.
 
-    `shard_row_count` is the count at the selection. Files of earlier releases have none.
+    `record_hashes` are those of them whose copies are all duplicates. `shard_row_count` is the
+    count at the selection. Files of earlier releases have neither.
     """
 
     rows: Rows
     numeric_count: NDArray[np.int64]
     excluded_hashes: NDArray[np.uint64]
     shard_row_count: NDArray[np.int64] | None = None
+    record_hashes: NDArray[np.uint64] = np.empty(0, np.uint64)
 
 
 def split_shard(
@@ -70,7 +76,7 @@ def split_shard(
 
 
 class _TrainingRows:
-    """Withholds each excluded row, until one epoch shows that the shard has further copies.
+    """Withholds each excluded row: a record always, another until one epoch has further copies.
 
     Args:
         is_new: Whether `selection` was made from the shard's present files.
@@ -90,6 +96,7 @@ class _TrainingRows:
         self._index = RowIndex(rows, encoding)
         self._copy_counts = np.bincount(self._index.find_matches(rows)[1], minlength=len(excluded))
         self._is_withheld = np.ones(len(excluded), np.bool_)
+        self._is_record = np.isin(hashes[excluded], selection.record_hashes)
         # For each row: the latest epoch that had it, and its positions in that epoch.
         self._occurrences: dict[int, tuple[int, set[int]]] = {}
         self._file_set = getattr(shard, "file_set", None)
@@ -102,7 +109,8 @@ class _TrainingRows:
             batch = self._shard.read_batch(index)
             is_kept = np.ones(len(batch.labels), np.bool_)
             offsets, rows = self._index.find_matches(batch)
-            self._count_copies(index * len(is_kept) + offsets, rows)
+            is_counted = ~self._is_record[rows]
+            self._count_copies(index * len(is_kept) + offsets[is_counted], rows[is_counted])
             is_kept[offsets[self._is_withheld[rows]]] = False
             if is_kept.any() or len(is_kept) == 0:
                 break
@@ -137,18 +145,46 @@ def _select_rows(shard: CountedSource, fraction: float, sample_row_count: int) -
     sample_size = min(shard.known_row_count, sample_row_count)
     is_selected = np.diff(np.floor(fraction * np.arange(sample_size + 1))) > 0
     parts, hashes = [pack_rows(first_batch)[:0]], np.empty(sample_size, np.uint64)
+    numeric_hashes, labels = np.empty(sample_size, np.uint64), np.empty(sample_size, np.bool_)
     multipliers = generate_integers(0, parts[0].shape[1])
     for step_index, start in enumerate(range(0, sample_size, max(batch_size, 1))):
         rows = pack_rows(shard.read_batch(step_index))[: sample_size - start]
         hashes[start : start + batch_size] = _hash_rows(rows, multipliers)
+        numeric_hashes[start : start + batch_size] = _hash_rows(
+            rows[:, :numeric_count], multipliers[:numeric_count]
+        )
+        labels[start : start + batch_size] = rows[:, -1]
         parts.append(rows[is_selected[start : start + batch_size]])
-    excluded_hashes = np.setdiff1d(hashes[is_selected], hashes[~is_selected])
-    return _Selection(
-        np.concatenate(parts),
-        np.array(numeric_count),
-        excluded_hashes,
-        np.array(shard.known_row_count),
+    _, first, inverse, counts = np.unique(hashes, True, True, True)
+    is_record = _find_records(numeric_hashes[first], labels[first], counts)
+    # A record's first copy decides for all, so that duplicates do not raise the withheld fraction.
+    selected = inverse[is_selected]
+    repeat_counts = np.where(
+        is_record[selected], counts[selected] * (first[selected] == np.flatnonzero(is_selected)), 1
     )
+    record_hashes = hashes[first[is_record & is_selected[first]]]
+    return _Selection(
+        np.concatenate(parts).repeat(repeat_counts, axis=0),
+        np.array(numeric_count),
+        np.union1d(np.setdiff1d(hashes[is_selected], hashes[~is_selected]), record_hashes),
+        np.array(shard.known_row_count),
+        record_hashes,
+    )
+
+
+def _find_records(
+    numeric_hashes: NDArray[np.uint64], labels: NDArray[np.bool_], counts: NDArray[np.intp]
+) -> NDArray[np.bool_]:
+    """Return which of the sample's distinct rows no independent row would equal.
+
+    Independent rows that are equal by chance also occur with other keys or the other label.
+    """
+    _, inverse, row_counts = np.unique(numeric_hashes, return_inverse=True, return_counts=True)
+    is_unique = row_counts[inverse] == 1
+    is_continuous = all(
+        is_unique[labels == label].mean() >= _MIN_IDENTIFIED_FRACTION for label in np.unique(labels)
+    )
+    return np.asarray(is_unique & (counts <= _MAX_RECORD_FRACTION * counts.sum()) & is_continuous)
 
 
 def _load_selection(path: Path) -> _Selection | None:
