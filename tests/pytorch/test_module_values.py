@@ -104,3 +104,29 @@ def test_clamped_probabilities_are_refused():
     trainer = TorchTrainer(ModelConfig(), ClampedSigmoid)
     with pytest.raises(InputError, match="returns probabilities"):
         trainer.compute_gradient(trainer.create_parameters(0), create_batch(create_encoding(), 8))
+
+
+@pytest.mark.parametrize("numeric_count", [0, 3])
+def test_onnx_graph_of_an_embedding_bag_scores_any_row_count(numeric_count):
+    pytest.importorskip("onnxscript")
+    onnxruntime = pytest.importorskip("onnxruntime")
+    from gradmesh.training.pytorch.onnx_export import trace_module
+
+    encoding = create_encoding(numeric_count)
+
+    class Bag(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.keys = nn.EmbeddingBag(encoding.bucket_count, 2)
+            self.layer = nn.Linear(numeric_count + 2, 1)
+
+        def forward(self, numeric, categorical):
+            return self.layer(torch.cat([numeric, self.keys(categorical)], dim=1))
+
+    module, batch = Bag(), create_batch(encoding, 5)
+    logits = module(torch.tensor(batch.numeric), torch.tensor(batch.categorical).long())
+    session = onnxruntime.InferenceSession(trace_module(module, encoding).SerializeToString())
+    for count in (0, 1, 5):
+        inputs = {"numeric": batch.numeric[:count], "categorical": batch.categorical[:count]}
+        (scores,) = session.run(None, inputs)
+        assert scores.tolist() == pytest.approx(logits[:count, 0].sigmoid().tolist(), rel=1e-5)

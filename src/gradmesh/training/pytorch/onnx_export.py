@@ -20,8 +20,13 @@ class _ScoringModule(nn.Module):
         self.module = module
 
     def forward(self, numeric: Tensor, categorical: Tensor) -> Tensor:
-        logits: Tensor = self.module(numeric, categorical.long())
-        return logits.reshape(-1).double().sigmoid()
+        # The graphs of some layers, such as EmbeddingBag, fail on 0 rows. They get one more.
+        numeric, categorical = (
+            torch.cat([inputs, inputs.new_zeros(1, inputs.shape[1])])
+            for inputs in (numeric, categorical.long())
+        )
+        logits: Tensor = self.module(numeric, categorical)
+        return logits.reshape(-1)[:-1].double().sigmoid()
 
 
 def trace_module(module: nn.Module, encoding: FeatureEncoding) -> ModelProto:
