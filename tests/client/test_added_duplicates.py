@@ -8,7 +8,12 @@ from gradmesh.errors import InputError
 from gradmesh.launcher.run_setup import open_run
 
 
-def test_copy_of_a_members_shard_in_another_format_is_refused(workspace):
+@pytest.mark.parametrize("has_row_digests", [True, False])
+def test_copy_of_a_members_shard_in_another_format_is_refused(
+    workspace, monkeypatch, has_row_digests
+):
+    if not has_row_digests:
+        monkeypatch.setattr("gradmesh.provisioning.preflight.compute_row_digest", lambda _: "")
     run = RunDirectory(workspace.path / "run")
     with open_run(workspace.create_weight_job([20] * 3), run):
         pass

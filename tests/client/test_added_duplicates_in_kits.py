@@ -7,14 +7,9 @@ from gradmesh.errors import InputError
 from gradmesh.provisioning.preflight import check_job
 from tests.worker.jobs import provision_weight_job
 
-COMPARES_ONLY_DIGESTS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="kits store file digests, but no row summaries"
-)
-
 
 @pytest.mark.parametrize(
-    ("file_name", "encode_content"),
-    [("copy.csv", bytes), pytest.param("copy.csv.gz", gzip.compress, marks=COMPARES_ONLY_DIGESTS)],
+    ("file_name", "encode_content"), [("copy.csv", bytes), ("copy.csv.gz", gzip.compress)]
 )
 def test_kits_refuse_a_copy_of_a_members_shard(workspace, file_name, encode_content):
     provision_weight_job(workspace, 3, 100)
@@ -27,3 +22,14 @@ def test_kits_refuse_a_copy_of_a_members_shard(workspace, file_name, encode_cont
     except InputError as error:
         error_message = str(error)
     assert "worker 1" in error_message
+
+
+def test_kits_refuse_a_copy_of_an_added_members_shard(workspace):
+    provision_weight_job(workspace, 3, 100)
+    shard_path = workspace.path / check_job(workspace.path / "job.toml").shards[1].path
+    content = b"".join(shard_path.read_bytes().splitlines(keepends=True)[:-1])
+    (path := workspace.path / "added.csv").write_bytes(content)
+    add_member(workspace.path / "kits", site="east", data_path=path)
+    (path := workspace.path / "copy.csv.gz").write_bytes(gzip.compress(content))
+    with pytest.raises(InputError, match="same rows as the shard of worker 3"):
+        add_member(workspace.path / "kits", site="east", data_path=path)

@@ -24,7 +24,6 @@ from gradmesh.client.states import read_newest_state
 from gradmesh.config_file import suggest_name
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shard_fingerprint import (
-    ShardFingerprint,
     compute_shard_fingerprint,
     find_digests,
 )
@@ -43,7 +42,7 @@ from gradmesh.provisioning.kit import (
 )
 from gradmesh.provisioning.manifest import AmendmentRecord, sign_document
 from gradmesh.provisioning.profiles import describe_added_member
-from gradmesh.provisioning.shard_identity import check_new_shard, describe_duplicate_shards
+from gradmesh.provisioning.shard_identity import check_new_shard, compute_row_digest
 from gradmesh.provisioning.statistics_file import read_statistics
 from gradmesh.provisioning.topology import check_connectivity, parse_address
 from gradmesh.storage.files import write_atomically
@@ -59,6 +58,7 @@ from gradmesh.worker.query_handler import Query
 _CONFIRMATION_TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.1
 _LOCK_FILE_NAME = "members.lock"
+_UNKNOWN_SHARD = ShardStatistics(path="", row_count=0, positive_count=0, columns={})
 
 
 def add_member(
@@ -83,7 +83,7 @@ def add_member(
         member = describe_added_member(cluster.kit.manifest, member, shard)
         credentials = issue_certificate(authority, member.index)
         member = replace(member, public_key=get_public_key(credentials))
-        kit = _amend_kit(cluster, authority, "add", member, shard.row_count, shard.fingerprint)
+        kit = _amend_kit(cluster, authority, "add", member, shard)
         directory = get_worker_kit_directory(cluster.kit_directory, member.index)
         write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
         if cluster.run is not None and data_path is not None:
@@ -221,8 +221,7 @@ def _amend_kit(
     authority: Authority,
     action: AmendmentAction,
     member: Member,
-    row_count: int = 0,
-    fingerprint: ShardFingerprint = (),
+    shard: ShardStatistics = _UNKNOWN_SHARD,
     allowance: float = 1.0,
     waived_indexes: tuple[int, ...] = (),
 ) -> Kit:
@@ -230,7 +229,10 @@ def _amend_kit(
     version, digest = cluster.membership.version + 1, cluster.membership.compute_latest_digest()
     amendment = Amendment(version, action, member, allowance, waived_indexes, digest)
     record = AmendmentRecord(
-        amendment=amendment, row_count=row_count, shard_fingerprint=fingerprint
+        amendment=amendment,
+        row_count=shard.row_count,
+        shard_fingerprint=shard.fingerprint,
+        row_digest=compute_row_digest(shard) if shard.row_count else "",
     )
     signed = sign_document(authority, record)
     kit = dataclasses.replace(
@@ -305,7 +307,7 @@ def _describe_shard(
         return shard
     elif manifest.job.data.weighting == "rows":
         raise InputError('data.weighting = "rows" needs a row count; pass --statistics or --data')
-    return ShardStatistics(path="", row_count=0, positive_count=0, columns={})
+    return _UNKNOWN_SHARD
 
 
 def _check_shard_is_new(cluster: Cluster, run: RunDirectory, data_path: Path) -> None:
@@ -322,15 +324,15 @@ def _check_shard_is_new(cluster: Cluster, run: RunDirectory, data_path: Path) ->
 
 
 def _check_rows_are_new(cluster: Cluster, shard: ShardStatistics) -> None:
-    """Only a run has the members' shards, which show a copy in another format."""
-    if cluster.run is None or not shard.row_count:
-        return
-    for index in cluster.membership.members:
-        path = cluster.run.find_shard(index)
-        if cluster.kit.get_row_count(index) == shard.row_count and path.exists():
-            other = compute_statistics(path, cluster.kit.manifest.job.data)
-            if any(describe_duplicate_shards([other, shard])):
-                raise InputError(
-                    f"--data: {shard.path} has the same rows as the shard of worker {index}; "
-                    f"name another shard, or remove worker {index} first"
-                )
+    """A run of an earlier release has no signed row digests, but it has the members' shards."""
+    new_digest = compute_row_digest(shard)
+    for index, digest in cluster.kit.get_row_digests().items() if shard.row_count else ():
+        if not digest and cluster.run and cluster.kit.get_row_count(index) == shard.row_count:
+            path = cluster.run.find_shard(index)
+            if path.exists():
+                digest = compute_row_digest(compute_statistics(path, cluster.kit.manifest.job.data))
+        if digest == new_digest:
+            raise InputError(
+                f"{shard.path} has the same rows as the shard of worker {index}; name another "
+                f"shard, or remove worker {index} first"
+            )

@@ -56,6 +56,14 @@ class Kit:
             fingerprints.setdefault(record.amendment.member.index, record.shard_fingerprint)
         return {index: fingerprints.get(index, ()) for index in self.create_membership().members}
 
+    def get_row_digests(self) -> dict[int, str]:
+        """Return the signed row digests of the current members' shards. An unknown one is empty."""
+        digests = dict(enumerate(self.manifest.row_digests))
+        for signed in self.signed_amendments:
+            record = verify_document(self.credentials.authority_pem, signed, AmendmentRecord)
+            digests.setdefault(record.amendment.member.index, record.row_digest)
+        return {index: digests.get(index, "") for index in self.create_membership().members}
+
 
 def get_worker_kit_directory(kits_directory: Path, index: int) -> Path:
     return kits_directory / f"worker-{index}"

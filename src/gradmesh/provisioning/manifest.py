@@ -28,6 +28,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
         runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
+        row_digests: See `compute_row_digest`. Manifests of 0.4.0 and earlier have none.
         loss_scale: The ratio of a custom model's validation loss to the log loss.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
@@ -45,6 +46,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     bucket_frequencies: dict[int, float] = {}
     runs_all_rounds: bool = False
     shard_fingerprints: tuple[ShardFingerprint, ...] = ()
+    row_digests: tuple[str, ...] = ()
     loss_scale: float = 1.0
     gossip_job: dict[str, Any] | None = None
 
@@ -107,6 +109,7 @@ class AmendmentRecord(Struct, frozen=True, kw_only=True):
     amendment: Amendment
     row_count: int = 0
     shard_fingerprint: ShardFingerprint = ()
+    row_digest: str = ""
 
 
 class _SignedDocument(Struct):

@@ -25,7 +25,7 @@ from gradmesh.protocol import Member, Roster, Site
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_profiles
-from gradmesh.provisioning.shard_identity import describe_duplicate_shards
+from gradmesh.provisioning.shard_identity import compute_row_digest, describe_duplicate_shards
 from gradmesh.provisioning.statistics_file import find_statistics_files, read_statistics
 from gradmesh.provisioning.topology import (
     assign_addresses,
@@ -109,6 +109,7 @@ def check_job(
         members=members,
         row_counts=row_counts,
         shard_fingerprints=tuple(shard.fingerprint for shard in shards),
+        row_digests=tuple(map(compute_row_digest, shards)),
         encoding=encoding,
         model_layout=layout.compute_fingerprint(),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),

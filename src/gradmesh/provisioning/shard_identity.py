@@ -5,10 +5,11 @@ journal/shard-identity.md compares the alternatives.
 
 import logging
 import os
-from collections.abc import Hashable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
+import xxhash
 from msgspec import Struct
 
 from gradmesh.data.growing_shard import EventWriter
@@ -42,9 +43,9 @@ class ShardRecord(Struct, frozen=True):
 
 def describe_duplicate_shards(shards: Sequence[ShardStatistics]) -> Iterator[str]:
     """Name each shard that has the rows of an earlier one, in any format and order."""
-    first_indices: dict[Hashable, int] = {}
+    first_indices: dict[str, int] = {}
     for index, shard in enumerate(shards):
-        first_index = first_indices.setdefault(_summarize_rows(shard), index)
+        first_index = first_indices.setdefault(compute_row_digest(shard), index)
         if shard.row_count and first_index != index:
             yield (
                 f"workers {first_index} and {index} have the same rows, in "
@@ -131,16 +132,17 @@ def _read_record(state_directory: Path) -> ShardRecord:
         return ShardRecord()
 
 
-def _summarize_rows(shard: ShardStatistics) -> Hashable:
-    """Return the aggregates that depend on neither the file format nor the row order."""
-    columns = frozenset((name, _summarize_column(column)) for name, column in shard.columns.items())
-    return shard.row_count, shard.positive_count, columns
+def compute_row_digest(shard: ShardStatistics) -> str:
+    """Identify the rows in any file format and order. Kits store the result."""
+    columns = {name: _summarize_column(column) for name, column in shard.columns.items()}
+    summary = shard.row_count, shard.positive_count, columns
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(summary, order="sorted"))
 
 
-def _summarize_column(column: ColumnStatistics) -> Hashable:
+def _summarize_column(column: ColumnStatistics) -> object:
     if column.kind == "categorical":
-        return column.key_sketch, frozenset(column.key_counts.by_digest.items())
+        return column.key_sketch, sorted(column.key_counts.by_digest.items())
     # Row order and float32 change the last digits. With the deviation, the sum is not near 0.
     distribution = column.distribution
     magnitude = abs(distribution.mean) + distribution.variance**0.5
-    return f"{magnitude:.5g}", frozenset(distribution.histogram.items())
+    return f"{magnitude:.5g}", sorted(distribution.histogram.items())
