@@ -37,13 +37,19 @@ def open_shard(request, tmp_path, write_file, events):
     write_file("shard/0.parquet", create_columns(0), row_group_size=20)
     shards = []
 
-    def restart_shard(step_index=0, name="shard"):
+    def restart_shard(step_index=0, name="shard", **options):
         if shards:
             shards.pop().close()
         path, state, memory_bytes = tmp_path / name, tmp_path / "state", MEMORY_BYTES[request.param]
         create = partial(ShardSampler, path, ENCODING, BATCH_SIZE, 0, memory_bytes=memory_bytes)
         shard = GrowingShard(
-            path, ENCODING, create, state, state / "cache", lambda *event: events.append(event)
+            path,
+            ENCODING,
+            create,
+            state,
+            state / "cache",
+            lambda *event: events.append(event),
+            **options,
         )
         shards.append(shard)
         shard.read_batch(step_index)
@@ -184,3 +190,14 @@ def test_a_corrupt_file_at_the_first_start_is_refused(open_shard, write_file):
     write_file("shard/1.parquet", b"PAR1")
     with pytest.raises(InputError, match=r"1\.parquet: the file is corrupt"):
         open_shard()
+
+
+def test_file_found_before_the_first_step_of_a_restart_changes_no_earlier_batch(
+    open_shard, write_file
+):
+    expected = read_rows(open_shard(), range(7, 10))
+    write_file("shard/1.parquet", create_columns(1))
+    shard = open_shard(7, replay_step_count=3)
+    scan_twice(shard)
+    np.testing.assert_array_equal(read_rows(shard, range(7, 10)), expected)
+    assert find_used_files(shard, 10) == {0, 1}

@@ -48,6 +48,8 @@ class GrowingShard:
             `cancellation`.
         state_directory: Holds the file history.
         cache_directory: A directory private to this object.
+        replay_step_count: The number of steps from the first `read_batch` on that an earlier
+            process may have read. No scan changes their files.
     """
 
     def __init__(
@@ -58,12 +60,15 @@ class GrowingShard:
         state_directory: Path,
         cache_directory: Path,
         write_event: EventWriter,
+        replay_step_count: int = 0,
     ) -> None:
         self._path = path
         self._create_sampler = create_sampler
         self._cache_directory = cache_directory
         self._write_event = write_event
         self._history = FileHistory(state_directory / _HISTORY_FILE_NAME)
+        self._replay_step_count = 0 if self._history.is_empty else replay_step_count
+        self._replay_steps: range | None = None
         self._closed = Event()
         self._scanner = FileScanner(path, encoding, self._report_rejection, self._closed)
         # Held while a selection loads or is replaced, which includes all changes to the cache.
@@ -92,7 +97,9 @@ class GrowingShard:
 
     def read_batch(self, step_index: int) -> Batch:
         self._step_index = step_index
-        if self._next_selection is not None or step_index not in self._selected_steps:
+        if self._replay_steps is None:
+            self._replay_steps = range(step_index, step_index + self._replay_step_count)
+        if self._is_change_due() or step_index not in self._selected_steps:
             with self._lock:
                 self._update_selection()
         assert self._selection is not None
@@ -145,8 +152,12 @@ class GrowingShard:
         for selection in filter(None, (self._selection, self._next_selection)):
             selection.sampler.close()
 
+    def _is_change_due(self) -> bool:
+        is_replay = self._step_index in (self._replay_steps or ())
+        return self._next_selection is not None and not is_replay
+
     def _update_selection(self) -> None:
-        if self._next_selection is not None:
+        if self._next_selection is not None and self._is_change_due():
             self._select_files(self._next_selection)
             return
         if self._history.is_empty:

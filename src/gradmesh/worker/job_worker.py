@@ -32,6 +32,8 @@ from gradmesh.worker.model_output import MODEL_FILE_NAME, save_trained_model
 from gradmesh.worker.process import Learner, run_learner
 from gradmesh.worker.publication import TrainedModel
 
+# A process reads at most this many rounds beyond the data position of its stored version.
+_MAX_UNAPPLIED_ROUNDS = 3
 _CACHE_DIRECTORY_NAME = "cache"
 _SEED_STRIDE = 2**16
 
@@ -88,9 +90,10 @@ def run_worker(
                     f"{row_count:,}; mount or restore its shard, and start it again"
                 )
             save_shard_record(state_directory, shard_record)
+            learner = create_worker_learner(manifest, trainer, shard, row_count, state_directory)
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
-            yield create_worker_learner(manifest, trainer, shard, row_count, state_directory)
+            yield learner
 
     return run_learner(
         kit,
@@ -176,5 +179,11 @@ def _open_shard(
     if not path.is_dir():
         return create(cache_directory)
     return GrowingShard(
-        path, manifest.encoding, create, state_directory, cache_directory, event_log.write_event
+        path,
+        manifest.encoding,
+        create,
+        state_directory,
+        cache_directory,
+        event_log.write_event,
+        _MAX_UNAPPLIED_ROUNDS * manifest.create_protocol_settings().local_steps,
     )
