@@ -3,6 +3,7 @@
 An independent test of the operator's tools added the gzip of a member's shard, and those rows had twice
 their weight. `members add` compared only file digests.
 
-In a run, it now also compares the row summaries with each member of the same row count, which costs one pass
-over that shard. Provisioned kits store no summaries, so there only equal files are recognized. The test is
-`tests/client/test_added_duplicates.py`.
+The manifest and each addition now sign a digest of the shard's row summaries, and the command compares those.
+A run of an earlier release has none, so there it summarizes each member's shard of the same row count. With
+kits of an earlier release, only equal files are recognized. The tests are `tests/client/test_added_duplicates.py`
+and `test_added_duplicates_in_kits.py`.

@@ -9,5 +9,6 @@ the expected number of digests, and each shard adds one count, estimated from 64
 `cardBin` and `billingZip` were quantities, and the AUC was 0.725 instead of 0.859: names were folded to
 lower case before they were split into words. The header's spelling is now split. Only new statistics change.
 
-A column that repeats across sites, or has many nulls, stays a feature: it may be a customer in monthly
-shards, and its nulls may predict the label. `tests/data/test_misread_values.py` has the tests.
+An identifier that each site numbers itself has the statistics of a customer in monthly shards. The name now
+decides between them, and any other name is refused until the column is declared. A column with many nulls
+stays a feature, because its nulls may predict the label. `tests/data/test_misread_values.py` has the tests.

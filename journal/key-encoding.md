@@ -41,7 +41,7 @@ repeat. Short keys under an unknown name remain numbers, which is the known gap.
 `1.2345678E7`. Both are exact, and are expanded. Refused are `E+` with omitted digits, at most six
 digits from 1e11 on, and anything beyond the float's exact integers.
 
-**Accepted losses.** The versions `1.1` and `1.10` merge, because a decimal column's `1.10` must
+**Accepted losses.** The versions `1.1` and `1.10` of different files merge (merged-keys.md), because a decimal column's `1.10` must
 equal a float's `1.1`. R's `NA` stays a key, because it is also a country code. Binary keys that
 happen to be printable are text, and differ from their hexadecimal export.
 

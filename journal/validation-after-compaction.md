@@ -15,5 +15,6 @@ An independent review of that fix left two merged files beside the parts. The th
 The limit is now multiplied by the shard's growth since the selection, so no number of copies of the whole shard reaches it. A frequent row's count
 grows with the shard, and still does. The row count is stored with the selection; a file without it uses the count at the start of the process.
 Three or more redundant copies of a small part of a shard still release that part's rows, because a batch does not tell which file a row came from.
+That now applies only to rows that can recur by chance (duplicated-validation-rows.md).
 
 `test_retried_compaction_releases_only_a_frequent_row` shows the bug.
