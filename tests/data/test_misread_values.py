@@ -173,3 +173,14 @@ def test_quantities_and_dates_without_spaces_are_refused(
     path = write_file("a.csv", {"x": [template.format(day) for day in range(10, 30)], **LABELS})
     with pytest.raises(InputError, match=message):
         fit_encoding(path)
+
+
+def test_hashed_column_is_refused_only_if_many_keys_merge(write_file, fit_encoding):
+    def fit_codes(padded_count):
+        codes = [*map(str, range(1000)), *(f"0{code}" for code in range(padded_count))] * 2
+        labels = np.arange(len(codes)) % 2
+        return fit_encoding(write_file("a.parquet", {"zip": codes, "label": labels}))
+
+    assert fit_codes(20).bucket_count == 4096
+    with pytest.raises(InputError, match="leading or trailing zeros"):
+        fit_codes(500)

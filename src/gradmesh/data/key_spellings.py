@@ -8,10 +8,13 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from gradmesh.data.columns import Column
+from gradmesh.data.keys import SKETCH_SIZE
 from gradmesh.errors import InputError
 
 # The number of keys, those with the smallest hashes, that are compared between chunks.
 _SAMPLE_KEY_COUNT = 1 << 14
+# In a hashed column, a quarter of the keys share a bucket anyway, so a few more do no harm.
+_MAX_HASHED_MERGE_FRACTION = 0.1
 # A sign and a fraction of zeros distinguish no keys: data frames write 7 as 7.0.
 _NUMBER_PATTERN = r"^\s*[+-]?(?P<digits>\d+\.\d*[1-9]0*|\d+)(?:\.0*)?\s*$"
 
@@ -21,6 +24,7 @@ class SpellingChecker:
 
     def __init__(self) -> None:
         self._file = Path()
+        self._max_key_count = 0
         self._hashes = np.empty(0, np.uint64)
         self._lengths = np.empty(0, np.int32)
 
@@ -46,7 +50,10 @@ class SpellingChecker:
         is_different = first_lengths[inverse[len(self._hashes) :]] != lengths
         self._hashes = unique_hashes[:_SAMPLE_KEY_COUNT]
         self._lengths = first_lengths[:_SAMPLE_KEY_COUNT]
-        if not is_different.any():
+        self._max_key_count = key_count = max(self._max_key_count, len(np.unique(hashes)))
+        if is_different.sum() <= _MAX_HASHED_MERGE_FRACTION * key_count * (
+            key_count >= SKETCH_SIZE
+        ):
             return None
         return column.build_error(
             "the key differs from an earlier one only in leading or trailing zeros, as 0123 from "

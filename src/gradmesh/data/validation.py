@@ -91,10 +91,14 @@ class _TrainingRows:
     ) -> None:
         self._shard = shard
         hashes = _hash_rows(selection.rows, generate_integers(0, selection.rows.shape[1]))
-        excluded = np.flatnonzero(np.isin(hashes, selection.excluded_hashes))
+        # Each row is indexed once, because the matches among its copies would be quadratic.
+        _, first, counts = np.unique(hashes, return_index=True, return_counts=True)
+        is_excluded = np.isin(hashes[first], selection.excluded_hashes)
+        excluded, counts = first[is_excluded], counts[is_excluded]
         rows = unpack_rows(selection.rows, int(selection.numeric_count), excluded)
         self._index = RowIndex(rows, encoding)
-        self._copy_counts = np.bincount(self._index.find_matches(rows)[1], minlength=len(excluded))
+        indexes, matches = self._index.find_matches(rows)
+        self._copy_counts = np.bincount(matches, counts[indexes], len(excluded))
         self._is_withheld = np.ones(len(excluded), np.bool_)
         self._is_record = np.isin(hashes[excluded], selection.record_hashes)
         # For each row: the latest epoch that had it, and its positions in that epoch.
