@@ -3,7 +3,6 @@
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
 from gradmesh.client.report import evaluate_holdout
 from gradmesh.provisioning.preflight import check_job
@@ -29,9 +28,6 @@ def write_job(directory):
     return job_path
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="round 60 replaces a better version of the warm-up"
-)
 def test_a_small_logistic_job_returns_its_best_validated_version(tmp_path, monkeypatch):
     validated_models = {}
 

@@ -27,7 +27,7 @@ from tests.protocol.test_stopping import ROUNDS, get_final_bytes, run_job
 
 @pytest.mark.parametrize(
     ("lucky_position", "gain", "expected_position"),
-    [(40, 0.9, ROUNDS), (40, 1.1, 40), (20, 3.9, ROUNDS), (20, 4.1, 20)],
+    [(40, 0.9, ROUNDS), (40, 1.1, 40), (20, 0.9, ROUNDS), (20, 1.1, 20), (20, 4.1, 20)],
 )
 def test_earlier_version_needs_a_significant_gain_after_the_warmup(
     monkeypatch, lucky_position, gain, expected_position

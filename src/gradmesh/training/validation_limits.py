@@ -23,7 +23,7 @@ _MIN_LOG_LIKELIHOOD_RATIO = 4.0
 # the best of 100 versions.
 _CONVEX_LOG_LIKELIHOOD_RATIO = 8.0
 # On few rows a model can overfit by more than they prove. This is a part of the label entropy.
-_MAX_TOLERANCE = 0.02
+_MAX_TOLERANCE = 0.01
 
 
 class ShardSummary(NamedTuple):

@@ -19,9 +19,6 @@ from gradmesh.protocol.settings import ProtocolSettings
 
 # After this many validations without a better loss, each further one halves the remaining rounds.
 _PLATEAU_VALIDATION_COUNT = 5
-# A barely trained version wins by chance if the validation rows have few positives. So a later one
-# replaces it, unless that is worse by this many tolerances.
-_WARMUP_TOLERANCE_FACTOR = 4
 # A skip only saves time, and its abrupt decay leaves rare features noisy. Step noise at a high rate
 # can exceed the tolerance without any overfitting, so a skip takes this many tolerances.
 _SKIP_TOLERANCE_FACTOR = 4
@@ -58,17 +55,16 @@ def judge_version(settings: ProtocolSettings, closed: ClosedRound, budget: Budge
         return Validation()
     losses, weights = _collect_losses(closed)
     change, outlier_change = _compare_losses(settings, closed, budget, losses, weights)
-    tolerance, margin = settings.validation_tolerance, 0.0
-    if progress.best_position <= settings.validation_warmup_rounds:
-        tolerance = margin = _WARMUP_TOLERANCE_FACTOR * tolerance
+    tolerance = settings.validation_tolerance
     if not remaining_rounds:
         return Validation(
             Delta(losses.tobytes(), restores_best=change + outlier_change > tolerance)
         )
+    # A barely trained version wins by chance if the validation rows have few positives.
+    margin = tolerance if progress.best_position <= settings.validation_warmup_rounds else 0.0
     # Outliers can only keep the best version here. Otherwise liars could worsen it step by step.
     delta = Delta(losses.tobytes(), keeps_parent=change + max(0.0, outlier_change) <= margin)
-    skip_tolerance = _SKIP_TOLERANCE_FACTOR * settings.validation_tolerance
-    is_worse = change + min(0.0, outlier_change) > skip_tolerance
+    is_worse = change + min(0.0, outlier_change) > _SKIP_TOLERANCE_FACTOR * tolerance
     if not is_worse or settings.runs_all_rounds or not is_plateau(settings, progress):
         return Validation(delta)
     skippable_rounds = max(0, remaining_rounds - RECOVERY_ROUNDS)
