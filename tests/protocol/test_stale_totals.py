@@ -1,6 +1,7 @@
 """A worker whose gradients stall ends with its fault-free loss, or the audit names it."""
 
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.training.learner import RestartAdapter
 from tests.optimizers.test_root import create_config
+from tests.protocol import private_key_jobs
 from tests.protocol.cluster import create_settings
 
 ROUND_COUNT, KEY_COUNT, BATCH_SIZE, FAULTY_INDEX = 1000, 200, 32, 2
@@ -60,14 +62,18 @@ def run_job(faults):
     return loss, simulator.audit()
 
 
-REUSES_STALE_TOTAL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a reused total counts as present"
-)
-
-
-@pytest.mark.parametrize("kind", ["kill", pytest.param("stall", marks=REUSES_STALE_TOTAL)])
+@pytest.mark.parametrize("kind", ["kill", "stall"])
 def test_a_worker_without_new_gradients_keeps_its_loss_or_is_named(kind):
     expected_loss, _ = run_job([])
     loss, audit = run_job([{"kind": kind, "workers": [FAULTY_INDEX], "start": 0.9, "end": 0.92}])
     is_named = FAULTY_INDEX in (*audit.missing_workers, *audit.underweighted_workers)
     assert is_named or loss < 1.005 * expected_loss
+
+
+@pytest.mark.parametrize("speed", [1 / 3, 1 / 40])
+def test_a_slow_worker_keeps_its_loss_without_rollbacks(tmp_path, speed):
+    private_key_jobs.write_shards(tmp_path, 5)
+    run = partial(private_key_jobs.run_job, tmp_path, {"rounds": 300, "batch_size": 64})
+    losses, report = run([{"kind": "slow", "workers": [FAULTY_INDEX], "speed": speed}])
+    np.testing.assert_allclose(losses, run().losses, rtol=0.02)
+    assert (report.audit.verdict, report.extension_rounds) == ("passed", 0)

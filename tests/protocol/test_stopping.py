@@ -135,3 +135,13 @@ def test_a_best_version_that_one_worker_did_not_validate_is_repaired_once():
     simulator, _ = run_job(compute_loss)
     assert 16 <= get_final_header(simulator).progress.repeated_rounds < 32
     assert_equal_weights(simulator)
+
+
+@pytest.mark.parametrize("speed", [1 / 3, 1 / 10])
+def test_the_validation_loss_of_a_slow_worker_counts(speed):
+    def compute_loss(index, position):
+        return 1 + (abs(position - 80) / 100 if index == 3 else abs(position - 40) / 10_000)
+
+    simulator, models = run_job(compute_loss, [{"kind": "slow", "workers": [3], "speed": speed}])
+    assert get_final_bytes(simulator) == models[80]
+    assert not get_final_header(simulator).progress.repeated_rounds

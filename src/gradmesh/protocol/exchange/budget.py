@@ -20,6 +20,9 @@ _SHARED_FRACTION = 2 / 3
 _MIN_SHARED_START_TIMEOUTS = 3
 # Repeats and long waits leave this part of a reserve for the short waits of the last rounds.
 _KEPT_RESERVE_FRACTION = 0.25
+# Each reuse of a total repeats its sampling noise, and the tally counts it as a contribution. This
+# age suffices at a third of the typical speed. The leader waits for a slower worker.
+_MAX_AGE_ROUNDS = 4
 
 
 class Budget:
@@ -101,4 +104,4 @@ class Budget:
         is_affordable = (seconds > self._settings.network.link_timeout_seconds).all()
         if is_affordable and schedule.is_last_part(self._settings, position):
             return 0
-        return schedule.compute_regular_max_age(self._settings)
+        return _MAX_AGE_ROUNDS

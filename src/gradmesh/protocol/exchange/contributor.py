@@ -112,7 +112,11 @@ class Contributor:
             return None
         total, step_index = self._latest.total, version.get_step_index(self._index)
         age = version.header.number - total.version_number
-        is_recent = self._latest_version_id == version.id or 0 < age <= version.header.max_age
+        progress, max_age = version.header.progress, version.header.max_age
+        if is_validation_due(self._settings, progress.position):
+            # An older total lacks this validation loss. The leader waits for the next one instead.
+            max_age = progress.idle_count
+        is_recent = self._latest_version_id == version.id or 0 < age <= max_age
         if not (is_recent and total.is_adjacent_to(step_index)):
             return None
         if not (self._calibration and self._is_calibrating(version)):

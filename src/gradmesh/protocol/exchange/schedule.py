@@ -15,7 +15,6 @@ from gradmesh.protocol.settings import ProtocolSettings
 RECOVERY_ROUNDS = 16
 _LAST_PART_FRACTION = 0.05
 _MIN_LAST_PART_ROUNDS = 32
-_MAX_AGE_ROUNDS = 64
 # At the peak learning rate, the tally's weights average over as many rounds as momentum does,
 # kept between these parts of the job.
 _MEMORY_FRACTIONS = 0.01, 0.1
@@ -56,10 +55,6 @@ def requires_all_totals(settings: ProtocolSettings, progress: Progress) -> bool:
     """A repeat that left a worker out would have to be repeated."""
     is_repeated = progress.repeated_rounds > 0 and progress.position < progress.round
     return is_repeated or is_last_part(settings, progress.position)
-
-
-def compute_regular_max_age(settings: ProtocolSettings) -> int:
-    return min(_MAX_AGE_ROUNDS, count_last_part_rounds(settings) // 2)
 
 
 def compute_discount(settings: ProtocolSettings, rate_factor: float) -> float:
