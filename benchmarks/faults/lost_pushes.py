@@ -32,6 +32,7 @@ from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 
 LOSS_RATE = 0.003
+# Below a hundredth of the drift of plain pushes on 900 workers, which is 2.6e-3.
 MAX_ERROR = 2e-5
 SAMPLE_ROUNDS = 5
 SITE_COUNT = 6
@@ -87,11 +88,14 @@ class PlainCore(CountingCore):
         return compute_step(model, gradient + mean_balance, position)
 
 
+# The core, the loss rate and whether the defense is on. It would refuse every plain push, whose
+# checksum is not that of its entries. Its moving averages also amplify the rounding of totals.
 VARIANTS = {
-    "gradmesh, with losses": (CountingCore, LOSS_RATE),
-    "plain, with losses": (PlainCore, LOSS_RATE),
-    "plain, no losses": (PlainCore, 0.0),
-    "gradmesh, no losses": (CountingCore, 0.0),
+    "gradmesh, with losses": (CountingCore, LOSS_RATE, True),
+    "plain, with losses": (PlainCore, LOSS_RATE, False),
+    "plain, no losses": (PlainCore, 0.0, False),
+    "gradmesh, no losses": (CountingCore, 0.0, True),
+    "undefended, with losses": (CountingCore, LOSS_RATE, False),
 }
 
 
@@ -103,13 +107,12 @@ def list_push_messages(actions):
 
 def run_variant(worker_count, round_count, name):
     """Return the error curve, the pushes lost in a second and whether the audit passed."""
-    core_type, loss_rate = VARIANTS[name]
+    core_type, loss_rate, is_defended = VARIANTS[name]
     core_type.push_counts.clear()
     centers = np.random.default_rng(0).normal(1, 1, (worker_count, BLOCK_SIZE))
     optimum = centers.mean(axis=0)
     # The job is longer than the measurement, which therefore excludes the synchronous last part.
-    # The defense would refuse every plain push, whose checksum is not that of its entries.
-    influence = InfluenceConfig(enabled=core_type is not PlainCore)
+    influence = InfluenceConfig(enabled=is_defended)
     simulator = Simulator(
         Scenario(
             ProtocolSettings(rounds=2 * round_count, network=NETWORK, influence=influence),
@@ -134,7 +137,7 @@ def run_variant(worker_count, round_count, name):
 def save_plot(path, worker_count, results):
     figure = Figure(figsize=(7, 4), layout="constrained")
     axes = figure.subplots()
-    for (name, (errors, *_)), style in zip(results.items(), "--::", strict=True):
+    for (name, (errors, *_)), style in zip(results.items(), "--::-", strict=True):
         axes.semilogy(SAMPLE_ROUNDS * np.arange(1, len(errors) + 1), errors, style, label=name)
     axes.set(
         title=f"{worker_count} simulated workers, {LOSS_RATE:.1%} of messages lost",
@@ -159,12 +162,15 @@ def main():
     for name, (errors, lost_rate, _) in results.items():
         print(f"{name:24}{lost_rate:14.1f}{errors[-1]:13.1e}")
     save_plot(arguments.plot_path, arguments.workers, results)
-    error, plain_error, plain_control_error, control_error = (r[0][-1] for r in results.values())
-    if not results["gradmesh, with losses"][2] or error > 1.5 * control_error:
+    error, plain_error, plain_control_error, control_error, undefended_error = (
+        errors[-1] for errors, *_ in results.values()
+    )
+    has_passed = all(results[name][2] for name in VARIANTS if VARIANTS[name][0] is CountingCore)
+    if not has_passed or error > 1.5 * control_error:
         sys.exit("expected an exact audit, and at most 1.5 times the error of a run without losses")
     if error > MAX_ERROR:
         sys.exit(f"expected an error of at most {MAX_ERROR:g} with lost pushes")
-    if plain_error < 100 * plain_control_error:
+    if plain_error < 100 * max(undefended_error, plain_control_error):
         sys.exit("expected a 100 times larger error for lost plain pushes")
 
 
