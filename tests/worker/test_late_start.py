@@ -1,0 +1,43 @@
+"""A deployed job with the default model and training settings, in which a worker starts late."""
+
+import json
+
+import numpy as np
+
+import gradmesh
+from tests.provisioning.test_deployment import start_worker
+from tests.worker.jobs import wait_for_status
+
+# A job of up to four workers starts only with all of them.
+WORKER_COUNT, LATE_INDEX, START_ROUND = 6, 1, 1900
+LABELS = np.array([[key == 0 and row < 40 for row in range(50)] for key in range(10)])
+
+
+def test_a_worker_that_starts_near_the_end_has_the_scores_of_the_others(workspace):
+    """The shards are equal except for their ten merchants' names. The first has 80% fraud."""
+    for index in range(WORKER_COUNT):
+        rows = (
+            f"site{index}-merchant{key},{row % 5 - 2},{int(label)}\n"
+            for (key, row), label in np.ndenumerate(LABELS)
+        )
+        workspace.write_file(f"shards/{index}.csv", "merchant,amount,label\n" + "".join(rows))
+    addresses = json.dumps(workspace.reserve_addresses(WORKER_COUNT))
+    job_path = workspace.write_file(
+        "job.toml",
+        'data.shards = "shards/*"\n'
+        f'[[sites]]\nname = "east"\nworkers = {WORKER_COUNT}\naddresses = {addresses}\n',
+    )
+    gradmesh.provision_job(job_path, workspace.path / "kits")
+    workers = [start_worker(workspace, i) for i in range(WORKER_COUNT) if i != LATE_INDEX]
+    wait_for_status(workspace, lambda status: (status.workers[0].round or 0) >= START_ROUND)
+
+    workers.append(start_worker(workspace, LATE_INDEX))
+
+    for worker in workers:
+        workspace.finish(worker)
+    model_name = f"state/{LATE_INDEX}/model.safetensors"
+    assert json.loads(workspace.read_metadata(model_name)["missing_workers"]) == []
+    workspace.run("predict", model_name, "shards", "--output", "scores.csv")
+    scores = np.loadtxt(workspace.path / "scores.csv", skiprows=1)
+    fraud_scores = scores.reshape(WORKER_COUNT, *LABELS.shape)[:, 0].mean(axis=1)
+    np.testing.assert_allclose(fraud_scores, fraud_scores[0], rtol=0.02)
