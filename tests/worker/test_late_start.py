@@ -1,6 +1,7 @@
 """A deployed job with the default model and training settings, in which a worker starts late."""
 
 import json
+import signal
 
 import numpy as np
 
@@ -9,7 +10,7 @@ from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import wait_for_status
 
 # A job of up to four workers starts only with all of them.
-WORKER_COUNT, LATE_INDEX, START_ROUND = 6, 1, 1900
+WORKER_COUNT, LATE_INDEX, START_ROUND = 6, 1, 1800
 LABELS = np.array([[key == 0 and row < 40 for row in range(50)] for key in range(10)])
 
 
@@ -31,9 +32,15 @@ def test_a_worker_that_starts_near_the_end_has_the_scores_of_the_others(workspac
     workers = [start_worker(workspace, i) for i in range(WORKER_COUNT) if i != LATE_INDEX]
     wait_for_status(workspace, lambda status: (status.workers[0].round or 0) >= START_ROUND)
 
-    workers.append(start_worker(workspace, LATE_INDEX))
-
+    # The remaining rounds can take less time than the start of a process.
     for worker in workers:
+        worker.send_signal(signal.SIGSTOP)
+    late_worker = start_worker(workspace, LATE_INDEX)
+    wait_for_status(workspace, lambda status: status.workers[LATE_INDEX].pid)
+    for worker in workers:
+        worker.send_signal(signal.SIGCONT)
+
+    for worker in (*workers, late_worker):
         workspace.finish(worker)
     model_name = f"state/{LATE_INDEX}/model.safetensors"
     assert json.loads(workspace.read_metadata(model_name)["missing_workers"]) == []
