@@ -77,7 +77,7 @@ the job now starts again from the initial model, and the same fault ends at -0.5
 
 Fault files name fractions of the rounds, and skipping passed over them. A run with one keeps the best version, and skips nothing.
 
-Nobody waits for a slow worker's validation loss, so it can lack a say in the choice of the version, though never its weight in it.
+At first nobody waited for a slow worker's validation loss: slow-worker-validation.md.
 
 ## The rows
 

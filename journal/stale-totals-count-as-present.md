@@ -3,10 +3,24 @@
 **Found by** an independent test of applied weights, on real processes. One of three PyTorch loops paused once. In four runs
 with Adam and Adagrad, that worker's final loss was 1.0% to 1.9% higher, and nobody was named. With SGD it was 0.1% higher.
 
-**Cause.** A worker's last total stays in the sum for up to 64 rounds, and the tally counts it as a contribution. So its applied
-weight stays 1, and nothing is rolled back. An adaptive optimizer follows that one minibatch's gradient at its full rate.
+**Cause.** A worker's last total stayed in the sum for up to 64 rounds, and the tally counted it as a contribution. So its applied
+weight stayed 1, and nothing was rolled back. An adaptive optimizer follows that one minibatch's gradient at its full rate.
 
-**Fix.** None yet.
+**Fix.** A total expires after 4 rounds. The leader then waits for a slow worker, and a hung one becomes absent, which a rollback repairs.
+Counting old totals as absent was rejected on paper: a worker that is always slow would need a rollback that repeats its deficit.
 
-**Test.** The `stall` case of `tests/protocol/test_stale_totals.py` is an expected failure. In that simulation, the stalled worker
-ends with 0.9% more loss. The `kill` case has the same interval, ends with 0.3% more, and passes.
+Cells are the rise of the affected worker's own held-out loss, in percent, in one simulated job of five workers with private keys.
+
+| Job | Speed | Up to 64 rounds | 8 | 4 |
+|---|---|---|---|---|
+| `soap`, 100 rounds | 1/40 | 2.2 | 1.1 | 0.4 |
+| `soap`, 300 rounds, 64 rows a minibatch | 1/3 | 0.3 | 0.3 | 0.3 |
+| | 1/40 | 3.9 | 4.2 | 0.7 |
+| The same with `adam` at a constant rate | 1/40 | 3.3 | 1.9 | 0.7 |
+
+A slow worker still reads fewer rows, so its gradient is noisier. That shows where noise dominates the loss: with `adam` at a constant rate, 32 rows a minibatch and
+200 keys a worker, a tenth of the speed cost 8.0% before, and costs 3.6% now. Only waiting in every round would remove that.
+
+**Cost.** In simulations of 12 and 30 workers, two at a third of the speed lengthen the job by at most 3%. At a twentieth, it takes twice as long as before.
+
+**Test.** `tests/protocol/test_stale_totals.py`.
