@@ -30,13 +30,13 @@ def test_a_worker_that_starts_near_the_end_has_the_scores_of_the_others(workspac
     )
     gradmesh.provision_job(job_path, workspace.path / "kits")
     workers = [start_worker(workspace, i) for i in range(WORKER_COUNT) if i != LATE_INDEX]
-    wait_for_status(workspace, lambda status: (status.workers[0].round or 0) >= START_ROUND)
+    wait_for_status(workspace, lambda status: status.workers[0].round >= START_ROUND)
 
     # The remaining rounds can take less time than the start of a process.
     for worker in workers:
         worker.send_signal(signal.SIGSTOP)
     late_worker = start_worker(workspace, LATE_INDEX)
-    wait_for_status(workspace, lambda status: status.workers[LATE_INDEX].pid)
+    wait_for_status(workspace, lambda status: status.workers[LATE_INDEX].state != "unreachable")
     for worker in workers:
         worker.send_signal(signal.SIGCONT)
 
