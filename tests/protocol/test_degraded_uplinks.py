@@ -6,10 +6,18 @@ import pytest
 
 from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
-from tests.protocol.cluster import create_settings
+from tests.protocol.cluster import (
+    assert_equal_weights,
+    create_settings,
+    find_leader,
+    list_events,
+    run_until,
+)
 from tests.protocol.slow_links import SlowLinkSimulator
 
 FAULTY_INDEX, OBSERVED_SECONDS, MIN_STALL_SECONDS = 4, 400, 20
+NETWORK = create_settings(1).network
+MAX_STALL_SECONDS = NETWORK.start_timeout_seconds + 20 * NETWORK.liveness_timeout_seconds
 
 
 class SlowUplinkSimulator(SlowLinkSimulator):
@@ -17,32 +25,65 @@ class SlowUplinkSimulator(SlowLinkSimulator):
         return sender in self.distant_indexes
 
 
-def measure_stall_seconds(vector_seconds, outbound_only):
-    """Return the duration of each interval in which worker 0 stays at one position."""
-    topology = create_topology([5], outbound_only=outbound_only)
+def start_job(outbound_only=(), worker_count=5, rounds=100_000):
+    topology = create_topology([worker_count], outbound_only=outbound_only)
     scenario = create_weight_test(
-        create_settings(100_000), topology, timing=Timing(round_seconds=0.2)
+        create_settings(rounds), topology, timing=Timing(round_seconds=0.2)
     )
     simulator = SlowUplinkSimulator(scenario, [FAULTY_INDEX])
     simulator.queue.run_for(6)
+    return simulator
+
+
+def measure_stall_seconds(simulator, vector_seconds, observed_seconds=OBSERVED_SECONDS):
+    """Return the duration of each interval in which worker 0 stays at one position."""
     simulator.vector_seconds = vector_seconds
     positions = []
-    for _ in range(OBSERVED_SECONDS):
+    for _ in range(observed_seconds):
         simulator.queue.run_for(1)
         positions.append(simulator.workers[0].get_position())
     durations = (len(list(samples)) for _, samples in groupby(positions))
     return [seconds for seconds in durations if seconds >= MIN_STALL_SECONDS]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an omitted worker is awaited again")
 def test_a_degraded_uplink_stalls_the_other_workers_at_most_once():
-    stall_seconds = measure_stall_seconds(50.0, outbound_only=[FAULTY_INDEX])
+    stall_seconds = measure_stall_seconds(start_job(outbound_only=[FAULTY_INDEX]), 50.0)
     assert len(stall_seconds) <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it becomes and remains the leader")
 def test_a_candidate_with_a_degraded_uplink_stalls_the_other_workers_for_a_bounded_time():
-    network = create_settings(1).network
-    max_seconds = network.start_timeout_seconds + 20 * network.liveness_timeout_seconds
-    stall_seconds = measure_stall_seconds(125.0, outbound_only=[])
-    assert max(stall_seconds, default=0) <= max_seconds
+    assert max(measure_stall_seconds(start_job(), 125.0), default=0) <= MAX_STALL_SECONDS
+
+
+@pytest.mark.parametrize("worker_count", [5, 20])
+def test_a_leader_whose_uplink_degrades_during_a_transfer_is_replaced(worker_count):
+    simulator = start_job(worker_count=worker_count)
+    leader = find_leader(simulator)
+    simulator.distant_indexes, simulator.vector_seconds = [leader], 0.5
+    delays = simulator.workers[0].core.control.delays
+    run_until(simulator, lambda: delays.is_tree_busy)
+    stall_seconds = measure_stall_seconds(simulator, 125.0, 70)
+    assert max(stall_seconds, default=0) <= MAX_STALL_SECONDS
+    assert find_leader(simulator) != leader
+
+
+def test_a_worker_whose_uplink_recovers_to_a_slow_rate_is_awaited_again():
+    simulator = start_job(outbound_only=[FAULTY_INDEX], rounds=1000)
+    assert measure_stall_seconds(simulator, 50.0, 50)
+    simulator.vector_seconds = 0.0
+    simulator.queue.run_for(100)
+    simulator.vector_seconds = 3.0
+    simulator.omitted_masks.clear()
+    simulator.queue.run_for(30)
+    assert simulator.omitted_masks and not simulator.count_omissions()
+    simulator.vector_seconds = 0.0
+    simulator.run_until_finished()
+    assert_equal_weights(simulator)
+
+
+def test_a_job_whose_uplinks_all_degrade_continues_after_a_few_elections():
+    simulator = start_job()
+    simulator.distant_indexes, position = range(5), simulator.workers[0].get_position()
+    measure_stall_seconds(simulator, 15.0, 800)
+    assert simulator.workers[0].get_position() >= position + 5
+    assert len(set(list_events(simulator, "election"))) <= 3

@@ -298,7 +298,7 @@ class WorkerCore:
         elif not control.handover.predecessor:
             next_term, limits = control.handover.next_term, control.get_wait_limits()
             self._actions += self.root.poll(version, subtree_mask, next_term, limits, now)
-            control.announce_wait(self.root.is_round_extended)
+            control.announce_wait(self.root.is_round_extended, self.root.overdue_mask)
             if self.root.collector.has_failed:
                 control.resign()
 

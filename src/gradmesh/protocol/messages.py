@@ -66,6 +66,7 @@ class LinkState(Struct, frozen=True, array_like=True):
         computing: `DelayMonitor.computing_mask`, for that parent.
         is_busy: `DelayMonitor.is_subtree_busy` for that parent, and `is_tree_busy` for a dialer.
         is_waiting: Whether the leader keeps the round open for a late worker.
+        overdue: The workers for which that wait is about to time out.
         reachable: The result of `compute_reachable_masks`, while the sender waits.
         finding: The sender's latest one. The audit cannot ask a worker without an address.
         required: The absent workers without whose state the leader cannot continue.
@@ -95,6 +96,7 @@ class LinkState(Struct, frozen=True, array_like=True):
     required: Mask = b""
     reports: Annotated[tuple[StateReport, ...], _PER_WORKER] = ()
     failures: Annotated[tuple[FailureNotice, ...], _PER_WORKER] = ()
+    overdue: Mask = b""
 
 
 class Message(Struct, array_like=True, omit_defaults=True):

@@ -81,6 +81,10 @@ class Root:
         return timer.awaited_mask | timer.overdue_mask if timer else 0
 
     @property
+    def overdue_mask(self) -> int:
+        return self._timer.overdue_mask if self._timer and self.wait_reason == "stragglers" else 0
+
+    @property
     def is_round_extended(self) -> bool:
         if self.wait_reason == "gradients":
             return self._needs_computing_workers

@@ -33,6 +33,7 @@ class WaitLimits(NamedTuple):
     lagging_mask: int
     reconnecting_mask: int
     computing_mask: int
+    backoff_mask: int
     busy_at: float
     remaining_seconds: float
 
@@ -113,7 +114,7 @@ class RoundTimer:
         if self.version.header.progress.idle_count:
             return 0
         mask = self._previous_mask & (connected_mask | limits.reconnecting_mask)
-        return (mask | limits.lagging_mask) & self._member_mask
+        return (mask & ~limits.backoff_mask | limits.lagging_mask) & self._member_mask
 
     def measure_times(self, now: float) -> RoundTimes:
         """A delay of the whole job counts neither as its regular time nor against any worker."""

@@ -12,6 +12,7 @@ from gradmesh.protocol.exchange.root import Root
 from gradmesh.protocol.exchange.tally import Presence, get_listed_mask, get_presence_mask
 from gradmesh.protocol.exchange.waiting import WaitLimits
 from gradmesh.protocol.membership import sources
+from gradmesh.protocol.membership.backoff import BackoffTable
 from gradmesh.protocol.membership.certificates import FinalCertificate, Verifier
 from gradmesh.protocol.membership.completion import Completion
 from gradmesh.protocol.membership.delays import DelayMonitor
@@ -73,7 +74,8 @@ class ControlPlane:
             index, verifier, state.certificate, settings.network.link_timeout_seconds
         )
         self.router = Router(index, self.links)
-        self.delays = DelayMonitor(index, self.links, self.router)
+        self._backoffs = BackoffTable(self._timeout_seconds)
+        self.delays = DelayMonitor(index, self.links, self.router, self._backoffs)
         self.handover = Handover(index, self.election, self.links)
         self.completion = Completion(index, settings.network, verifier.signer)
         self.leader_timer = LeaderTimer(settings.network, relay.version, now)
@@ -89,7 +91,7 @@ class ControlPlane:
         self._reachable: tuple[bytes, ...] = ()
         self._finding: SignedFinding | None = None
         self._exclusions = Exclusions()
-        self._leader_site_mask = 0
+        self._leader, self._leader_site_mask = self.election.leader, 0
         self._kept_links: list[Link] = []
         self._reroute_rounds = settings.network.reroute_rounds
         self._inherited_id = relay.version.id
@@ -115,6 +117,10 @@ class ControlPlane:
         election, version = self.election, self._relay.version
         self._update_presence()
         self.delays.start_term(self._find_failed_workers())
+        if election.certificate.complaints and self.delays.has_transfer:
+            seconds = self.leader_timer.stalled_seconds
+            self._backoffs.add_failed_wait(1 << self._leader, seconds, now, has_transfer=True)
+        self._leader = election.leader
         leader_site = election.roster.members[election.leader].site
         self._leader_site_mask = create_mask(election.roster.site_orders[leader_site])
         self.router.start_term(election.term, election.roster, self._present_mask)
@@ -195,10 +201,12 @@ class ControlPlane:
         self.failures.sign_notice(self._relay.version, is_divergence=is_divergence)
         self._has_changed = True
 
-    def announce_wait(self, is_waiting: bool) -> None:
+    def announce_wait(self, is_waiting: bool, overdue_mask: int) -> None:
         """Tell all workers whether this leader keeps the round open for a late worker."""
-        if is_waiting != self.delays.is_leader_waiting:
-            self.delays.is_leader_waiting, self._has_changed = is_waiting, True
+        delays = self.delays
+        self._has_changed |= delays.is_leader_waiting != is_waiting
+        self._has_changed |= delays.overdue_mask != overdue_mask
+        delays.is_leader_waiting, delays.overdue_mask = is_waiting, overdue_mask
 
     def get_wait_limits(self) -> WaitLimits:
         delays, seconds = self.delays, self.leader_timer.remaining_wait_seconds
@@ -206,6 +214,7 @@ class ControlPlane:
             delays.lagging_mask,
             delays.reconnecting_mask,
             delays.computing_mask,
+            self._backoffs.mask,
             delays.busy_at,
             seconds,
         )
@@ -240,7 +249,7 @@ class ControlPlane:
             next_term = self.election.find_next_term(self._present_mask)
             router.prepare_term(next_term, self._present_mask)
         self.handover.update_links(
-            self.stalled_mask,
+            self.stalled_mask | self._backoffs.leader_mask,
             router.subtree_mask,
             self._omissions.inherited_mask,
             now,
@@ -289,6 +298,7 @@ class ControlPlane:
             computing=encode_mask(delays.computing_mask) if is_parent else b"",
             is_busy=is_parent and delays.is_subtree_busy if link.is_dialed else delays.is_tree_busy,
             is_waiting=not link.is_dialed and delays.is_leader_waiting,
+            overdue=b"" if link.is_dialed else encode_mask(delays.overdue_mask),
         )
 
     def find_connected_workers(self) -> int:

@@ -8,15 +8,14 @@ import math
 from gradmesh.protocol.exchange.aggregator import is_recent_version
 from gradmesh.protocol.exchange.tally import Presence, get_listed_mask, get_presence_mask
 from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.membership.links import Link, LinkTable
+from gradmesh.protocol.membership.backoff import BackoffTable
+from gradmesh.protocol.membership.links import UNKNOWN_STATE, Link, LinkTable
 from gradmesh.protocol.membership.roster import create_mask, decode_mask, list_indexes
 from gradmesh.protocol.membership.routes import Router
 from gradmesh.protocol.messages import Message
 
 # An observation outlasts a new connection's handshake, but not the leader's wait for a hung worker.
 _OBSERVATION_LINK_TIMEOUTS = 4
-# After a wait in vain, a worker is not reported again for this many times as long.
-_BACKOFF_FACTOR = 4
 
 
 class DelayMonitor:
@@ -30,22 +29,32 @@ class DelayMonitor:
         busy_at: The latest time at which one was.
         is_tree_busy: The leader's `is_subtree_busy`.
         is_leader_waiting: Whether the leader keeps the round open for a late worker.
+        overdue_mask: The workers for which that wait is about to time out.
         has_slow_gradient: This worker's `Contributor.has_slow_gradient`.
         has_overdue_gradient: Whether it still computes for a round that lacks most gradients.
     """
 
-    def __init__(self, index: int, links: LinkTable, router: Router) -> None:
+    def __init__(
+        self, index: int, links: LinkTable, router: Router, backoffs: BackoffTable
+    ) -> None:
         self._index = index
         self._links = links
         self._router = router
         self._observation_times: dict[int, float] = {}
-        self._backoff_ends: dict[int, float] = {}
+        self._backoffs = backoffs
         self._child_masks: dict[Link, int] = {}
         self.lagging_mask = self.reconnecting_mask = self._failed_mask = 0
-        self.computing_mask = 0
+        self.computing_mask = self.overdue_mask = self._timed_out_mask = 0
         self.busy_at = -math.inf
+        self._wait_started_at, self._wait_seconds = math.inf, 0.0
+        self._had_transfer = False
         self.is_subtree_busy = self.is_tree_busy = False
         self.is_leader_waiting = self.has_slow_gradient = self.has_overdue_gradient = False
+
+    @property
+    def has_transfer(self) -> bool:
+        """Whether the round is known to be delayed by a transfer, here or elsewhere."""
+        return self.is_tree_busy or self.is_subtree_busy
 
     def start_term(self, failed_mask: int) -> None:
         """`failed_mask` has the workers whose failure may have ended the previous term."""
@@ -55,6 +64,8 @@ class DelayMonitor:
     def observe_request(self, message: Message, version: Version, now: float) -> bool:
         """Return whether `message` shows that further workers lag behind `version`."""
         mask, push, tally = 0, message.push, version.state.tally
+        if push:
+            self._backoffs.handle_push(push, now)
         is_outdated = message.state.term < version.id.term
         if is_outdated and message.state.subtree:
             # A term can be shorter than their round-trip time, so that they never get to push.
@@ -63,23 +74,30 @@ class DelayMonitor:
             )
         if push and (is_outdated or not is_recent_version(push.entries[0].version, version)):
             mask |= create_mask(entry.index for entry in push.entries if entry.total)
-        if mask := mask and mask & ~get_listed_mask(tally):
+        if mask := mask and mask & ~get_listed_mask(tally) & ~self._backoffs.mask:
             self._observe_workers(mask, now)
         return bool(mask & ~self.lagging_mask)
 
     def handle_version(self, version: Version, now: float) -> None:
         """Observations expire only between rounds, so that none ends the leader's wait."""
         self.reconnecting_mask = self._failed_mask = 0
+        self._backoffs.handle_version(version, now)
+        if mask := self._timed_out_mask:
+            mask &= ~get_listed_mask(version.state.tally)
+            self._backoffs.add_failed_wait(
+                mask, self._wait_seconds, now, has_transfer=self._had_transfer
+            )
+        self._timed_out_mask, self._wait_started_at = 0, math.inf
         min_time = now - _OBSERVATION_LINK_TIMEOUTS * self._links.timeout_seconds
-        expired = [index for index, time in self._observation_times.items() if time <= min_time]
-        listed_mask = get_listed_mask(version.state.tally) if expired else 0
-        for index in expired:
-            seconds = now - self._observation_times.pop(index)
-            if not listed_mask >> index & 1:
-                self._backoff_ends[index] = now + _BACKOFF_FACTOR * seconds
+        self._observation_times = {
+            index: time
+            for index, time in self._observation_times.items()
+            if time > min_time and not self._backoffs.mask >> index & 1
+        }
 
     def update_delays(self, listed_mask: int, now: float, *, is_leading: bool) -> None:
         links, parent = self._links, self._router.push.parent
+        self._backoffs.update_masks(now)
         children = [
             k for k in links.recent_links if not k.is_dialed and k.peer in self._router.children
         ]
@@ -91,20 +109,39 @@ class DelayMonitor:
         self.lagging_mask = create_mask(self._observation_times)
         self.lagging_mask |= self.has_slow_gradient << self._index & ~listed_mask
         self.computing_mask = self.has_overdue_gradient << self._index
-        self.is_subtree_busy = self.has_slow_gradient or bool(links.receiving_links)
+        self.is_subtree_busy = self.has_slow_gradient or any(
+            link in self._router.parents or self._is_awaited(link) for link in links.receiving_links
+        )
         for link in children:
             self.lagging_mask |= decode_mask(link.state.lagging)
             self.computing_mask |= decode_mask(link.state.computing)
-            self.is_subtree_busy |= link.state.is_busy
+            self.is_subtree_busy |= link.state.is_busy and self._is_awaited(link)
         if self.is_subtree_busy:
             self.busy_at = now
         if is_leading:
             self.is_tree_busy = self.is_subtree_busy
         else:
-            self.is_tree_busy = bool(parent and parent.state.is_busy)
-            self.is_leader_waiting = bool(parent and parent.state.is_waiting)
+            state = parent.state if parent else UNKNOWN_STATE
+            # The parent's current state may be queued behind a long message.
+            is_outdated = parent in links.receiving_links and state.is_waiting
+            self.is_tree_busy = state.is_busy or is_outdated
+            self.is_leader_waiting = state.is_waiting and not is_outdated
+            self.overdue_mask = decode_mask(state.overdue)
+        self._measure_wait(now)
+
+    def _measure_wait(self, now: float) -> None:
+        """The leader withdraws its announcement before the version arrives."""
+        if not self.is_leader_waiting:
+            self._wait_started_at = math.inf
+            return
+        self._wait_started_at = min(self._wait_started_at, now)
+        if self.overdue_mask:
+            self._timed_out_mask, self._had_transfer = self.overdue_mask, self.is_tree_busy
+            self._wait_seconds = now - self._wait_started_at
+
+    def _is_awaited(self, link: Link) -> bool:
+        return not self._backoffs.mask >> link.peer & 1
 
     def _observe_workers(self, mask: int, now: float) -> None:
-        for index in list_indexes(mask):
-            if now >= self._backoff_ends.get(index, now):
-                self._observation_times.setdefault(index, now)
+        for index in list_indexes(mask & ~self._backoffs.mask):
+            self._observation_times.setdefault(index, now)

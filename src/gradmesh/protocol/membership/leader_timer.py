@@ -3,6 +3,7 @@
 The timer runs only while the worker has no gradient to compute, so a long minibatch, a validation
 or a pause of the user's loop is not charged to the leader. Nor are transfers and waits for late
 workers. An attacker can feign those, so a defended job limits each to an allowance for the term.
+In any job, the transfers of one round have a limit, because the leader's own link may be degraded.
 """
 
 import math
@@ -23,6 +24,8 @@ _MAX_REFERENCE_GROWTH = 4
 _ALLOWANCE_ROUNDS = 8
 # One transfer may take as long as many rounds, so a term starts with the allowances of this many.
 _MAX_ADVANCE_ROUNDS = 60
+# A round's transfers may take this many liveness timeouts, and this multiple of earlier transfers.
+_TRANSFER_TIMEOUTS, _TRANSFER_GROWTH = 18, 4
 
 
 class LeaderTimer:
@@ -43,6 +46,7 @@ class LeaderTimer:
         self.start_wait_at = math.inf
         self._is_defended = self._is_computing = self._is_waiting = self._is_busy = False
         self._delay_seconds = self._wait_seconds = self._busy_seconds = 0.0
+        self._round_busy_seconds = self._earlier_busy_seconds = 0.0
         self._start_wait_end = -math.inf
         self._late_term_count = self._version_count = 0
         self._term_started_at = self._updated_at = now
@@ -62,6 +66,12 @@ class LeaderTimer:
         return 2 * self._delay_seconds >= self._max_delay_seconds
 
     @property
+    def stalled_seconds(self) -> float:
+        """The current round's transfers and the term's delay, up to their limits."""
+        seconds = min(self._round_busy_seconds, self._max_transfer_seconds)
+        return seconds + min(self._delay_seconds, self._max_delay_seconds)
+
+    @property
     def remaining_wait_seconds(self) -> float:
         """How much longer the leader may wait for late workers in this term."""
         return self._allowance_seconds - self._wait_seconds
@@ -76,6 +86,9 @@ class LeaderTimer:
         self._is_defended, self._term_started_at = is_defended, now
         self._delay_seconds, self._version_count = 0.0, 0
         self._wait_seconds = self._busy_seconds = 0.0
+        # If all links have become slow, the next leader needs more time than this one had.
+        self._earlier_busy_seconds = max(self._earlier_busy_seconds, self._round_busy_seconds)
+        self._round_busy_seconds = 0.0
 
     def set_computing(self, is_computing: bool, now: float) -> None:
         self._add_delay(now)
@@ -89,6 +102,8 @@ class LeaderTimer:
         """`header` is of the current term."""
         self._add_delay(now)
         self._version_count, self.start_wait_at = self._version_count + 1, math.inf
+        self._earlier_busy_seconds = max(self._earlier_busy_seconds / 2, self._round_busy_seconds)
+        self._round_busy_seconds = 0.0
         if self._is_defended:
             self.reference_seconds = max(self.reference_seconds, header.compute_seconds)
             self._delay_seconds -= self.max_round_seconds
@@ -116,6 +131,11 @@ class LeaderTimer:
         return max(advance_count, self._version_count + 1) * seconds
 
     @property
+    def _max_transfer_seconds(self) -> float:
+        seconds = _TRANSFER_TIMEOUTS * self._network.liveness_timeout_seconds
+        return seconds + _TRANSFER_GROWTH * max(self.reference_seconds, self._earlier_busy_seconds)
+
+    @property
     def _max_delay_seconds(self) -> float:
         timeout_count = _DEFENDED_TIMEOUTS if self._is_defended else _TRUSTED_TIMEOUTS
         seconds = timeout_count * self._network.liveness_timeout_seconds
@@ -130,5 +150,8 @@ class LeaderTimer:
             return
         elif self._is_busy and self._busy_seconds < self._allowance_seconds:
             self._busy_seconds += seconds
+            self._round_busy_seconds += seconds
+            if self._round_busy_seconds > self._max_transfer_seconds:
+                self._delay_seconds += seconds
         else:
             self._delay_seconds += seconds
