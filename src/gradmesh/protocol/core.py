@@ -42,6 +42,7 @@ from gradmesh.protocol.push_node import PushNode
 from gradmesh.protocol.records import Committer, DurableState
 from gradmesh.protocol.settings import ProtocolSettings
 from gradmesh.protocol.signatures import Signer, sign_struct
+from gradmesh.protocol.tunnels import Tunnels
 
 _DURATION_SAMPLE_COUNT = 16
 _INITIAL_ROUND_SECONDS = 0.02
@@ -86,8 +87,15 @@ class WorkerCore:
         self.contributor.first_step_index = state.owner.first_step_index
         self.relay = Relay(state.version, self._handle_version, self._add_action)
         self.control = control = ControlPlane(settings, state, self._verifier, self.relay, now)
+        self._tunnels = Tunnels(index, control.links, signer)
         self._outbox = Outbox(
-            control.links, control.election, self.relay, control.handover, control.completion, nonce
+            control.links,
+            control.election,
+            self.relay,
+            control.handover,
+            control.completion,
+            self._tunnels,
+            nonce,
         )
         self._checks = CheckHistory()
         self.root: Root | None = None
@@ -196,6 +204,12 @@ class WorkerCore:
         state = message.optimizer_state
         if self.root and state is not None and control.handover.accept_state(link):
             self.root.optimizer_state = state
+        if envelope := message.envelope:
+            delivery = self._tunnels.receive_envelope(
+                link, envelope, self._term, now, is_overtaking=message.is_overtaking
+            )
+            if delivery and self.cosigner:
+                self.cosigner.receive_message(*delivery)
 
     def handle_partial_message(self, peer: int, is_dialed: bool, now: float) -> None:
         """Bytes of an incomplete message have arrived. This event needs no `poll`."""

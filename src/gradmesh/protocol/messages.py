@@ -99,6 +99,21 @@ class LinkState(Struct, frozen=True, array_like=True):
     overdue: Mask = b""
 
 
+class Envelope(Struct, frozen=True, array_like=True):
+    """An encoded `Message` of a tunnel. `signature` covers the fields before it.
+
+    Attributes:
+        route: The co-signer, and its ancestors in the push tree. A reply travels it backward.
+        is_overtaking: Whether it has overtaken a message on an earlier hop.
+    """
+
+    route: tuple[WorkerIndex, ...]
+    is_request: bool
+    payload: Buffer
+    signature: bytes = b""
+    is_overtaking: bool = False
+
+
 class Message(Struct, array_like=True, omit_defaults=True):
     """One message on one link.
 
@@ -134,6 +149,7 @@ class Message(Struct, array_like=True, omit_defaults=True):
     input_request: InputRequest | None = None
     inputs: InputBatch | None = None
     notices: tuple[FinishNotice, ...] = ()
+    envelope: Envelope | None = None
 
 
 decode_message = create_checked_decoder(msgspec.msgpack.Decoder(Message))
@@ -150,6 +166,7 @@ def encode_message(message: Message) -> bytes | Chunks:
         byte_count += len(decision.own_push.share or b"") + len(decision.inherited_state or b"")
     if result := message.leader_result:
         byte_count += result.version.vector_bytes + len(result.optimizer_state or b"")
+    byte_count += len(message.envelope.payload) if message.envelope else 0
     return encode_payload(message, is_large=byte_count >= MIN_CHUNK_BYTES)
 
 

@@ -18,6 +18,7 @@ from gradmesh.protocol.membership.links import UNKNOWN_STATE, Link, LinkTable
 from gradmesh.protocol.membership.roster import TERMS_PER_VERSION, decode_mask, list_indexes
 from gradmesh.protocol.membership.terms import Election
 from gradmesh.protocol.messages import LinkState, Message
+from gradmesh.protocol.tunnels import Tunnels
 
 # A slow link carries at most this many unacknowledged vectors, and skips those in between.
 _WINDOW_SIZE = 4
@@ -42,6 +43,7 @@ class Outbox:
         relay: Relay,
         handover: Handover,
         completion: Completion,
+        tunnels: Tunnels,
         nonce: int,
     ) -> None:
         self._links = links
@@ -49,12 +51,12 @@ class Outbox:
         self._relay = relay
         self._handover = handover
         self._completion = completion
+        self._tunnels = tunnels
         self._nonce = nonce
         self.push: Push | None = None
         self._inputs: tuple[Push, ...] = ()
         self._archive = InputArchive()
         self._receipt: Receipt | None = None
-        self._sent_receipt: tuple[bytes, bytes] | None = None
         self._copy_links: set[Link] = set()
         self.collector: SignatureCollector | None = None
         self.deadline = math.inf
@@ -81,8 +83,10 @@ class Outbox:
     def set_receipt(self, receipt: Receipt | None) -> None:
         if receipt != self._receipt and self._election.roster.signature_count > 1:
             self._receipt = receipt
-            if (link := self._links.get_link(self._election.leader)) in self._links.open_links:
-                self._links.due_links[link] = None
+            links, leader = self._links, self._election.leader
+            for link in (links.get_link(leader), links.tunnels.get((leader, True))):
+                if link in links.open_links:
+                    links.due_links[link] = None
 
     def note_version(self) -> None:
         links = self._links
@@ -105,9 +109,18 @@ class Outbox:
                 if link.awaited_sequence == message.sequence:
                     link.retry_seconds, link.retry_at = retry_seconds, now + retry_seconds
                     self.deadline = min(self.deadline, link.retry_at)
-                yield Send(link.peer, link.is_dialed, message)
+                if link.route:
+                    self._tunnels.send_message(link, message)
+                else:
+                    yield Send(link.peer, link.is_dialed, message)
                 if not (message.decision or message.copies):
                     break
+        while self._tunnels.queue:
+            link, envelope = self._tunnels.queue.popleft()
+            message = self._create_bare_message(link, create_state(link))
+            message.envelope, link.sequence = envelope, message.sequence
+            self._attach_receipt(link, message)
+            yield Send(link.peer, link.is_dialed, message)
 
     def _probe_unacknowledged_links(self, now: float) -> None:
         self.deadline = math.inf
@@ -119,25 +132,27 @@ class Outbox:
                     link.retry_at = now + link.retry_seconds
                 self.deadline = min(self.deadline, link.retry_at)
 
-    def _create_message(self, link: Link, state: LinkState, now: float) -> Message | None:
-        message = Message(
+    def _create_bare_message(self, link: Link, state: LinkState) -> Message:
+        return Message(
             self._nonce,
             link.sequence + 1,
             link.ordered_sequence,
             state,
             self._relay.received_id,
             link.held_push_sequence,
-            link.needs_probe,
-            link.needs_answer,
             input_request=link.own_input_request,
         )
+
+    def _create_message(self, link: Link, state: LinkState, now: float) -> Message | None:
+        message = self._create_bare_message(link, state)
+        message.is_probe, message.is_answer = link.needs_probe, link.needs_answer
         has_news = self._attach_receipt(link, message) or state != link.sent_state
         if link.state is UNKNOWN_STATE:
             message.is_probe |= state.is_kept and link.asked_at == math.inf
             has_news &= message.is_probe
         else:
             has_news |= self._attach_vectors(link, message)
-            has_news |= self._attach_evidence(link, message)
+            has_news |= not link.route and self._attach_evidence(link, message)
         if not (has_news or message.is_probe or message.is_answer):
             return None
         link.sequence, link.sent_state = message.sequence, state
@@ -157,7 +172,7 @@ class Outbox:
             if is_current and link.start_transfer("push", push.sequence):
                 message.push = push
                 self._archive.add_sum(push, self._inputs)
-        if link.state.is_pulling:
+        if link.state.is_pulling and not link.route:
             sent_id = link.find_transfer("version")
             peer_id = sent_id if isinstance(sent_id, VersionId) else link.version_id
             version = self._relay.version
@@ -184,7 +199,7 @@ class Outbox:
             return False
         message.receipt = receipt = self._receipt
         news = (receipt.signature, receipt.missing) if receipt else None
-        is_new, self._sent_receipt = news != self._sent_receipt, news
+        is_new, link.sent_receipt = news != link.sent_receipt, news
         return is_new
 
     def _attach_root_inputs(self, link: Link, message: Message) -> bool:

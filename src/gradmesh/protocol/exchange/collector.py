@@ -45,7 +45,7 @@ class SignatureCollector:
         self._term = term
         self._required_count = roster.signature_count - 1
         self._link_table = links
-        self._links = [links.get_link(i, is_dialed=False) for i in roster.list_cosigners(term)]
+        self._cosigners = roster.list_cosigners(term)
         self._signer = signer
         self._can_dial = roster.membership.can_dial
         self._rounds: dict[int, _Round] = {}
@@ -56,9 +56,13 @@ class SignatureCollector:
         self.has_failed = False
         self.deadline = math.inf
 
+    @property
+    def _links(self) -> list[Link]:
+        return list(map(self._link_table.select_accepted_link, self._cosigners))
+
     def add_round(self, closed: ClosedRound, inherited_state: Buffer | None, now: float) -> None:
         """Send the input at once, so that the co-signers compute while the leader does."""
-        if not self._links:
+        if not self._cosigners:
             return
         if not self._rounds:
             self._expected_mask = closed.connected_mask
@@ -140,8 +144,8 @@ class SignatureCollector:
 
     def _get_receipt(self, link: Link) -> Receipt | None:
         """Return None unless the peer is a co-signer whose next round has not been discarded."""
-        receipt = link.receipt
-        if not (receipt and receipt.term == self._term and link in self._links):
+        receipt = link.receipt if link is self._link_table.select_accepted_link(link.peer) else None
+        if not (receipt and receipt.term == self._term and link.peer in self._cosigners):
             return None
         complete_number = receipt.number if receipt.missing else receipt.decided_number
         return receipt if complete_number >= self._discarded_number else None
@@ -159,7 +163,7 @@ class SignatureCollector:
                 if has_valid_signature(self._signer, link.peer, cosigned):
                     self._signatures[link.peer] = receipt.signature
                 else:
-                    self._links.remove(link)
+                    self._cosigners.remove(link.peer)
 
     def _discard_old_rounds(self) -> None:
         rounds = self._rounds

@@ -268,6 +268,8 @@ class ControlPlane:
         self._update_complaint(now)
 
     def create_state(self, link: Link) -> LinkState:
+        if link.route:
+            return LinkState(self.election.term, is_kept=link in self._kept_links)
         router, completion = self.router, self.completion
         paths = ((), ()) if self.is_leading else (router.push.path, router.pull.path)
         push_path, pull_path = (None, None) if link.is_dialed else paths
@@ -418,7 +420,10 @@ class ControlPlane:
         outdated = [k for k in links.recent_links if k.is_dialed and k.state.term < first_term]
         successor = filter(None, [self.handover.successor])
         self._kept_links = [*self.router.list_kept_links(), *successor, *outdated]
-        links.update_open_links([*self._kept_links, *filter(None, [self._source.link])])
+        self._kept_links += filter(None, [self.router.tunnel])
+        term = self.election.term
+        tunnels = (k for k in links.tunnels.values() if not k.is_dialed and k.state.term == term)
+        links.update_open_links([*self._kept_links, *tunnels, *filter(None, [self._source.link])])
         for link in links.open_links if needs_probes else ():
             if link.is_dialed:
                 links.request_probe(link)

@@ -2,7 +2,8 @@
 
 The connection that a worker dials and the one that it accepts from the same peer are two links.
 A link is open while its dialer keeps it or one end pulls from the other. Only open links are told
-of changes; a closed one still answers what arrives on it.
+of changes; a closed one still answers what arrives on it. A *tunnel* is a link whose messages
+other workers relay. It serves only co-signing, and does not expire.
 """
 
 import math
@@ -26,11 +27,14 @@ class Link:
         asked_at: The time of the oldest unanswered probe. It is -inf after a failed dial.
         vector_sequences: The messages with a push or a version that are not acknowledged.
         awaited_sequence: The latest message that must be repeated if it was lost.
+        route: That of a tunnel's envelopes. It is empty for a link with its own connection.
     """
 
     def __init__(self, peer: int, is_dialed: bool) -> None:
         self.peer = peer
         self.is_dialed = is_dialed
+        self.route: tuple[int, ...] = ()
+        self.sent_receipt: tuple[bytes, bytes] | None = None
         self.sequence = self.acknowledged = self.awaited_sequence = 0
         self.heard_at = self.answered_at = -math.inf
         self.asked_at = self.retry_at = math.inf
@@ -106,6 +110,7 @@ class LinkTable:
     def __init__(self, timeout_seconds: float) -> None:
         self.timeout_seconds = timeout_seconds
         self._links: dict[tuple[int, bool], Link] = {}
+        self.tunnels: dict[tuple[int, bool], Link] = {}
         # These dictionaries are ordered sets, which keep a simulation deterministic.
         self.recent_links: dict[Link, None] = {}
         self.open_links: dict[Link, None] = {}
@@ -116,6 +121,17 @@ class LinkTable:
         if (link := self._links.get((peer, is_dialed))) is None:
             link = self._links[peer, is_dialed] = Link(peer, is_dialed)
         return link
+
+    def get_tunnel(self, peer: int, *, is_dialed: bool) -> Link:
+        if (link := self.tunnels.get((peer, is_dialed))) is None:
+            link = self.tunnels[peer, is_dialed] = Link(peer, is_dialed)
+        return link
+
+    def select_accepted_link(self, peer: int) -> Link:
+        """Return the connection or the tunnel from `peer`, whichever it has used last."""
+        link = self.get_link(peer, is_dialed=False)
+        tunnel = self.tunnels.get((peer, False))
+        return tunnel if tunnel and tunnel.heard_at > link.heard_at else link
 
     def is_responsive(self, peer: int, now: float) -> bool:
         """Return whether `peer` answers this worker's dials, or has not been tried."""

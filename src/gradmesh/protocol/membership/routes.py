@@ -133,6 +133,7 @@ class Router:
 
     Attributes:
         subtree_mask: This worker, and all that push through it.
+        tunnel: The one to the leader, while this worker co-signs and its dial has no answer.
     """
 
     def __init__(self, index: int, links: LinkTable) -> None:
@@ -145,6 +146,7 @@ class Router:
         self.dialable_peers: list[int] = []
         self.parents: list[Link] = []
         self.has_parents = False
+        self.tunnel: Link | None = None
         self.children: set[int] = set()
         self.subtree_mask = 1 << index
 
@@ -160,6 +162,7 @@ class Router:
         self.push, self.pull = self._plan_routes(term, present_mask)
         self._planned_peers = self._list_peers(term, [self.push, self.pull])
         self._upcoming_peers: list[int] | None = None
+        self._is_cosigner, self.tunnel = index in roster.list_cosigners(term), None
 
     def prepare_term(self, next_term: int, present_mask: int) -> None:
         """Its links hide its handshakes, and carry complaints if the current leader fails."""
@@ -179,6 +182,8 @@ class Router:
             self._search_parents()
         self.children, self.subtree_mask = set(), 1 << self._index
         assert self._roster is not None
+        if self._is_cosigner:
+            self._update_tunnel(self._roster.get_leader(self._term), now)
         for link in self._links.recent_links:
             if link.state.subtree and link.state.term == self._term and not link.is_dialed:
                 self.children.add(link.peer)
@@ -199,6 +204,15 @@ class Router:
         for peer in islice(self._probe_order, 1):
             if absent_mask >> peer & 1 or not self._links.is_responsive(peer, now):
                 self._links.request_probe(self._links.get_link(peer))
+
+    def _update_tunnel(self, leader: int, now: float) -> None:
+        """It opens before the dial has timed out, because the leader waits only that long."""
+        links, path, self.tunnel = self._links, self.push.path or (), None
+        is_overdue = not links.is_responsive(leader, now + links.timeout_seconds / 2)
+        is_connected = links.get_link(leader) in links.recent_links
+        if is_overdue and not is_connected and len(path) > 1 and path[-1] == leader:
+            self.tunnel = links.get_tunnel(leader, is_dialed=True)
+            self.tunnel.route = (self._index, *dict.fromkeys(path))
 
     def _plan_routes(self, term: int, present_mask: int) -> list[Route]:
         assert self._roster is not None
