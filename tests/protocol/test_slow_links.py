@@ -44,8 +44,14 @@ def test_no_step_omits_a_worker_behind_a_slow_link(layout, link):
     assert_equal_weights(simulator)
 
 
-def test_a_transfer_that_takes_many_link_timeouts_breaks_no_link():
-    finish_job(simulator := create_job("worker", 50, vector_seconds=8.0))
+@pytest.mark.parametrize(("start_timeout_seconds", "version_count"), [(20, 84), (80, 51)])
+def test_a_transfer_that_takes_many_link_timeouts_breaks_no_link(
+    start_timeout_seconds, version_count
+):
+    """The last part begins with a backlog of 8 vectors. A longer wait than its limit is idle."""
+    network = {"start_timeout_seconds": start_timeout_seconds}
+    finish_job(simulator := create_job("worker", 50, network, vector_seconds=8.0))
+    assert get_final_header(simulator).number == version_count
     assert not simulator.count_omissions()
     assert len(set(list_events(simulator, "election"))) == 1
     assert len(simulator.omitted_masks) == 50

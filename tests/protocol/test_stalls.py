@@ -75,7 +75,6 @@ def test_earlier_reroutes_do_not_excuse_a_leader_whose_sync_hangs():
     run_to_position(simulator, 30)
 
 
-@pytest.mark.xfail(strict=True, reason="co-signers must dial their leader directly")
 def test_a_defended_job_trains_through_a_single_allowed_dial():
     simulator = create_simulator(create_topology([10, 10]), 10_000)
     block_messages(simulator, lambda *link: link[0] // 10 != link[1] // 10 and link != (10, 0))

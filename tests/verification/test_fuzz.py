@@ -31,6 +31,11 @@ def test_seed_passes(seed):
     assert report.passed, f"{report}\nreplay: python -m gradmesh.verification.fuzz {seed} --trace"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="leaders are tried one at a time")
+def test_a_quorum_that_reaches_few_candidates_trains_in_time():
+    assert check_seed(710576).passed
+
+
 def test_command_replays_a_seed_exactly():
     command = [sys.executable, "-m", "gradmesh.verification.fuzz", "1", "--trace"]
     output = subprocess.check_output(command, text=True)

@@ -46,20 +46,15 @@ def has_connected_quorum(
             and is_quorum(group, members)
             and _has_published_rounds(simulator, group, caught_up)
             and not is_stalled(leader, "optimizer")
-            and _has_cosigners(simulator, roster, leader)
+            and _has_cosigners(simulator, roster, leader, connected)
         ):
             return True
     return False
 
 
-def _has_cosigners(simulator: Simulator, roster: Roster, leader: int) -> bool:
-    """Return whether enough co-signers of one of its terms can step, and can dial `leader`."""
-    available = {
-        index
-        for index in roster.members
-        if _is_running(simulator, index) and _can_connect(simulator, index, leader)
-        if not simulator.schedule.is_stalled(index, "optimizer")
-    }
+def _has_cosigners(simulator: Simulator, roster: Roster, leader: int, connected: set[int]) -> bool:
+    """Return whether enough co-signers of one of its terms are in `connected`, and can step."""
+    available = {i for i in connected if not simulator.schedule.is_stalled(i, "optimizer")}
     return any(
         1 + len(available.intersection(roster.list_cosigners(term))) >= roster.signature_count
         for term in range(roster.cycle_length)
