@@ -107,7 +107,7 @@ class Envelope(Struct, frozen=True, array_like=True):
         is_overtaking: Whether it has overtaken a message on an earlier hop.
     """
 
-    route: tuple[WorkerIndex, ...]
+    route: Annotated[tuple[WorkerIndex, ...], _PER_WORKER]
     is_request: bool
     payload: Buffer
     signature: bytes = b""
