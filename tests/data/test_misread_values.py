@@ -179,7 +179,8 @@ def test_hashed_column_is_refused_only_if_many_keys_merge(write_file, fit_encodi
     def fit_codes(padded_count):
         codes = [*map(str, range(1000)), *(f"0{code}" for code in range(padded_count))] * 2
         labels = np.arange(len(codes)) % 2
-        return fit_encoding(write_file("a.parquet", {"zip": codes, "label": labels}))
+        path = write_file("a.parquet", {"zip": codes, "label": labels})
+        return fit_encoding(path, categorical=("zip",))
 
     assert fit_codes(20).bucket_count == 4096
     with pytest.raises(InputError, match="leading or trailing zeros"):
