@@ -55,19 +55,46 @@ def test_rare_groups_are_scored_near_their_positive_rate(tmp_path, kind, is_cate
     assert predicted_counts.mean() == pytest.approx(GROUP_POSITIVE_COUNT, rel=0.25)
 
 
-@pytest.mark.parametrize(("shape", "value"), [((1,), 10), ((4, 4), 1), ((1, 1), 1)])
-def test_rare_gradients_cancel_frequent_ones_of_the_same_sum(shape, value):
+def compute_rare_gradient_steps(shape, value, round_count):
+    """Return each round's step, for a positive row in the middle of every 500 rounds."""
     config = create_config(rounds=9000, schedule="constant")
     config = resolve_gradient_floor(config, [ROW_COUNT], "workers")
     layout = ParameterLayout([TensorSpec("tensor", shape)])
     optimizer = create_root_optimizer(layout, config, ["tensor"] if shape == (1, 1) else [])
     model, steps = np.zeros(layout.parameter_count, np.float32), []
-    # A table has a low floor, and is unbiased only once its second moment has several positives.
-    start = 5000 if shape == (1, 1) else 1000
-    for position in range(start + 1000):
+    for position in range(round_count):
         residual = 1 / 500 - (position % 500 == 250)
         steps.append(optimizer.compute_step(model, model + value * residual / 1024, position).sum())
-    assert abs(sum(steps[start:])) < 0.02 * np.abs(steps[start:]).sum()
+    return np.array(steps)
+
+
+@pytest.mark.parametrize(
+    ("shape", "value", "start"),
+    [
+        ((1,), 10, 1000),
+        ((4, 4), 1, 1000),
+        ((1, 1), 1, 5000),
+        pytest.param(
+            (1, 1),
+            1,
+            1000,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a key's first positives weigh less"
+            ),
+        ),
+    ],
+)
+def test_rare_gradients_cancel_frequent_ones_of_the_same_sum(shape, value, start):
+    steps = compute_rare_gradient_steps(shape, value, start + 1000)[start:]
+    assert abs(steps.sum()) < 0.02 * np.abs(steps).sum()
+
+
+@pytest.mark.parametrize("positive_count", range(3, 9))
+def test_a_table_underweights_a_positive_only_by_its_share_of_the_second_moment(positive_count):
+    """The divisor has `k` squares at positive `k`, and on average `k - 0.5` at its negatives."""
+    steps = compute_rare_gradient_steps((1, 1), 1, 500 * positive_count)[-500:]
+    steps[steps < 0] *= np.sqrt(positive_count / (positive_count - 0.5))
+    assert abs(steps.sum()) < 0.02 * np.abs(steps).sum()
 
 
 @pytest.mark.parametrize(
