@@ -51,5 +51,7 @@ def test_state_above_the_limit_is_refused_with_its_size():
         optimizer.export_state = lambda: bytes(2**27)
         return source, optimizer
 
+    simulator = Simulator(dataclasses.replace(scenario, create_learner=create_learner))
     with pytest.raises(InputError, match=r"the optimizer's state has 1342\d+ bytes"):
-        Simulator(dataclasses.replace(scenario, create_learner=create_learner)).run_until_finished()
+        simulator.run_until_finished()
+    assert not any(worker.get_position() for worker in simulator.workers.values())

@@ -9,6 +9,8 @@ from torch import nn
 from torch.optim.lr_scheduler import MultiStepLR
 from torch.utils.data import DataLoader
 
+from gradmesh.api import stop_job
+from gradmesh.errors import GradmeshError
 from gradmesh.pytorch import MeshOptimizer
 
 
@@ -111,3 +113,17 @@ def test_edit_before_the_loop_also_applies_with_an_empty_loader(provision_kits, 
 
     with ThreadPoolExecutor(2) as executor:
         assert list(executor.map(run_worker, range(2))) == [-4, -4]
+
+
+def test_stopped_program_exits_with_0_and_without_a_final_model(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 1000000000\nlocal_steps = 1")
+    model = nn.ParameterList([torch.zeros(1)])
+    sgd = torch.optim.SGD(model.parameters())
+    optimizer = MeshOptimizer(model, sgd, tmp_path / "kits/worker-0", tmp_path / "state")
+    with optimizer, ThreadPoolExecutor(1) as executor:
+        executor.submit(stop_job, tmp_path / "kits/worker-0")
+        with pytest.raises(SystemExit, match="stopped or removed") as caught:
+            while not optimizer.is_finished:
+                optimizer.step()
+    assert caught.value.code == 0 and isinstance(caught.value, GradmeshError)
+    assert not optimizer.is_finished

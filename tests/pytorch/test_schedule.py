@@ -88,3 +88,16 @@ def test_scheduler_that_the_loop_also_steps_is_refused():
     scheduler.step()
     with pytest.raises(InputError, match="remove the call"):
         schedule.set_round(1)
+
+
+def test_any_round_of_a_tabulated_schedule_needs_a_short_replay(monkeypatch):
+    monkeypatch.setattr("gradmesh.training.pytorch.schedule._CHECKPOINT_INTERVAL_ROUNDS", 4)
+    optimizer, indexes = torch.optim.SGD([nn.Parameter(torch.ones(1))], 1.0), []
+    scheduler = lr_scheduler.LambdaLR(optimizer, lambda index: indexes.append(index) or 1 + index)
+    schedule = ClockSchedule([scheduler])
+    schedule.get_rate_factor(5000)
+    for schedule_round in (4000, 100, 3001, 4999):
+        indexes.clear()
+        schedule.set_round(schedule_round)
+        assert optimizer.param_groups[0]["lr"] == 1 + schedule_round
+        assert len(indexes) < 5000 / 32

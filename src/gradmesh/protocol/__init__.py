@@ -5,6 +5,7 @@ from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, check_share, compute_dither
 from gradmesh.protocol.exchange.contributor import ComputedTotals
 from gradmesh.protocol.exchange.rebasing import BufferGradient
+from gradmesh.protocol.exchange.root_state import check_state_size, has_handovers
 from gradmesh.protocol.exchange.summing import is_conserved, merge_pushes, sum_shares
 from gradmesh.protocol.exchange.tally import (
     WEIGHT_TOLERANCE,
@@ -131,6 +132,7 @@ __all__ = [
     "WorkerStateName",
     "WorkerStatus",
     "check_share",
+    "check_state_size",
     "compute_digest",
     "compute_dither",
     "compute_max_message_bytes",
@@ -141,6 +143,7 @@ __all__ = [
     "decode_message",
     "encode_message",
     "get_block_shapes",
+    "has_handovers",
     "has_valid_signature",
     "import_model",
     "is_conserved",

@@ -1,6 +1,7 @@
 """A worker on a background thread, whose minibatches run on the caller's thread."""
 
 import asyncio
+import logging
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -17,6 +18,14 @@ _LAYOUT_FILE_NAME = "model-layout.txt"
 
 _Task = TypeVar("_Task")
 _Result = TypeVar("_Result")
+
+
+class WorkerStoppedError(GradmeshError, SystemExit):
+    """The worker was stopped or removed. Unless it is caught, the program exits with 0."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(message)
+        self.code = 0
 
 
 class BackgroundWorker(Generic[_Task, _Result]):
@@ -44,6 +53,9 @@ class BackgroundWorker(Generic[_Task, _Result]):
     def wait_for_task(self) -> _Task | FloatVector:
         """Return the next task, or the final model once the worker has exited."""
         event = self._events.get()
+        if isinstance(event, WorkerStoppedError):
+            # The interpreter prints nothing for it.
+            logging.getLogger(__name__).warning("%s", event)
         if isinstance(event, Exception):
             raise event
         return event
@@ -77,7 +89,7 @@ class BackgroundWorker(Generic[_Task, _Result]):
     def _run_thread(self, run_worker: Callable[[], FloatVector | None]) -> None:
         try:
             if (model := run_worker()) is None:
-                raise GradmeshError(
+                raise WorkerStoppedError(
                     "the worker was stopped or removed before the job ended; "
                     "run the program again to resume"
                 )

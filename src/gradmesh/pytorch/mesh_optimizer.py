@@ -130,7 +130,8 @@ class MeshOptimizer:
         The last step of a round waits for the next model.
 
         Raises:
-            GradmeshError: The worker failed, or was stopped or removed.
+            GradmeshError: The worker failed, or was stopped or removed. In the last two cases, it
+                is also a `SystemExit` with the code 0.
         """
         if loss is not None:
             self._losses.append(loss.detach() if isinstance(loss, Tensor) else loss)

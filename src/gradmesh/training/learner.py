@@ -20,6 +20,7 @@ from gradmesh.protocol import (
     GradientSource,
     GradientTask,
     RootOptimizer,
+    check_state_size,
 )
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.trainer import Trainer
@@ -77,6 +78,15 @@ def create_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootO
     """Create the root optimizer. `trainer.table_names` is optional."""
     optimizer = _create_step_optimizer(trainer, training_config)
     return RestartAdapter(optimizer, partial(trainer.create_parameters, training_config.seed))
+
+
+def check_optimizer_state(trainer: Trainer, training_config: TrainingConfig) -> None:
+    """Step a user's optimizer once, and raise InputError if no leader could hand it over."""
+    optimizer = create_optimizer(trainer, training_config)
+    if not optimizer.is_reproducible():
+        model = trainer.create_parameters(training_config.seed)
+        optimizer.compute_step(model, np.ones_like(model), 0)
+        check_state_size(optimizer.export_state(), len(model))
 
 
 class RestartAdapter(OptimizerWrapper):

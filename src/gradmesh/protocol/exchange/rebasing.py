@@ -3,7 +3,7 @@
 A late gradient can be applied again as it is. A buffer's change cannot: it would overshoot.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -13,10 +13,15 @@ from numpy.typing import NDArray
 from gradmesh.arrays import BLOCK_SIZE, Buffer, FloatVector
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.sketches import sketch_share
+from gradmesh.protocol.exchange.aggregator import HOLD_ROUNDS
 from gradmesh.protocol.exchange.blocks import compute_dither, compute_padded_size, encode_vector
-from gradmesh.protocol.exchange.totals import EncodedTotal
+from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE
+from gradmesh.protocol.exchange.totals import EncodedTotal, Entry
 from gradmesh.protocol.exchange.versions import Version, VersionId
 from gradmesh.protocol.learning import Gradient
+
+# A relative change that stays within the tolerance if every reuse of a push applies it.
+_MAX_REPEATED_CHANGE = WEIGHT_TOLERANCE / HOLD_ROUNDS
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -60,6 +65,24 @@ class Rebaser:
         checksum = sketch_share(patched := bytes(share), self._size).checksum
         checksum = checksum << encoded.shift & MASK_64
         return replace(encoded, total=replace(encoded.total, checksum=checksum), share=patched)
+
+
+class ChangeLimiter:
+    """A root's limit on reused pushes, whose workers have not rebased them. It lasts one term."""
+
+    def __init__(self) -> None:
+        # The latest version whose buffers differ much from its parent's.
+        self._changed_number = 0
+
+    def limit_changes(
+        self, mean: FloatVector, indexes: NDArray[np.intp], entries: Iterable[Entry], number: int
+    ) -> None:
+        """Limit `mean` at `indexes` if an entry is older than a large change. `number` is new."""
+        changes, limit = mean[indexes], _MAX_REPEATED_CHANGE
+        if any(e.total and e.version.number < self._changed_number for e in entries):
+            mean[indexes] = changes.clip(-limit, limit)
+        elif (np.abs(changes) > limit).any():
+            self._changed_number = number
 
 
 def _split_share(share: Buffer, block_count: int) -> list[NDArray[np.uint8]]:

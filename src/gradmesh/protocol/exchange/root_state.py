@@ -4,6 +4,10 @@ import struct
 from typing import NamedTuple
 
 from gradmesh.arrays import Buffer
+from gradmesh.errors import InputError
+from gradmesh.protocol.exchange.schedule import RECOVERY_ROUNDS
+from gradmesh.protocol.messages import compute_max_state_bytes
+from gradmesh.protocol.settings import ProtocolSettings
 
 # Whether there is a `SavedState`, its two numbers, and the lengths of its other two fields.
 _HEADER = struct.Struct("<?7xQQQQ")
@@ -16,6 +20,21 @@ class SavedState(NamedTuple):
     recovery_rounds: int = 0
     summary: bytes = b""
     optimizer_state: Buffer = b""
+
+
+def has_handovers(settings: ProtocolSettings) -> bool:
+    """Return whether a job without faults has more than one term."""
+    return settings.network.reroute_rounds < settings.rounds - RECOVERY_ROUNDS
+
+
+def check_state_size(state: Buffer | None, parameter_count: int) -> None:
+    """Raise InputError unless a message can carry `state`."""
+    if state and len(state) > (max_bytes := compute_max_state_bytes(parameter_count)):
+        raise InputError(
+            f"the optimizer's state has {len(state)} bytes, and a leader can hand over at most "
+            f"{max_bytes} for {parameter_count} parameters; use an optimizer with a smaller "
+            "state, such as one with blocked preconditioners"
+        )
 
 
 def encode_root_state(current: Buffer | None, saved: SavedState | None) -> bytes | None:

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.arrays import Buffer, FloatVector
-from gradmesh.errors import DivergenceError, InputError
+from gradmesh.errors import DivergenceError
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
 from gradmesh.protocol.defense.calibration import (
     encode_calibration,
@@ -26,7 +26,14 @@ from gradmesh.protocol.exchange.blocks import (
     is_within_limit,
 )
 from gradmesh.protocol.exchange.positions import RoundPlan, may_hand_over, plan_round
-from gradmesh.protocol.exchange.root_state import SavedState, decode_root_state, encode_root_state
+from gradmesh.protocol.exchange.rebasing import ChangeLimiter
+from gradmesh.protocol.exchange.root_state import (
+    SavedState,
+    check_state_size,
+    decode_root_state,
+    encode_root_state,
+    has_handovers,
+)
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.summing import (
     compute_mean_gradient,
@@ -63,6 +70,8 @@ from gradmesh.protocol.signatures import Signer, compute_digest, sign_struct
 
 # At most the slowest quarter of the workers counts as slow, so most of a sum is always fresh.
 _COMPUTE_TIME_QUANTILE = 0.75
+# The first step allocates the optimizer's state, and a calibration can precede it.
+_CHECKED_VERSION_COUNT = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,6 +93,7 @@ class Stepper:
     inverter: SmoothingInverter = dataclasses.field(default_factory=SmoothingInverter)
     rate_table: schedule.RateTable = dataclasses.field(init=False)
     saved: SavedState | None = None
+    limiter: ChangeLimiter = dataclasses.field(default_factory=ChangeLimiter)
 
     def __post_init__(self) -> None:
         # A user's scheduler can take seconds to reach the last round, which a leader does not have.
@@ -93,6 +103,7 @@ class Stepper:
         current, saved = decode_root_state(state)
         self.inverter.previous, optimizer_state = split_state(current)
         self.optimizer.load_state(optimizer_state)
+        self.limiter = ChangeLimiter()
         # The copy releases the message that it arrived in.
         self.saved = saved._replace(optimizer_state=bytes(saved.optimizer_state)) if saved else None
 
@@ -118,6 +129,8 @@ class Stepper:
             self.load_state(inherited_state if is_signed else None)
         version, root_input = self.create_version(closed)
         state = self._export_state(len(version.state.model)) if version.header.next_term else None
+        if version.header.number <= _CHECKED_VERSION_COUNT and has_handovers(self.settings):
+            check_state_size(self.optimizer.export_state(), len(version.state.model))
         digests = {"digest": version.compute_digest(), "state_digest": compute_state_digest(state)}
         header = sign_struct(self.signer, replace(version.header, **digests))
         return RootResult(dataclasses.replace(version, header=header), root_input, state)
@@ -163,12 +176,7 @@ class Stepper:
         max_bytes = compute_max_state_bytes(parameter_count)
         if self.saved and len(state or b"") + len(self.saved.optimizer_state) > max_bytes:
             self.saved = None
-        if state and len(state) > max_bytes:
-            raise InputError(
-                f"the optimizer's state has {len(state)} bytes, and a leader can hand over at most "
-                f"{max_bytes} for {parameter_count} parameters; use an optimizer with a smaller "
-                "state, such as one with blocked preconditioners"
-            )
+        check_state_size(state, parameter_count)
         return encode_root_state(state, self.saved)
 
     def _add_step(
@@ -202,6 +210,8 @@ class Stepper:
             mean = self._invert_smoothing(mean, totals, find_unused_blocks(closed.pushes))
             calibration = refresh_calibration(parent, get_exact_indexes(self.optimizer))
         if not is_calibrating or target is not None:
+            indexes, number = get_exact_indexes(self.optimizer), parent.header.number + 1
+            self.limiter.limit_changes(mean, indexes, closed.entries.values(), number)
             step, exact_step = self._compute_step(parent, mean, position, target)
         if is_calibrating or target is not None:
             medians = None

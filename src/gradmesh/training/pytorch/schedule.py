@@ -5,6 +5,7 @@ import warnings
 from array import array
 from collections import deque
 from collections.abc import Sequence
+from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ from gradmesh.errors import InputError
 # The schedule goes back when its last part is repeated, and a replay from round 0 takes seconds.
 _CHECKPOINT_INTERVAL_ROUNDS = 256
 _CHECKPOINT_COUNT = 8
+_MAX_INDEX_LENGTH = 64
 
 
 class _Checkpoint(NamedTuple):
@@ -48,6 +50,10 @@ class ClockSchedule:
         self._interval = interval
         self._initial_checkpoint = self._create_checkpoint()
         self._checkpoints: deque[_Checkpoint] = deque(maxlen=_CHECKPOINT_COUNT)
+        # Checkpoints of the whole schedule, so that a new leader's first step replays little.
+        # They would not have later edits of `optimizers`.
+        self._index = [] if optimizers else [self._initial_checkpoint]
+        self._index_interval = _CHECKPOINT_INTERVAL_ROUNDS
         self._peak_rate = self._sum_rates()
         self._rates = array("d", [self._peak_rate])
         self._optimizer_rates = {
@@ -62,7 +68,7 @@ class ClockSchedule:
                 "the loop called scheduler.step(), but MeshOptimizer steps that scheduler once a "
                 "round; remove the call"
             )
-        if schedule_round < self.round:
+        if schedule_round < self.round or self._find_checkpoint(schedule_round).round > self.round:
             self._restore_checkpoint(schedule_round)
         with warnings.catch_warnings():
             # A worker advances the scheduler even if its own optimizer has taken no step.
@@ -73,6 +79,8 @@ class ClockSchedule:
 
     def get_rate_factor(self, position: int) -> float:
         """Return the learning rate of round `position`, as a fraction of the highest one so far."""
+        if not self._schedulers:
+            return 1.0
         if position >= len(self._rates):
             self.set_round(position)
         factor = self._rates[position] / self._peak_rate if self._peak_rate else 1.0
@@ -96,6 +104,14 @@ class ClockSchedule:
                 rates.append(_sum_group_rates(optimizer))
         if self.round % _CHECKPOINT_INTERVAL_ROUNDS == 0:
             self._checkpoints.append(self._create_checkpoint())
+        if self._index and self.round == self._index[-1].round + self._index_interval:
+            self._index.append(self._checkpoints[-1])
+            if len(self._index) > _MAX_INDEX_LENGTH:
+                self._index, self._index_interval = self._index[::2], 2 * self._index_interval
+
+    def _find_checkpoint(self, max_round: int) -> _Checkpoint:
+        checkpoints = (self._initial_checkpoint, *self._index, *self._checkpoints)
+        return max((item for item in checkpoints if item.round <= max_round), key=itemgetter(0))
 
     def _step_schedulers(self) -> None:
         for scheduler in self._schedulers:
@@ -127,8 +143,7 @@ class ClockSchedule:
     def _restore_checkpoint(self, max_round: int) -> None:
         while self._checkpoints and self._checkpoints[-1].round > max_round:
             self._checkpoints.pop()
-        latest = self._checkpoints[-1] if self._checkpoints else self._initial_checkpoint
-        self.round, states, groups = self._copy_checkpoint(latest)
+        self.round, states, groups = self._copy_checkpoint(self._find_checkpoint(max_round))
         for scheduler, state in zip(self._schedulers, states, strict=True):
             group_count = len(groups[self._optimizers.index(scheduler.optimizer)])
             added_indexes = range(group_count, len(scheduler.optimizer.param_groups))
