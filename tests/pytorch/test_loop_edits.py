@@ -108,9 +108,9 @@ class Loop:
         gradient = np.array([1, 1, edit_flag], np.float32)
         return self.root.compute_step(np.ones(3, np.float32), gradient, position)[:2].tolist()
 
-    def compute_plain_steps(self):
+    def compute_plain_steps(self, round_count=ROUND_COUNT):
         steps = []
-        for position in range(ROUND_COUNT):
+        for position in range(round_count):
             self.edit_groups(self, position)
             for parameter in self.module:
                 parameter.data, parameter.grad = torch.ones(1), torch.ones(1)
