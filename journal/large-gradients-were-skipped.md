@@ -8,9 +8,13 @@ PyTorch $78.50. The job exited with 0 and logged nothing.
 **Cause.** Totals are 64-bit integers, which limits a gradient value to 32,767. A larger one was skipped like an overflow of mixed precision.
 Which batches are large depends on their rows, so that removed those rows from the objective.
 
-**Fix.** A finite gradient above the limit raises `DivergenceError`, with its value and the remedy. Clipping it would bias the objective too.
-Carrying the excess into later rounds would not, but it is state that a restart or an unapplied total loses. That was not built.
+**First fix.** A finite gradient above the limit raised `DivergenceError`. A review found that this ends ordinary programs, such as a regression on
+prices or a recurrent network with `max_gradient_norm`.
 
-**Cost.** A job that survived such a batch now ends. Its loss must be divided by a constant.
+**Fix.** A total has a shift of up to 48 bits, as sums already had. Checksums and integer sums are modulo 2**64, so the audit needs no change when they overflow.
+A parent with a shifted input takes its values from a second sum, in float64. Scaling one worker's gradient down would bias the objective, and a scale for
+the whole job would be state that late totals lack and that an attacker could raise.
 
-**Test:** `test_a_finite_gradient_above_the_limit_is_not_skipped` in `tests/protocol/test_divergence.py`. It replaces a case that asserted the skip.
+**Cost.** That second sum. A block with values above about 2**43 adds nothing to a checksum. Above 9e18, where squares overflow float32, the error remains.
+
+**Tests:** `tests/protocol/test_large_gradients.py`, and `scale_loss` in `tests/pytorch/test_training_scripts.py`.

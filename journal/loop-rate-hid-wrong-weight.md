@@ -14,7 +14,8 @@ An independent test of that fix killed a worker 12 rounds before the loop divide
 rate, and the true weight ended at 0.94. So once a version's summary shows that a loop has set a rate, the job expects no later steps, releases
 a savepoint that relied on them, and rolls back every absence. Doing so for all loops would discard the optimizer's state at every restart of a worker.
 
-**Open.** While another worker is absent too, the rollback waits, and later rounds count at equal rates. The tally would need each step's true rate.
+While another worker was absent too, the rollback waited, and later rounds still counted at equal rates. The tally now gets each step's true rate, which all
+roots derive from the leader's proposal. A rate that the loop sets in every round was missing from the summary, so such a job did not count as having set one. It now does.
 
 **Cost.** In such a job, every absence causes a rollback. One shortly before the loop's first change of a rate starts the job again.
 

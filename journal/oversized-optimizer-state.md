@@ -14,8 +14,8 @@ for a tile of 128 by `k`, which is `512 / k` bytes a parameter.
 - The state has its own limit, with 64 MiB to spare for small models. The message limit adds the vectors that can accompany it.
 - If a model's tiles would exceed that limit, SOAP leaves the long side of each narrow tile unrotated. Its state then has at
   most 13 values a parameter, for any shapes.
-- A larger state, which takes a user's optimizer or over 100 million parameters, is an `InputError` with both sizes. It is raised at
-  the first handover: finding the size earlier would take a trial step, which runs the user's hooks.
+- A larger state, which takes a user's optimizer or over 100 million parameters, is an `InputError` with both sizes. `check` finds it
+  by one trial step of a user's optimizer. A job measures the state after its first step, and at each handover.
 
 Leaving every narrow tile one-sided would be simpler. In lockstep simulations of an MLP with 256 units on four public sets, 256 rounds and two
 seeds, that raised the held-out loss by 0.15% to 1.3%. So a model whose state fits keeps both rotations.

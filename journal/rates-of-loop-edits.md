@@ -22,11 +22,15 @@ it after a warm-up whose edits cancel out, so that the restarted loop showed no 
 Skipped rounds now always get the job's rates, and the loop's own rate holds from its current round. The summary
 keeps 1,024 earlier rates (about 14 kB), or 64 for each group if that is more, and marks a truncation. A rate that
 is truncated, or above 16 times the loop's highest, is unknown: a worker that must step such a round raises an
-error. Still open, with an expected failure as its test: the summary omits a rate that is edited in consecutive
-rounds, so a restarted loop that multiplies it in every round repeats earlier rounds at the initial rate.
+error.
+
+The summary first omitted a rate that is edited in consecutive rounds, so a restarted loop repeated those at the initial rate. It now records them like any
+other edit. A loop with `lr *= 0.99` in its body also continued from an outdated rate whenever its round jumped. Each record now has the factor of its
+edit. If the first edit after a jump has the factor of a single step, it is applied to the job's rate instead, and refused if that is no longer known.
+A rate from the loop's own iteration counter looks like any assigned rate, and stays wrong after a restart.
 
 Schedulers are copied through every object that refers to the optimizer. Only edits before the first call of
 `iterate_batches` count as made by a worker with an empty loader too.
 
 A summary takes about 20 bytes for each edited item, and a restart replays the schedule from the edit.
-`tests/pytorch/test_loop_edits.py` compares seven loops and three schedulers with plain PyTorch.
+`tests/pytorch/test_loop_edits.py` compares eleven loops and three schedulers with plain PyTorch.

@@ -47,15 +47,12 @@ back to it, which assumes nothing about the model. An added or removed worker is
   above half of its worker's remaining budget draws on that allowance.
 - The tally of release 0.4.0 has no rates. A savepoint of such a version showed no deficit, and a resumed job rolled back to it without end. It is never a savepoint now.
 - An independent test of the fix restarted one worker at round 940 of 1,000 with Adagrad. The rollback discarded its sums, and every loss rose by 6%.
-  An optimizer of `torch.optim` now loses only `momentum_buffer` and `exp_avg`. Any other is reset, because a second test found that a kept iterate
-  reapplied the discarded steps. **Open:** Adagrad's sums keep the discarded rounds, which raised the healthy workers' loss by 5% after a long absence.
-  A full fix needs the optimizer's state in the savepoint, which only the roots have.
+  [rollback-kept-optimizer-state.md](rollback-kept-optimizer-state.md) has the fix.
 
 ## Cost
 
 - An absence above about 1% of the remaining rate costs its own length again. A later membership change, or a fault in a job with early stopping, can double the job's time.
 - Attackers can add up to one job's time.
-- A rollback discards a built-in optimizer's state, as a failover does. In simulated Adam jobs that end halfway to their optimum, that moved all parameters alike by up to 4%.
 - During an absence, each worker holds one more model, and snapshots and checkpoints carry it. A `MeshOptimizer` keeps a copy of its initial model.
 - A tally row has 32 more bytes. Stored versions keep their digests. The wire protocol is version 3.
 
