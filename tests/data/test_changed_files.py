@@ -263,3 +263,44 @@ def test_new_file_joins_after_a_log_is_copied_out_of_the_shard(worker):
         worker.append_bytes("log.csv", format_rows(row, row + 1))
         rows = worker.read_rows(scan_count=1)
     assert set(rows) >= set(range(20, 30))
+
+
+@pytest.mark.parametrize("name", ["log.csv.1", "renamed.csv"])
+@pytest.mark.parametrize("has_new_log", [False, True])
+def test_renamed_log_that_receives_appends_keeps_its_rows(worker, name, has_new_log):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    (worker.path / "log.csv").rename(worker.path / name)
+    if has_new_log:
+        (worker.path / "log.csv").touch()
+    for row in range(20, 25):
+        worker.append_bytes(name, format_rows(row, row + 1))
+        assert worker.read_rows(scan_count=1) == list(range(20))
+    assert worker.restart_shard() == list(range(20))
+    assert worker.read_rows(scan_count=2) == list(range(25))
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("appended", [b"", b"\n1\n", b"\n1,2"])
+def test_rotated_log_with_an_invalid_end_keeps_its_rows(worker, appended, is_restarted):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20).rstrip())
+    worker.restart_shard()
+    worker.append_bytes("log.csv", appended)
+    (worker.path / "log.csv").rename(worker.path / "log-1.csv")
+    worker.append_bytes("log.csv", HEADER)
+    if is_restarted:
+        worker.restart_shard()
+    assert [worker.read_rows(scan_count=1) for _ in range(4)] == [list(range(20))] * 4
+
+
+@pytest.mark.parametrize("appended", [b"", b"1\n"])
+def test_log_keeps_its_rows_until_its_compressed_file_is_accepted(worker, appended):
+    worker.append_bytes("log.csv", content := HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    (worker.path / "log.csv").rename(worker.path / "log.csv.1")
+    worker.append_bytes("log.csv", HEADER)
+    (worker.path / "log.csv.1.gz").write_bytes(gzip.compress(content)[:20])
+    worker.read_rows(scan_count=1)
+    (worker.path / "log.csv.1.gz").write_bytes(gzip.compress(content + appended))
+    (worker.path / "log.csv.1").unlink()
+    assert [worker.read_rows(scan_count=1) for _ in range(4)] == [list(range(20))] * 4

@@ -136,3 +136,11 @@ def test_logs_of_two_formats_must_agree_unless_one_is_generated(tmp_path, is_uni
         table.overwrite(create_rows(3, 5))
         with pytest.raises(InputError, match=r"_delta_log and the Iceberg log .* different rows"):
             read_column(root, "row")
+
+
+def test_hard_link_within_a_partition_does_not_double_rows(write_file, tmp_path):
+    path = write_file("shard/day=1/a.parquet", create_rows(0, 2))
+    path.with_name("latest.parquet").hardlink_to(path)
+    (tmp_path / "shard/day=2").mkdir()
+    (tmp_path / "shard/day=2/a.parquet").hardlink_to(path)
+    assert read_column(tmp_path / "shard", "day") == ["1", "1", "2", "2"]

@@ -28,6 +28,9 @@ from gradmesh.errors import InputError
 
 _TAIL_BYTES = 4096
 _BLOCK_BYTES = 1 << 20
+_DELAY_CONSEQUENCE = (
+    "other changes to the shard take effect once it is valid and unchanged, or deleted"
+)
 
 
 class _Identity(NamedTuple):
@@ -112,15 +115,10 @@ class FileScanner:
 
         def is_rotated(old: FileVersion) -> bool:
             added = (files[version] for version in new_files - skipped_files)
-            digest = identities[old].tail_digest
-            return bool(digest) and any(
-                _read_identity(file.path, old.size).tail_digest == digest
-                or xxhash.xxh3_64_intdigest(_read_decompressed_tail(file, old.size)) == digest
-                for file in added
-            )
+            return any(_begins_with(file, old.size, identities[old]) for file in added)
 
-        for version in skipped_files:
-            file = files.pop(version)
+        skipped = {version: files.pop(version) for version in skipped_files}
+        for version, file in skipped.items():
             if (old := accepted.get(version.name)) is None:
                 continue
             if self._has_valid_prefix(file, version.size, old.size):
@@ -135,9 +133,29 @@ class FileScanner:
                 files[version] = file
             else:
                 raise InputError(
-                    f"{file}: the file was overwritten, and is invalid or still changing; other "
-                    "changes to the shard take effect once it is valid and unchanged, or deleted"
+                    f"{file}: the file was overwritten, and is invalid or still changing; "
+                    f"{_DELAY_CONSEQUENCE}"
                 )
+        # A rotated log that is still changing, or has an invalid end, keeps its accepted rows.
+        for old in accepted_files - files.keys():
+            for version, file in skipped.items():
+                if (
+                    (identities[version].inode == identities[old].inode or _has_stem(file, old))
+                    and all(version.name != other.name for other in files)
+                    and _begins_with(file, old.size, identities[old])
+                    and not is_rotated(old)
+                ):
+                    if (
+                        _read_identity(file.path, old.size).tail_digest
+                        != identities[old].tail_digest
+                    ):
+                        raise InputError(
+                            f"{file}: the file has the rows of {old.name}, and is invalid or "
+                            f"still changing; {_DELAY_CONSEQUENCE}"
+                        )
+                    files[replace(old, name=version.name)] = replace(file, byte_count=old.size)
+                    self._identities[replace(old, name=version.name)] = identities[old]
+                    break
         return files
 
     def restore_files(self, accepted_files: FileSet) -> FileListing:
@@ -168,6 +186,7 @@ class FileScanner:
         # A compaction or rotation may have moved the missing rows into any of the new files.
         problem = f"{self._shard} has no valid file; check that it is mounted"
         errors: dict[FileVersion, InputError] = {}
+        missing_files = set(accepted_files - restored.keys())
         for version, file in new_files.items():
             try:
                 if not file.table_entry:
@@ -178,6 +197,16 @@ class FileScanner:
                     if isinstance(error, ReadError):
                         raise
                     errors[accepted[version.name]] = error
+                elif not isinstance(error, ReadError):
+                    # A rotated log with an invalid end keeps its accepted rows.
+                    for old in sorted(missing_files, key=lambda old: -old.size):
+                        if _has_stem(file, old) and self._has_valid_prefix(
+                            file, version.size, old.size
+                        ):
+                            prefix = replace(old, name=version.name)
+                            restored[prefix] = replace(file, byte_count=old.size)
+                            missing_files.remove(old)
+                            break
                 problem = str(error)
         added = {
             version: file for version, file in restored.items() if version not in accepted_files
@@ -251,6 +280,21 @@ def _has_line_break(file: DataFile, start: int, stop: int) -> bool:
     with translate_read_errors(file.path), file.path.open("rb") as stream:
         content = os.pread(stream.fileno(), stop - start, start)
     return b"\n" in content or b"\r" in content
+
+
+def _has_stem(file: DataFile, version: FileVersion) -> bool:
+    """A rotation of log.csv has a name such as log.csv.1.gz or log-2.csv."""
+    return Path(file.name).name.startswith(Path(version.name).name.partition(".")[0])
+
+
+def _begins_with(file: DataFile, size: int, identity: _Identity) -> bool:
+    """Return whether `file` has the `size` bytes of `identity` first, possibly compressed."""
+    with suppress(InputError):
+        return bool(identity.tail_digest) and (
+            _read_identity(file.path, size).tail_digest == identity.tail_digest
+            or xxhash.xxh3_64_intdigest(_read_decompressed_tail(file, size)) == identity.tail_digest
+        )
+    return False
 
 
 def _read_identity(path: Path, size: int) -> _Identity:

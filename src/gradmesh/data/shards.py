@@ -4,11 +4,12 @@ import glob
 import os
 import re
 from collections.abc import Iterable
+from contextlib import suppress
 from fnmatch import fnmatch
 from pathlib import Path
 
 from gradmesh.data.config import DataConfig, normalize_name
-from gradmesh.data.data_file import DataFile
+from gradmesh.data.data_file import DataFile, parse_partition_values
 from gradmesh.data.tables.snapshot import TableEntry, detect_format, find_table, load_entries
 from gradmesh.errors import InputError
 
@@ -49,6 +50,7 @@ def list_data_files(shard: Path) -> list[DataFile]:
     entries = _list_entries(shard, links)
     if links:
         entries = _drop_linked_duplicates(shard, entries)
+    entries = _drop_hard_links(shard, entries)
     if not entries and shard.is_file():
         raise InputError(
             f"{shard}: the file is in a table's directory, but not in its current version; name "
@@ -67,6 +69,19 @@ def _drop_linked_duplicates(shard: Path, entries: _Entries) -> _Entries:
             names[real_path] = name
     kept_names = set(names.values())
     return [entry for entry in entries if entry[0] in kept_names]
+
+
+def _drop_hard_links(shard: Path, entries: _Entries) -> _Entries:
+    """Keep the first name of each file. Under other partition values, a file has other rows."""
+    unique_entries: dict[object, tuple[str, TableEntry | None]] = {}
+    for name, entry in entries:
+        key: object = name
+        # The reader reports a file that is missing or unreadable.
+        with suppress(OSError):
+            if name and not entry and (status := os.stat(f"{shard}/{name}")).st_nlink > 1:
+                key = status.st_dev, status.st_ino, *parse_partition_values(name).items()
+        unique_entries.setdefault(key, (name, entry))
+    return list(unique_entries.values())
 
 
 def _list_entries(path: Path, links: list[str]) -> _Entries:
