@@ -39,7 +39,15 @@ _WAIT_DESCRIPTIONS = {
 
 def describe_wait(status: "JobStatus") -> str:
     """Return the cause and the remedy, or "" if the job is not waiting."""
-    if status.term is None or status.term.wait_reason is None:
+    if status.term is None:
+        return ""
+    if status.term.slow_workers and status.term.wait_reason in (None, "stragglers"):
+        return (
+            f"slowed by workers {format_indexes(status.term.slow_workers)}: rounds wait for them "
+            "for over half of the time. Check their links, their processors, and the disks of "
+            "their state directories and shards."
+        )
+    if status.term.wait_reason is None:
         return ""
     absent = [w.index for w in status.workers if w.state in ("unreachable", "stopped")]
     return _WAIT_DESCRIPTIONS[status.term.wait_reason].format(

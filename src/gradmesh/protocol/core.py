@@ -313,6 +313,7 @@ class WorkerCore:
             next_term, limits = control.handover.next_term, control.get_wait_limits()
             self._actions += self.root.poll(version, subtree_mask, next_term, limits, now)
             control.announce_wait(self.root.is_round_extended, self.root.overdue_mask)
+            control.stragglers.record_wait(self.root.missing_mask, now)
             if self.root.collector.has_failed:
                 control.resign()
 

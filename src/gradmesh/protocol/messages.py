@@ -67,6 +67,7 @@ class LinkState(Struct, frozen=True, array_like=True):
         is_busy: `DelayMonitor.is_subtree_busy` for that parent, and `is_tree_busy` for a dialer.
         is_waiting: Whether the leader keeps the round open for a late worker.
         overdue: The workers for which that wait is about to time out.
+        slow: `StragglerMonitor.announced_mask`, for a dialer.
         reachable: The result of `compute_reachable_masks`, while the sender waits.
         finding: The sender's latest one. The audit cannot ask a worker without an address.
         required: The absent workers without whose state the leader cannot continue.
@@ -97,6 +98,7 @@ class LinkState(Struct, frozen=True, array_like=True):
     reports: Annotated[tuple[StateReport, ...], _PER_WORKER] = ()
     failures: Annotated[tuple[FailureNotice, ...], _PER_WORKER] = ()
     overdue: Mask = b""
+    slow: Mask = b""
 
 
 class Envelope(Struct, frozen=True, array_like=True):

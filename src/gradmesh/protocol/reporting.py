@@ -4,7 +4,9 @@ import math
 
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.exchange.tally import (
+    Presence,
     find_missing_workers,
+    get_presence_mask,
     resize_tally,
 )
 from gradmesh.protocol.exchange.versions import Header
@@ -30,7 +32,10 @@ def create_status(core: WorkerCore) -> WorkerStatus:
         missing = tuple(
             sorted(added.union(find_missing_workers(version.state.tally, final_members)))
         )
-    absent = tuple(member.index for member in members if member.state == "unreachable")
+    stalled_mask = get_presence_mask(version.state.tally, Presence.CONNECTED)
+    absent = tuple(
+        m.index for m in members if m.state == "unreachable" or stalled_mask >> m.index & 1
+    )
     return WorkerStatus(
         index=core.index,
         state=_get_own_state(core),
@@ -51,6 +56,9 @@ def create_status(core: WorkerCore) -> WorkerStatus:
             election.leader,
             control.wait_reason,
             tuple(list_indexes(control.required_mask)),
+            ()
+            if final
+            else tuple(list_indexes(control.stragglers.slow_mask & election.roster.mask)),
         ),
     )
 

@@ -78,12 +78,14 @@ class TermStatus(Struct, frozen=True):
     """`wait_reason` is set once no version has arrived for a liveness timeout.
 
     `required_workers` may have published rounds that the others lack, so the job waits for them.
+    `slow_workers` have recently kept rounds open for over half of the time.
     """
 
     name: str
     leader: int
     wait_reason: WaitReason | None = None
     required_workers: tuple[int, ...] = ()
+    slow_workers: tuple[int, ...] = ()
 
 
 class WorkerStatus(Struct, frozen=True, kw_only=True):

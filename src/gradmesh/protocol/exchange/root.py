@@ -85,6 +85,10 @@ class Root:
         return self._timer.overdue_mask if self._timer and self.wait_reason == "stragglers" else 0
 
     @property
+    def missing_mask(self) -> int:
+        return self._timer.missing_mask if self._timer and self.wait_reason == "stragglers" else 0
+
+    @property
     def is_round_extended(self) -> bool:
         if self.wait_reason == "gradients":
             return self._needs_computing_workers

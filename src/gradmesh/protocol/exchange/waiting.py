@@ -45,6 +45,7 @@ class RoundTimer:
         is_extended: Whether it stays open for a late worker that is presumably healthy.
         overdue_mask: Those workers, in the last link timeout of that wait. A parent may omit them.
         awaited_mask: The workers for which it stays open after that, at the cost of their budget.
+        missing_mask: The workers for which it stays open, for any reason.
     """
 
     def __init__(
@@ -72,7 +73,7 @@ class RoundTimer:
             + _MAX_LATE_ROUNDS * (ready_at - inbox.started_at)
         )
         self.is_extended = False
-        self.awaited_mask = self.overdue_mask = 0
+        self.awaited_mask = self.overdue_mask = self.missing_mask = 0
 
     def compute_deadline(
         self, entries: dict[int, Entry], connected_mask: int, limits: WaitLimits, now: float
@@ -93,10 +94,11 @@ class RoundTimer:
         is_overdue = self.is_extended and now >= late_end - self._timeout_seconds
         self.overdue_mask = late_mask if is_overdue else 0
         if late_mask and now < late_end:
+            self.missing_mask = late_mask
             return late_end if self.is_extended else self._grace_end
         restarting_mask = budget.find_restarting_workers(connected_mask) & self._funded_mask
         if awaited_mask := budget.find_stragglers(totals) & (expected_mask | restarting_mask):
-            self.awaited_mask = awaited_mask
+            self.awaited_mask = self.missing_mask = awaited_mask
             seconds = float(budget.seconds[list_indexes(awaited_mask)].max())
             is_departed = not (awaited_mask & connected_mask or restarting_mask)
             if is_departed and entries[self._inbox.index].term == version.id.term:
@@ -107,7 +109,8 @@ class RoundTimer:
             # Co-signers cannot tell who was late in a complete round, so only one is charged.
             self.awaited_mask = 1 << indexes[budget.seconds[indexes].argmax()]
         reported_mask = create_mask(i for i in entries if entries[i].version == version.id)
-        return self._grace_end if expected_mask & ~(reported_mask | self._stalled_mask) else now
+        self.missing_mask = expected_mask & ~(reported_mask | self._stalled_mask)
+        return self._grace_end if self.missing_mask else now
 
     def _find_running_workers(self, connected_mask: int, limits: WaitLimits) -> int:
         """Return the workers whose totals are likely to arrive. An idle version ends that wait."""

@@ -33,6 +33,7 @@ from gradmesh.protocol.membership.roster import (
     list_indexes,
 )
 from gradmesh.protocol.membership.routes import Router
+from gradmesh.protocol.membership.stragglers import StragglerMonitor
 from gradmesh.protocol.membership.terms import Election
 from gradmesh.protocol.messages import MAX_HOP_COUNT, LinkState, Message
 from gradmesh.protocol.records import DurableState
@@ -76,6 +77,7 @@ class ControlPlane:
         self.router = Router(index, self.links)
         self._backoffs = BackoffTable(self._timeout_seconds)
         self.delays = DelayMonitor(index, self.links, self.router, self._backoffs)
+        self.stragglers = StragglerMonitor(self._timeout_seconds, now)
         self.handover = Handover(index, self.election, self.links)
         self.completion = Completion(index, settings.network, verifier.signer)
         self.leader_timer = LeaderTimer(settings.network, relay.version, now)
@@ -243,6 +245,9 @@ class ControlPlane:
         is_check = self.deliveries.poll(self._relay.version, awaited_mask, now)
         router.update_routes(now, is_leading=self.is_leading)
         self._update_delays(now)
+        if is_tick or not self.is_leading:
+            parent_mask = decode_mask(router.push.parent.state.slow) if router.push.parent else 0
+            self.stragglers.update_masks(None if self.is_leading else parent_mask, now)
         # The next term's handshakes must not delay the first round, which waits for everybody.
         is_term_open = self._relay.version.id.term == self.election.term
         if (is_tick and is_term_open) or not router.has_parents:
@@ -301,6 +306,7 @@ class ControlPlane:
             is_busy=is_parent and delays.is_subtree_busy if link.is_dialed else delays.is_tree_busy,
             is_waiting=not link.is_dialed and delays.is_leader_waiting,
             overdue=b"" if link.is_dialed else encode_mask(delays.overdue_mask),
+            slow=b"" if link.is_dialed else encode_mask(self.stragglers.announced_mask),
         )
 
     def find_connected_workers(self) -> int:
@@ -309,7 +315,8 @@ class ControlPlane:
             return decode_mask(self._reachable[-1])
         if self.wait_reason in ("quorum", "start", "recovery"):
             return self.find_reachable_workers()
-        return get_listed_mask(self._relay.version.state.tally)
+        tally = self._relay.version.state.tally
+        return get_listed_mask(tally) | get_presence_mask(tally, Presence.CONNECTED)
 
     def find_reachable_workers(self) -> int:
         """Return the workers that this one has heard from recently, directly or in this term."""
