@@ -1,14 +1,23 @@
-# A degraded uplink stalls the other workers repeatedly
+# A degraded uplink stalled the other workers repeatedly
 
 **Found by** an independent test of the network, on real processes, which lowered the uplink of one of five workers to 64 kbit/s.
 With the limit on each wait (distant-workers-omitted.md), the four others still stalled for about 40 s in every 70 s.
 
-The simulation of that case showed a worse one, which has not been run on real processes. If the worker accepts connections,
-it gets its turn as the leader. With 125 s for each vector, the job then took one round in about 1,000 s, and kept that leader.
+The simulation of that case showed a worse one. If the worker accepts connections, it gets its turn as the leader. With 125 s for
+each vector, the job then took one round in about 1,000 s, and kept that leader.
 
-**Cause.** Not confirmed. Each parent has its own backoff in `DelayMonitor`, so a new parent probably reports the worker as late
-again. A leader's transfers in progress probably keep the others from replacing it.
+**Cause.** Each parent had its own backoff, so every new parent reported the worker as late again. A leader chose any successor that
+answered its probes. Without the defence, transfers excused a leader's delay without a limit.
 
-**Fix.** None yet. Stop the worker.
+**Fix.** The leader announces the workers for which a wait is about to time out, and every worker records them in its `BackoffTable`. They are
+not awaited for up to 16 times their failed waits, or until a version lists them or a recent push arrives. If a transfer was in progress, they get
+no handover either. `LeaderTimer` limits the transfers of one round, and raises that limit if the next leader is as slow.
 
-**Test.** Both cases are expected failures in `tests/protocol/test_degraded_uplinks.py`.
+**Tried.** Denying the handover after every failed wait excluded workers under blocked dials, which only a handover reconnects.
+Retrying a replaced leader after a few seconds stalled the job twice, and did not readmit it.
+
+**Cost,** in simulations. If all five uplinks fall to 15 s for a vector, the job holds two elections before it continues, and four at 60 s.
+A worker that was left out queues vectors for each new parent. So one whose link needs 15 s for a vector, and that was replaced as a leader,
+stayed out for the remaining 590 s. As a follower from the start, it was in every sum.
+
+**Test.** `tests/protocol/test_degraded_uplinks.py`.

@@ -12,7 +12,6 @@ quorum exists without them.
 **Tried.** Excusing every lack of reports kept a leader with an outdated version. Using the mask of lagging workers kept one with a hung
 sync (seed 720967), because that mask expires only at a version.
 
-**Not fixed.** Under blocked dials, a job tries its terms in turn, and co-signers must dial their leader directly. If few terms are feasible,
-it stalls for up to a cycle of terms, and if none is, for ever. That needs authenticated relaying of decisions and receipts, which was not attempted.
+Stalls under blocked dials have other causes too: relayed-co-signers.md.
 
-**Tests.** `tests/protocol/test_stalls.py`. `test_a_defended_job_trains_through_a_single_allowed_dial` is an expected failure.
+**Tests.** `tests/protocol/test_stalls.py`.

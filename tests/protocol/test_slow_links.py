@@ -97,3 +97,15 @@ def test_a_feigned_transfer_delays_a_defended_term_by_at_most_its_allowance():
     run_to_position(simulator, 80)
     allowance_seconds = 20 * (0.5 + 8 * round_seconds)
     assert 20 * 0.5 < simulator.queue.now < allowance_seconds + 2 * 80 * round_seconds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be an honest, distant worker")
+def test_a_feigned_delay_slows_a_defended_job_about_twice():
+    durations = []
+    for round_trip_seconds in (0.001, 0.6):
+        simulator = create_job("defended_worker", 10_000, round_trip_seconds=0.001)
+        run_to_position(simulator, 5)
+        simulator.round_trip_seconds, started_at = round_trip_seconds, simulator.queue.now
+        run_to_position(simulator, 25)
+        durations.append(simulator.queue.now - started_at)
+    assert durations[1] < 2.3 * durations[0]
