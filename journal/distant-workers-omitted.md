@@ -19,7 +19,7 @@ gave the same scores (0.774 for all four shards' merchants). An allowance of one
 simulated site for a third of its job, since the copies for co-signers multiply a site's traffic.
 
 The first fix had no limit without the defence. An independent test of it showed that one link of 64 kbit/s then stopped four healthy
-workers for minutes. Each wait now has a limit, and a parent backs off before it reports a worker again that was awaited in vain.
+workers for minutes. Each wait now has a limit.
 That test also found that a slow worker's second hang stopped the job for three times its first. A gradient's expected time is now
 the median of the recent ones, not their maximum.
 
@@ -27,3 +27,8 @@ the median of the recent ones, not their maximum.
 liveness timeouts. Attackers can use the allowance. A defended job still omits, and names, a site that needs more than the allowance.
 
 **Test.** `tests/protocol/test_slow_links.py`.
+
+**Not fixed.** Attackers used to slow a job about twice at most. One that delays its messages is indistinguishable from an honest worker
+behind a slow link, so no rule keeps both that bound and the worker's weight. In simulation, an honest worker at 600 ms makes 20 rounds take
+4.2 times as long. An allowance of one round for each round, which gives the old bound, omitted a healthy site from 29 of 129 steps.
+A feigned transfer that never ends now leads to a backoff (degraded-uplinks.md). `test_a_feigned_delay_slows_a_defended_job_about_twice` is an expected failure.

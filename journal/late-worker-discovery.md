@@ -10,4 +10,4 @@ they probe each absent member six times within `network.linger_seconds`.
 
 **Cost.** A lone worker of 900 dials 180 addresses a second.
 
-**Test.** `test_a_lone_worker_dials_every_member_within_half_of_the_linger_time`.
+**Tests.** `test_a_lone_worker_dials_every_member_within_half_of_the_linger_time`, and `tests/protocol/test_late_workers.py`.
