@@ -33,4 +33,5 @@ Schedulers are copied through every object that refers to the optimizer. Only ed
 `iterate_batches` count as made by a worker with an empty loader too.
 
 A summary takes about 20 bytes for each edited item, and a restart replays the schedule from the edit.
+A rate that is set in every round costs its loop 1 to 3 ms a round.
 `tests/pytorch/test_loop_edits.py` compares eleven loops and three schedulers with plain PyTorch.

@@ -303,3 +303,17 @@ def test_tally_gets_the_rate_of_each_step(edit_groups):
         rate = loop.root.get_rate_factor(position) * loop.root.compute_rate_ratio(position)
         assert rate == pytest.approx(step, abs=1e-6)
     assert loop.root.has_unscheduled_rates() == (edit_groups is not edit_nothing)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the counter restarts at 0")
+def test_rate_from_an_iteration_counter_survives_a_restart():
+    def set_rate_by_counter(loop, position):
+        set_rate_in_every_round(loop, loop.edit_count)
+        loop.edit_count += 1
+
+    plain, unbroken, restarted = (Loop("steps", set_rate_by_counter) for _ in range(3))
+    for position in range(20):
+        unbroken.run_body(position)
+        unbroken.compute_step(position)
+    restarted.run_body(20, unbroken.root.export_summary())
+    assert restarted.compute_step(20) == plain.compute_plain_steps()[20]
