@@ -11,6 +11,15 @@ from benchmarks.attacks.placement import parse_faults
 from gradmesh.protocol import InfluenceConfig, Push
 from gradmesh.protocol.defense.medians import MAX_MEDIAN, WorkerMedians
 from gradmesh.protocol.exchange.summing import compute_cumulative_factors, compute_sum
+from gradmesh.protocol.exchange.versions import (
+    Delta,
+    Savepoint,
+    SavepointAction,
+    apply_delta,
+    create_model_state,
+    decode_version,
+    encode_version,
+)
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import QuadraticSource, create_topology, create_weight_test
@@ -122,3 +131,14 @@ def test_false_medians_do_not_make_an_honest_sum_invalid(band_count, value):
 def test_a_push_with_oversized_fields_is_refused(fields):
     with pytest.raises(ValueError, match="a push has more"):
         Parent(PARENT).receive_push(replace(create_push(LIAR, PARENT), **fields))
+
+
+def test_a_rollback_to_the_same_model_has_one_digest_after_a_snapshot():
+    """A calibration takes no step, so the savepoint before it has the current model."""
+    state = create_model_state(VERSION.state.model, VERSION.state.tally)
+    medians = WorkerMedians((1.0,), 1, 1, 1)
+    own = dataclasses.replace(VERSION, state=state, savepoint=Savepoint(0, state), medians=medians)
+    own = dataclasses.replace(own, header=replace(own.header, digest=own.compute_digest()))
+    parents = own, decode_version(encode_version(own, None), VERSION)
+    delta = Delta(savepoint_action=SavepointAction.ROLL_BACK)
+    assert len({apply_delta(parent, own.header, delta).compute_digest() for parent in parents}) == 1

@@ -308,6 +308,7 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
     state, best = parent.state, parent.best
     if not state.model_digest:
         state = create_model_state(state.model, state.tally)
+    parent_digest = state.model_digest
     seconds, overtime_seconds, late = astuple(delta.times)
     state = replace(
         state, tally=add_times(state.tally, seconds, overtime_seconds, decode_mask(late))
@@ -338,7 +339,8 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
         state = create_model_state(model, state.tally)
     calibration = _decode_calibration(delta.calibration, state) or parent.calibration
     savepoint = _select_savepoint(parent, delta.savepoint_action)
-    medians = parent.medians if state.model is parent.state.model else delta.medians
+    has_same_model = delta.step is None and state.model_digest == parent_digest
+    medians = parent.medians if has_same_model else delta.medians
     return Version(header, state, best, delta, calibration, savepoint, medians)
 
 
