@@ -45,7 +45,41 @@ the tenfold gradient, to 0.0% and 0.9%. But the same fault at a scale of 0.03 or
 Without any floor or limit on shrinking, flipped labels still cost 2.0% and 18%, or 0.0004 on both tasks. The radius is
 then three times the noise of a minibatch average. The variance of that noise is proportional to the curvature, so a bias
 of that length costs a fixed amount, however small the loss is. A model that has not converged loses more: with the chosen
-rule and 200 rounds, a loss of 0.0036 rose by 0.0014. The stated bound therefore has an absolute part.
+rule and 200 rounds, a loss of 0.0036 rose by 0.0014.
+
+No defence can have a relative bound there. Shuffle the labels of one of 20 shards, which changes none of its statistics. That shard is either an
+attacker, or an honest site whose frauds look like its other rows. A defence sees the same messages, and returns the same model. These are
+the exact optima of logistic regression on the two tasks, over all weights of that shard:
+
+| Fault-free loss, if it attacks | With its full weight, if it attacks | The best weight costs, if it attacks and if it is honest |
+|---|---|---|
+| 0.023 | 24%, or 0.0055 | 5% and 6% |
+| 0.0015 | 556%, or 0.0084 | 43% and 53% |
+
+So an honest shard of that kind cannot keep its weight under a bound of 13%, and on the second task no weight is within 13% in both cases. The clip leaves
+that shard 0.49 and 0.12, and as an attacker it costs 9% and 20%. An absolute allowance of 0.002 does not follow from this, and is withdrawn.
+
+## Informed attacks
+
+One attack on hotspots rose from 20% to 33% when the calibration's copy of the model began to [follow the model](growth-against-an-outdated-model.md).
+The clip had not become weaker. The attack cancels its growth against that copy, and had become stronger: against the old rule, an attacker
+that cancels against the current model costs 42%.
+
+These are single simulations of the MLP: two attacks on hotspots, and the informed one on the task with a loss of 0.024. No rule brought all three within the bound, and none was adopted.
+
+| Rule | `used`, seed 23 | `adam_ascent` with a decoy, seed 21 | Well fitted |
+|---|---|---|---|
+| Unchanged | 31% | 35% | 22% |
+| Four times the Euclidean half of the norm | 36% | 35% | 22% |
+| A band's damping of 1, not 0.01 | 39% | 36% | 19% |
+| A third of the limit on growth | 36% | 27% | 20% |
+| An orthogonal factor of 0.7, and 0.3 of it without alignment | 30% | 32% | 14% |
+
+## A gradient that is multiplied within the radius
+
+Twice the gradient of one of 20 equal shards changed the loss by less than 0.1%. With `influence.limit = 1.5` that worker is named, at 0.95. On
+shards that differ, it is not named even then, and a limit of 2.5 has already [clipped honest shards](clipping.md). Its pushes are those of an
+honest shard with a steeper loss.
 
 ## Cost
 
@@ -55,4 +89,4 @@ of 4, and 0.997 with 5. With the MLP they keep only 0.64, which costs 0.7% of lo
 
 ## Tests
 
-`tests/protocol/test_clip_calibration.py`. The informed attack and a shard with only unusual frauds are expected failures there.
+`tests/protocol/test_clip_calibration.py`. The informed attack, the almost separable task and a shard with only unusual frauds are expected failures there.

@@ -27,8 +27,8 @@ its shape from the sums, and would clip an honest worker whenever a sum is conce
 ## Cost
 
 A sum is 45 bytes longer for each matrix. Where a parent's other inputs have at most `2f` workers, the largest sum sets
-its own radius, and only spot checks limit an aggregator that forges it. No vote can avoid that, because those few workers may
-be the faulty ones. Such an aggregator could already replace nearly all of the job's gradient until a check found it.
+the radius. No vote can avoid that, because those few workers may be the faulty ones. So its medians
+[need a check](forged-sums-in-every-term.md) before they rise.
 
 ## Tests
 

@@ -19,6 +19,7 @@ from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from tests.protocol.cluster import create_settings, run_until
 from tests.protocol.parents import LEADER, LIAR, OTHERS, Parent, create_push
 from tests.protocol.test_spot_checks import CheckedAggregator, hide_child, sum_inputs
+from tests.simulation.attacked_jobs import run_attack
 
 
 def scale_inputs(_, inputs):
@@ -75,3 +76,10 @@ def test_the_only_dialable_worker_of_most_workers_cannot_forge_in_every_term():
     run_until(simulator, lambda: simulator.is_finished, timeout_seconds=30)
     weights = simulator.get_final_models()[0][:26]
     np.testing.assert_allclose(weights / weights.mean(), 1, atol=0.02)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no version shows the omission")
+def test_the_only_dialable_worker_of_most_workers_cannot_stop_the_job():
+    topology = create_topology([2, 25], {0: [0], 1: [0, 1]}, outbound_only=range(2, 26))
+    attack = "withheld_message field=push"
+    assert run_attack(topology, attack, "", (26,), 12, is_defended=True).is_finished
