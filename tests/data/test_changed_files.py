@@ -304,3 +304,17 @@ def test_log_keeps_its_rows_until_its_compressed_file_is_accepted(worker, append
     (worker.path / "log.csv.1.gz").write_bytes(gzip.compress(content + appended))
     (worker.path / "log.csv.1").unlink()
     assert [worker.read_rows(scan_count=1) for _ in range(4)] == [list(range(20))] * 4
+
+
+@pytest.mark.parametrize("has_source", [False, True])
+def test_restart_refuses_to_lose_a_log_to_an_invalid_compressed_file(worker, has_source):
+    worker.append_bytes("log.csv", content := HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    (worker.path / "log.csv").rename(worker.path / "log.csv.1")
+    worker.append_bytes("log.csv.1.gz", content + b"1\n")
+    if has_source:
+        assert worker.restart_shard() == list(range(20))
+    else:
+        (worker.path / "log.csv.1").unlink()
+        with pytest.raises(InputError, match=r"log\.csv\.1\.gz: row 12 has 1 fields"):
+            worker.restart_shard()

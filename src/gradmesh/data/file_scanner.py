@@ -162,7 +162,7 @@ class FileScanner:
         """Return `accepted_files` to load again, with replacements for those that are gone.
 
         Raises:
-            InputError: An accepted file was overwritten by an invalid one.
+            InputError: An accepted file was overwritten by, or compressed into, an invalid one.
         """
         files = self.list_files(accepted_files)
         accepted = {version.name: version for version in accepted_files}
@@ -200,13 +200,16 @@ class FileScanner:
                 elif not isinstance(error, ReadError):
                     # A rotated log with an invalid end keeps its accepted rows.
                     for old in sorted(missing_files, key=lambda old: -old.size):
-                        if _has_stem(file, old) and self._has_valid_prefix(
-                            file, version.size, old.size
-                        ):
+                        if not _has_stem(file, old):
+                            continue
+                        if self._has_valid_prefix(file, version.size, old.size):
                             prefix = replace(old, name=version.name)
                             restored[prefix] = replace(file, byte_count=old.size)
                             missing_files.remove(old)
                             break
+                        with suppress(InputError):
+                            if _read_decompressed_tail(file, old.size).endswith((b"\n", b"\r")):
+                                errors[old] = error
                 problem = str(error)
         added = {
             version: file for version, file in restored.items() if version not in accepted_files
