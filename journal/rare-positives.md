@@ -47,3 +47,23 @@ A large shard with a rare label and few workers now takes up to 32 times the min
 with a user's class weight, so it is a key of the job.
 
 `tests/training/test_rare_labels.py` shows the bug.
+
+## Later checks
+
+Default jobs on real processes, with new generated data: two million rows in shards that differ fivefold, about 0.1% positives, and eight flags in 0.1% to 2% of the rows.
+Each is one run, against scikit-learn's Newton solver. No flag had the opposite sign.
+
+| Workers | Rounds | Held-out loss | Mean error of a flag's log odds |
+|---|---|---|---|
+| 1 | Default | +0.02% | -0.05 |
+| 4 | Default | -0.01% | -0.03 |
+| 21 | Default | +0.02% | -0.08 |
+| 1 | 256 | +0.09% | -0.25 |
+| 4 | 256 | +0.03% | -0.18 |
+| 4 | 64 | +0.23% | -0.57 |
+
+**Open.** Short jobs underweight the flags. A likely cause is the clip in the last 20 rounds, which the weight test needs.
+
+**Open.** A table divides its positive `k` by the root of `k` squares, and the negatives around it by that of `k - 0.5`. When the table's floor was lowered,
+the test of that bias moved to later rounds. Its first window is back as an expected failure, and another test holds each positive to this formula within the same 2%.
+Spreading a square over the momentum's rounds would remove the bias, but needs a third array for the largest tensors. It was not built.
