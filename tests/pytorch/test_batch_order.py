@@ -170,3 +170,22 @@ def test_persistent_subprocesses_keep_the_relation_of_their_seeds(is_shared):
     first, second = read_epoch(loader, 0), read_epoch(loader, 1)
     assert (second[0] == second[1]) == is_shared
     assert first != second == read_epoch(create_loader(), 1)
+
+
+class RandomWindows(Dataset):
+    def __init__(self):
+        self.generator = np.random.default_rng()
+
+    def __len__(self):
+        return len(ROWS)
+
+    def __getitem__(self, index):
+        return self.generator.random()
+
+
+@pytest.mark.parametrize("subprocess_count", [0, 1])
+def test_seek_does_not_repeat_the_draws_of_a_data_set(subprocess_count):
+    loader = DataLoader(RandomWindows(), 4, shuffle=True, num_workers=subprocess_count)
+    whole, suffix = (torch.cat(list(start_epoch(loader, 1, 0, i))).tolist() for i in (0, 5))
+    assert not set(whole[:20]) & set(suffix)
+    assert subprocess_count or suffix == whole[20:]

@@ -78,6 +78,19 @@ class Rebinding(CountingOptimizer):
             parameter.data = parameter.data - parameter.grad
 
 
+class TaggedParameters(Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters := list(parameters), {})
+        parameters[0].rate_factor = 0.5
+        self.factors, self.excluded_ids = {id(parameters[0]): 0.1}, {id(parameters[1])}
+
+    @torch.no_grad()
+    def step(self):
+        for item in self.param_groups[0]["params"]:
+            factor = getattr(item, "rate_factor", 1) * self.factors.get(id(item), 1)
+            item -= factor * item.grad * (id(item) not in self.excluded_ids)
+
+
 def create_fused_adagrad(parameters):
     return torch.optim.Adagrad(parameters, 0.1, fused=True)
 
@@ -91,6 +104,7 @@ def create_module():
     "create_optimizer",
     [
         *(GlobalKey, Attribute, TypedContainers, ExtendedStateDict, Wrapper, create_fused_adagrad),
+        TaggedParameters,
         *(Rebinding, torch.optim.NAdam, torch.optim.ASGD, torch.optim.Rprop, torch.optim.Adafactor),
     ],
 )
@@ -121,3 +135,15 @@ def test_state_that_cannot_be_handed_over_is_named():
     optimizer.state["generator"] = np.random.default_rng(0)
     with pytest.raises(InputError, match="type Generator"):
         TorchRootOptimizer(FlatModule(module), [optimizer], []).export_state()
+
+
+def test_only_a_hook_that_acts_on_the_original_module_is_refused():
+    optimizer = torch.optim.SGD((module := create_module()).parameters(), 1.0)
+    optimizer.register_step_pre_hook(
+        lambda own, *_: nn.utils.clip_grad_value_(own.param_groups[0]["params"], 0.5)
+    )
+    root, model = TorchRootOptimizer(FlatModule(module), [optimizer], []), np.ones(26, np.float32)
+    np.testing.assert_allclose(root.compute_step(model, model.copy(), 0), 0.5)
+    optimizer.register_step_pre_hook(lambda *_: nn.utils.clip_grad_value_(module.parameters(), 1))
+    with pytest.raises(InputError, match="step hook <lambda> refers to the module"):
+        TorchRootOptimizer(FlatModule(module), [optimizer], [])

@@ -84,6 +84,13 @@ def set_exponential_rate(loop, position):
     loop.sgd.param_groups[0]["lr"] = 0.95**position
 
 
+def stage_weight_decay(loop, position):
+    for milestone, decay in [(5, 0.5), (14, 0.0), (22, 0.01)][loop.edit_count :]:
+        if position >= milestone:
+            loop.sgd.param_groups[0]["weight_decay"] = decay
+            loop.edit_count += 1
+
+
 def set_weight_decay(loop, position):
     if position >= 5:
         loop.sgd.param_groups[0]["weight_decay"] = 1.0
@@ -140,6 +147,7 @@ def shorten_checkpoint_interval(monkeypatch):
         scale_rate_in_early_rounds,
         set_exponential_rate,
         set_weight_decay,
+        stage_weight_decay,
     ],
 )
 def test_steps_equal_pytorchs_in_a_repeat_and_after_a_restart(scheduler_name, edit_groups):
@@ -317,3 +325,36 @@ def test_rate_from_an_iteration_counter_survives_a_restart():
         unbroken.compute_step(position)
     restarted.run_body(20, unbroken.root.export_summary())
     assert restarted.compute_step(20) == plain.compute_plain_steps()[20]
+
+
+def test_restarted_loop_repeats_a_staged_freeze():
+    def stage_flag(loop, position):
+        for milestone, flag in [(5, False), (14, True)][loop.edit_count :]:
+            if position >= milestone:
+                loop.module[0].requires_grad, loop.edit_count = flag, loop.edit_count + 1
+        assert loop.module[0].requires_grad == (not 5 <= position < 14), position
+
+    unbroken, restarted = Loop("steps", stage_flag), Loop("steps", stage_flag)
+    for position in range(20):
+        unbroken.run_body(position)
+        unbroken.compute_step(position)
+        assert unbroken.root.has_unscheduled_rates() == (position > 5)
+    for position in [20, *range(2, 22)]:
+        restarted.run_body(position, unbroken.root.export_summary())
+
+
+def test_restarted_loop_that_edits_after_its_step_starts_with_the_rate_of_the_job():
+    def scale_rate_late(loop, position):
+        if loop.has_stepped:
+            scale_rate_at_milestones(loop, position)
+        loop.has_stepped = True
+
+    plain, unbroken, restarted = (Loop("steps", scale_rate_late) for _ in range(3))
+    plain.has_stepped = unbroken.has_stepped = restarted.has_stepped = False
+    expected = plain.compute_plain_steps()
+    for position in range(17):
+        unbroken.run_body(position)
+        unbroken.compute_step(position)
+    for position in [*range(17, 25), *range(12, 25)]:
+        restarted.run_body(position, unbroken.root.export_summary())
+        assert restarted.compute_step(position) == expected[position], position

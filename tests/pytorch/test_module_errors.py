@@ -116,3 +116,16 @@ def create_aliased_module():
 def test_unsupported_module_is_refused(create_module, message):
     with pytest.raises(InputError, match=message):
         TorchTrainer(ModelConfig(), create_module)
+
+
+def test_each_evaluation_of_a_merging_module_uses_its_own_parameters():
+    class MergingModule(Linear):
+        def train(self, mode=True):
+            if mode != self.training:
+                self.layer.bias.data += -1 if mode else 1
+            return super().train(mode)
+
+    trainer = TorchTrainer(ModelConfig(), lambda: MergingModule(finish_output=lambda x: x[:, 0]))
+    batch = Batch(np.ones((4, 3), np.float32), np.zeros((4, 0), np.int32), np.ones(4, np.float32))
+    losses = [trainer.compute_loss(np.zeros(8, np.float32), batch) for _ in range(2)]
+    assert losses == pytest.approx([np.log1p(np.exp(-1))] * 2)

@@ -6,11 +6,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import torch
 from torch import nn
+from torch.nn.utils import prune
 from torch.optim.lr_scheduler import MultiStepLR
 from torch.utils.data import DataLoader
 
 from gradmesh.api import stop_job
-from gradmesh.errors import GradmeshError
+from gradmesh.errors import GradmeshError, InputError
 from gradmesh.pytorch import MeshOptimizer
 
 
@@ -127,3 +128,12 @@ def test_stopped_program_exits_with_0_and_without_a_final_model(provision_kits, 
                 optimizer.step()
     assert caught.value.code == 0 and isinstance(caught.value, GradmeshError)
     assert not optimizer.is_finished
+
+
+def test_pruning_in_the_loop_is_refused(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 10\nlocal_steps = 1")
+    sgd = torch.optim.SGD((model := nn.Linear(4, 1)).parameters())
+    with MeshOptimizer(model, sgd, tmp_path / "kits/worker-0", tmp_path / "state") as optimizer:
+        prune.l1_unstructured(model, "weight", 0.25)
+        with pytest.raises(InputError, match="replaced the parameter 'weight'"):
+            optimizer.step()

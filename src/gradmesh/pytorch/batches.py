@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from itertools import count, islice, repeat
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -10,21 +11,45 @@ import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 from gradmesh.errors import InputError
-from gradmesh.pytorch.random_streams import RandomStream, draw_salts, seed_components
+from gradmesh.pytorch.random_streams import (
+    RandomStream,
+    draw_salts,
+    find_generators,
+    seed_components,
+    seed_generators,
+)
 
 _SAMPLER_STREAM, _DATA_STREAM, _SUBPROCESS_STREAM = range(3)
 
 
 class _SeededSampler:
-    """Draws from a stream of its own, so that skipping a batch does not change later indexes."""
+    """Draws from a stream of its own, so that skipping a batch does not change later indexes.
+
+    Attributes:
+        row_generators: Those of a data set that loads each batch right after its indexes.
+    """
 
     def __init__(self, sampler: Iterable[Any]) -> None:
         self._sampler = sampler
         self.seed = self.start_index = 0
+        self.row_generators: list[Any] = []
 
     def __iter__(self) -> Iterator[Any]:
         streams = repeat(RandomStream(self.seed, _SAMPLER_STREAM, 0))
-        return islice(_iterate_with_streams(self._sampler, streams), self.start_index, None)
+        batches = enumerate(_iterate_with_streams(self._sampler, streams))
+        for batch_index, indexes in islice(batches, self.start_index, None):
+            seed_generators(self.row_generators, hash((self.seed, batch_index)))
+            yield indexes
+
+
+def _seed_subprocess(
+    seed: int, initialize_worker: Callable[[int], None] | None, worker_id: int
+) -> None:
+    """After a seek, a data set's generators must not repeat the draws of the epoch's start."""
+    worker_info: Any = get_worker_info()
+    seed_generators(list(find_generators(worker_info.dataset)), seed)
+    if initialize_worker:
+        initialize_worker(worker_id)
 
 
 class _SubprocessInitializer:
@@ -64,6 +89,7 @@ class _SeededLoader:
         self._sampler = _SeededSampler(getattr(loader, name))
         # `DataLoader.__setattr__` refuses the samplers.
         vars(self._loader).update({name: self._sampler}, generator=None, _iterator=None)
+        self._initialize_worker = loader.worker_init_fn
         self._initializer: _SubprocessInitializer | None = None
         if self._is_iterable and loader.persistent_workers:
             self._initializer = _SubprocessInitializer(loader.worker_init_fn)
@@ -78,6 +104,11 @@ class _SeededLoader:
             stream = RandomStream(seed, _DATA_STREAM, 0)
             return islice(_iterate_with_streams(self._loader, repeat(stream)), start_index, None)
         self._sampler.seed, self._sampler.start_index = seed, start_index
+        if self._loader.num_workers:
+            arguments = hash((seed, start_index)), self._initialize_worker
+            self._loader.worker_init_fn = partial(_seed_subprocess, *arguments)
+        else:
+            self._sampler.row_generators = list(find_generators(self._loader.dataset))
         streams = (RandomStream(seed, _DATA_STREAM, index) for index in count(start_index - 1))
         return _iterate_with_streams(self._loader, streams)
 

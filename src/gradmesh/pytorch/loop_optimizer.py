@@ -145,7 +145,11 @@ class LoopOptimizer(TorchRootOptimizer):
         self._summary = summary
 
     def has_unscheduled_rates(self) -> bool:
-        return any(name == "lr" for *_, name in _decode_summary(self._summary))
+        """A parameter that the loop has frozen has the rate 0 from then on."""
+        return any(
+            name == "lr" or (name == GRADIENT_FLAG and 0 in origin.select_values(1, 2**31).values())
+            for (*_, name), origin in _decode_summary(self._summary).items()
+        )
 
     def compute_rate_ratio(self, position: int) -> float:
         """Return the sum of the leader's rates, as a multiple of the scheduled one."""
@@ -166,7 +170,7 @@ class LoopOptimizer(TorchRootOptimizer):
     def export_summary(self) -> bytes:
         """Return the first round of each added group, and the latest edits of each item."""
         origins = _decode_summary(self._summary)
-        rate_count = sum(name == "lr" for *_, name in origins)
+        rate_count = sum(name == "lr" or bool(item.earlier) for (*_, name), item in origins.items())
         max_count = max(_TOTAL_EARLIER_COUNT // max(rate_count, 1), _MIN_EARLIER_COUNT)
         for key, origin in (self._proposal or _Proposal()).origins.items():
             known = origins.pop(key, None)
@@ -184,7 +188,8 @@ class LoopOptimizer(TorchRootOptimizer):
         own_edits, own = self._loop_state
         if own.has_unknown_rate:
             raise GradmeshError(
-                f"the learning rate of round {own.position} is unknown: the job repeats rounds "
+                f"the learning rate of round {own.position} is unknown, or another item of "
+                "param_groups that is no number: the job repeats rounds "
                 "that this worker's loop skipped, and its record of the edits of param_groups is "
                 f"truncated there, or exceeds {MAX_RATE_RATIO} times this loop's rates; restart "
                 "this worker, or pass a scheduler instead"
@@ -233,6 +238,9 @@ class LoopOptimizer(TorchRootOptimizer):
             for group_index, group in enumerate(copy_groups(self._loop_optimizers[index]))
         ]
         self._group_counts[index] = max(self._group_counts[index], len(edits))
+        for (step_index, group_index, step_round), rate in self._loop_schedule.step_rates.items():
+            if (step_index, step_round) == (index, self._loop_schedule.round):
+                edits[group_index]["lr"] = rate
         return edits + [{"params": []}] * (self._group_counts[index] - len(edits))
 
 
@@ -244,9 +252,8 @@ def _merge_origins(name: str, known: Origin | None, new: Origin, max_count: int)
     if new.round <= known.round:
         return known
     earlier, truncated_round = known.earlier, known.truncated_round
-    if name == "lr" and known.value is not None:
-        earlier = (*earlier, (known.round, known.value))
-    if truncated_round is None and len(earlier) > max_count:
+    earlier = (*earlier, (known.round, known.value))
+    if name == "lr" and truncated_round is None and len(earlier) > max_count:
         truncated_round = earlier[0][0]
     return Origin(new.round, new.value, earlier[-max_count:], truncated_round, new.factor)
 

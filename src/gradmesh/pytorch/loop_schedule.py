@@ -5,7 +5,7 @@ makes an edit later than the job did. The job's record then moves it to its true
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import zip_longest
 from typing import Any, NamedTuple
 
@@ -38,14 +38,14 @@ class Origin(NamedTuple):
     """The round in which a loop set an item. `value` is None unless it is a number.
 
     Attributes:
-        earlier: The rounds and values of the job's earlier edits, for a learning rate.
+        earlier: The rounds and values of the job's earlier edits.
         truncated_round: That of the first edit, if `earlier` has lost its oldest entries.
         factor: By which the edit changed a rate that the loop had also set in the previous round.
     """
 
     round: int
     value: float | None
-    earlier: tuple[tuple[int, float], ...] = ()
+    earlier: tuple[tuple[int, float | None], ...] = ()
     truncated_round: int | None = None
     factor: float | None = None
 
@@ -105,6 +105,8 @@ class LoopSchedule(ClockSchedule):
         self._first_skipped_round = 0
         # The job's edits in skipped rounds. None starts a range of rounds with an unknown rate.
         self.job_rates: dict[ItemKey, dict[int, Any]] = {}
+        # The job's rates in the first round of a restarted loop, which may edit after its `step`.
+        self.step_rates: dict[tuple[int, int, int], Any] = {}
         self._factors: dict[ItemKey, float | None] = {}
         # Whether the loop's latest step was in this round or in the previous one, without a repeat.
         self._is_in_sequence = True
@@ -116,11 +118,11 @@ class LoopSchedule(ClockSchedule):
             self._first_skipped_round = max(self._first_skipped_round, self._started_round + 1)
         self._started_round = position
         self.set_round(position)
-        for (index, group_index, name), values in self._edits.items():
+        for (index, group_index, name), values in (*self.job_rates.items(), *self._edits.items()):
             # Unlike other edits, these must precede the backward pass.
-            if name == GRADIENT_FLAG and position in values:
+            if name == GRADIENT_FLAG and values.get(position) is not None:
                 self._update_group(index, group_index, {name: values[position]})
-        for key in self._list_unknown_rates():
+        for key in (key for key in self._list_unknown_rates() if key[2] == "lr"):
             # An assignment then shows as an edit, also if the rate happens to have that value.
             rate = self._get_group(key).get("lr", 0.0)
             self._update_group(*key[:2], {"lr": rate * (1 + 2**-20) + 1e-30})
@@ -161,8 +163,9 @@ class LoopSchedule(ClockSchedule):
             for group_index, (known, group) in enumerate(pairs):
                 items = find_group_changes(known, group)
                 changes |= {(index, group_index, name): value for name, value in items.items()}
-                if group.get("lr") is not None and ("lr" in items or not is_setup):
-                    rates[index, group_index, "lr"] = group["lr"]
+                for name in (items if is_setup else group).keys() - {"params"}:
+                    if group[name] is not None:
+                        rates[index, group_index, name] = group[name]
                 if items.get("lr") is not None and known.get("lr"):
                     factors[index, group_index, "lr"] = float(items["lr"] / known["lr"])
                 if not known:
@@ -178,6 +181,8 @@ class LoopSchedule(ClockSchedule):
         job_origins = {**job_origins, **{key: Origin(0, float(edits[key])) for key in flags}}
         for key in edits.keys() & self.job_rates.keys():
             self.job_rates[key].pop(self.round, None)
+            if key[2] == "lr":
+                self.step_rates.pop((*key[:2], self.round), None)
         scaled = {} if is_setup else self._select_scaled_rates(factors, job_origins)
         movable = {key: value for key, value in edits.items() if key not in scaled}
         moved = self._move_edits(movable, job_origins, first_round)
@@ -284,10 +289,11 @@ class LoopSchedule(ClockSchedule):
     ) -> None:
         """A loop that catches up makes several edits at once, and shows only the final `rates`.
 
-        Skipped rounds get the job's rates. One that is far above the loop's own counts as unknown.
+        Skipped rounds get the job's values of every item. A rate far above the loop's is unknown.
         """
         start = self._first_skipped_round
         first_round = current_round = self.round
+        unedited_keys: list[ItemKey] = []
         for key in rates.keys() & job_origins.keys():
             origin, own_edits = job_origins[key], self._edits.get(key, {})
             values = origin.select_values(start, current_round)
@@ -298,21 +304,42 @@ class LoopSchedule(ClockSchedule):
             rounds = values.keys() - own_edits.keys() - self.job_rates.get(key, {}).keys()
             if not rounds:
                 continue
-            initial_rates = (group["lr"] for group in self._initial_checkpoint.groups[key[0]])
-            own_rates = (rates[key], self._peak_rate, *initial_rates, *own_edits.values())
-            max_rate = MAX_RATE_RATIO * max(map(float, own_rates))
             job_rates = self.job_rates.setdefault(key, {})
-            for edit_round in rounds:
-                rate = values[edit_round]
-                job_rates[edit_round] = rate if rate is not None and 0 <= rate <= max_rate else None
+            accept_value = self._bind_value_check(key, rates[key])
+            job_rates |= {edit_round: accept_value(values[edit_round]) for edit_round in rounds}
             if key not in edits and not (origin.factor and start == 0):
                 # The loop's edits may cancel out, so its own rate holds from the current round.
                 # But a restarted loop does not catch up with edits that it makes in every step.
                 job_rates[current_round] = rates[key]
+                if key[2] == "lr" and start == 0 and job_rates[max(rounds)] is not None:
+                    unedited_keys.append(key)
             first_round = min(first_round, *rounds)
         # The replay replaces the checkpoints.
         self.set_round(first_round)
         self.set_round(current_round)
+        for key in unedited_keys:
+            self.step_rates[*key[:2], current_round] = float(self._get_group(key)["lr"])
+
+    def _bind_value_check(self, key: ItemKey, own_value: Any) -> Callable[[float | None], Any]:
+        """Return a function that converts the job's value of an item, or gives None if unusable."""
+        if key[2] == "lr":
+            initial_rates = (group["lr"] for group in self._initial_checkpoint.groups[key[0]])
+            own_rates = (
+                own_value,
+                self._peak_rate,
+                *initial_rates,
+                *self._edits.get(key, {}).values(),
+            )
+            max_rate = MAX_RATE_RATIO * max(map(float, own_rates))
+            return lambda rate: rate if rate is not None and 0 <= rate <= max_rate else None
+
+        def convert_value(value: float | None) -> Any:
+            if value is None or not math.isfinite(value) or _convert_number(own_value) is None:
+                return None
+            is_integer = isinstance(own_value, int) and value.is_integer()
+            return type(own_value)(value) if is_integer else value
+
+        return convert_value
 
     def _has_rate(self, key: ItemKey, rate: Any) -> bool:
         actual, expected = _convert_number(self._get_group(key)[key[2]]), _convert_number(rate)

@@ -50,13 +50,20 @@ def draw_salts(root: object) -> list[int]:
                 else item.random()
             )
         )
-        for item in _find_generators(root)
+        for item in find_generators(root)
     ]
 
 
 def seed_components(root: object, seed: int, epoch: int, salts: Sequence[int] = ()) -> None:
     """Seed the generators of `root` and of its samplers and data sets, and call `set_epoch`."""
-    for index, value in enumerate(_find_generators(root)):
+    seed_generators(list(find_generators(root)), seed, salts)
+    for component in _find_components(root, set()):
+        if hasattr(component, "set_epoch"):
+            component.set_epoch(epoch)
+
+
+def seed_generators(generators: Sequence[Any], seed: int, salts: Sequence[int] = ()) -> None:
+    for index, value in enumerate(generators):
         value_seed = _derive_seed(seed, index, *salts[index : index + 1]) % 2**32
         if isinstance(value, torch.Generator):
             value.manual_seed(value_seed)
@@ -64,12 +71,9 @@ def seed_components(root: object, seed: int, epoch: int, salts: Sequence[int] = 
             value.seed(value_seed)
         elif isinstance(value, np.random.Generator):
             value.bit_generator.state = type(value.bit_generator)(value_seed).state
-    for component in _find_components(root, set()):
-        if hasattr(component, "set_epoch"):
-            component.set_epoch(epoch)
 
 
-def _find_generators(root: object) -> Iterator[Any]:
+def find_generators(root: object) -> Iterator[Any]:
     types = (torch.Generator, random.Random, np.random.RandomState, np.random.Generator)
     for component in _find_components(root, set()):
         yield from (item for item in _get_attributes(component).values() if isinstance(item, types))

@@ -1,6 +1,6 @@
 """The rounds of a `MeshOptimizer`. The user's loop is the gradient source of its worker."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
@@ -40,6 +40,7 @@ class RoundLoop:
         state_directory: Path,
     ) -> None:
         self._flat_module = flat_module
+        self._parameters = dict(flat_module.module.named_parameters())
         self._loop_optimizers = optimizers
         training = kit.manifest.job.training
         self._optimizer = LoopOptimizer(
@@ -84,6 +85,7 @@ class RoundLoop:
         return self._sum.minibatch_count == self._step_count
 
     def finish_round(self, loss: float, next_step_index: int) -> None:
+        _check_parameter_objects(self._flat_module, self._parameters)
         _check_frozen_parameters(self._flat_module, self._sum.model)
         values = self._sum.compute_mean()
         values[-1] = self._optimizer.edit_flag
@@ -145,6 +147,18 @@ class RoundLoop:
         self._driver = driver = LoopDriver(components)
         self._worker.set_stop_handler(driver.request_stop)
         return driver
+
+
+def _check_parameter_objects(flat_module: FlatModule, expected: Mapping[str, Tensor]) -> None:
+    """Pruning or a parametrization would take a parameter out of the job's vector."""
+    actual = dict(flat_module.module.named_parameters())
+    for name in (*expected, *actual):
+        if actual.get(name) is not expected.get(name):
+            raise InputError(
+                f"the loop added, removed or replaced the parameter {name!r}, but a job's tensors "
+                "are fixed; do that before you create the MeshOptimizer, and for pruning, change "
+                "a mask in a buffer afterward"
+            )
 
 
 def _check_frozen_parameters(flat_module: FlatModule, model: FloatVector) -> None:

@@ -61,6 +61,8 @@ class AttributeCodec:
         """A list in the result is the name of a type, followed by its content."""
         if id(value) in self._indexes:
             return ["parameter", self._indexes[id(value)]]
+        if type(value) is int and value in self._indexes:
+            return ["parameter_id", self._indexes[value]]
         if type(value) in (NoneType, bool, int, str) or isinstance(value, float | Tensor):
             return value
         if isinstance(value, dict):
@@ -77,6 +79,8 @@ class AttributeCodec:
         match packed:
             case ["parameter", index]:
                 return self._parameters[index]
+            case ["parameter_id", index]:
+                return id(self._parameters[index])
             case Tensor():
                 return packed.to(self._parameters[0].device)
             case ["dict", items]:

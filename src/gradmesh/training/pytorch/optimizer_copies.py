@@ -1,13 +1,17 @@
 """Private copies of the user's optimizers and schedulers, for the thread of the root optimizer."""
 
 import copy
+import inspect
 from collections.abc import Mapping
+from contextlib import suppress
 from types import MethodType
 from typing import Any, cast
 
-from torch import Tensor, is_tensor
+from torch import Tensor, is_tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+
+from gradmesh.errors import InputError
 
 Group = dict[str, Any]
 
@@ -20,10 +24,52 @@ def copy_optimizer(optimizer: Optimizer, replacements: Mapping[Tensor, Tensor]) 
     memo = {id(parameter): replacement for parameter, replacement in replacements.items()}
     result = object.__new__(type(optimizer))
     vars(result).update(copy.deepcopy(attributes, memo))
+    _replace_ids(result, {id(key): id(item) for key, item in replacements.items()}, set())
     # A fused step needs the strides of the replacements, which are contiguous.
     for state in filter(None, map(result.state.get, replacements.values())):
         state.update({key: item.contiguous() for key, item in state.items() if is_tensor(item)})
     return result
+
+
+def _replace_ids(value: Any, ids: Mapping[int, int], visited: set[int]) -> Any:
+    """Translate each `id(parameter)`, in place where `value` is mutable."""
+    if type(value) is int:
+        return ids.get(value, value)
+    if type(value) in (tuple, frozenset):
+        return type(value)(_replace_ids(item, ids, visited) for item in value)
+    if isinstance(value, Optimizer | dict | list | set) and id(value) not in visited:
+        visited.add(id(value))
+        content: Any = vars(value) if isinstance(value, Optimizer) else value
+        items = tuple(content.items() if isinstance(content, dict) else content)
+        content.clear()
+        items = _replace_ids(items, ids, visited)
+        add_items = content.extend if isinstance(content, list) else content.update
+        add_items(dict(items) if isinstance(content, dict) else items)
+    return value
+
+
+def check_step_hooks(optimizer: Optimizer, module: nn.Module) -> None:
+    """Raise InputError for a hook that would act on `module`, and not on the leader's copies."""
+    originals = {id(item) for item in (optimizer, *module.modules(), *module.parameters())}
+    for hooks in (optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks):
+        for hook in hooks.values():
+            if inspect.isfunction(hook) and not originals.isdisjoint(map(id, _list_captures(hook))):
+                raise InputError(
+                    f"the step hook {hook.__name__} refers to the module or the optimizer of this "
+                    "worker, but the leader steps copies of them; use the param_groups of the "
+                    "hook's first argument, or max_gradient_norm to clip"
+                )
+
+
+def _list_captures(function: Any) -> list[Any]:
+    """Return the variables that `function` reads, and the items of lists among them."""
+    values = [*map(function.__globals__.get, function.__code__.co_names)]
+    values += function.__defaults__ or ()
+    for cell in function.__closure__ or ():
+        # The program may not have assigned the variable yet.
+        with suppress(ValueError):
+            values.append(cell.cell_contents)
+    return values + [item for value in values if isinstance(value, list | tuple) for item in value]
 
 
 def copy_scheduler(scheduler: LRScheduler, optimizer: Optimizer) -> LRScheduler:

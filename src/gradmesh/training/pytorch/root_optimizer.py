@@ -24,6 +24,7 @@ from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
 from gradmesh.training.pytorch.optimizer_attributes import AttributeCodec
 from gradmesh.training.pytorch.optimizer_copies import (
     Group,
+    check_step_hooks,
     copy_groups,
     copy_optimizer,
     copy_scheduler,
@@ -90,6 +91,8 @@ class TorchRootOptimizer:
         scheduler_rounds: int = 1,
     ) -> None:
         flat_module.check_optimizers(optimizers)
+        for optimizer in optimizers:
+            check_step_hooks(optimizer, flat_module.module)
         self._flat_module = flat_module
         self._max_gradient_norm = max_gradient_norm
         self.block_shapes = _list_block_shapes(flat_module, optimizers)
@@ -117,6 +120,8 @@ class TorchRootOptimizer:
         views = map(flat_module.split_tensor, (values, gradients))
         for (tensor, parameter), view, mean in zip(self._copies.items(), *views, strict=True):
             parameter.data = view
+            # An optimizer may read an attribute such as `lr_mult`.
+            vars(parameter).update(vars(tensor))
             if isinstance(tensor, nn.Parameter):
                 parameter.grad = mean if tensor in settings.used_parameters or mean.any() else None
         if self._max_gradient_norm is not None:

@@ -146,7 +146,11 @@ class TorchTrainer:
         flat_module = self._scoring_module
         flat_module.bind_vector(parameters)
         flat_module.module.eval()
-        return _compute_logits(flat_module, batch).float()
+        try:
+            return _compute_logits(flat_module, batch).float()
+        finally:
+            # `eval` may merge or cache weights, which must not outlast these `parameters`.
+            flat_module.module.train()
 
     @cached_property
     def _scoring_module(self) -> FlatModule:
