@@ -21,3 +21,7 @@ no longer runs. `tests/pytorch/test_batch_order.py` has eleven kinds of loader.
 
 A later test zipped two iterators, which shared the data position, and 144 of 320 rows were never applied.
 Resuming an iterator after another has started is now refused.
+
+A later test of the clients trained 400 data positions on 20 distinct batches. Each seek reset a map-style data set's own generator to the epoch's seed, and
+skipped the earlier indexes without drawing. That generator is now seeded for each batch, or for each seek in a subprocess.
+The test is `test_seek_does_not_repeat_the_draws_of_a_data_set`.

@@ -20,3 +20,6 @@ roots derive from the leader's proposal. A rate that the loop sets in every roun
 **Cost.** In such a job, every absence causes a rollback. One shortly before the loop's first change of a rate starts the job again.
 
 **Tests:** those with `unknown` in their names in `tests/protocol/test_rollback.py`.
+
+A layer that the loop freezes later hid a weight of 0.51 in the same way, so a freeze after round 0 also counts as an unscheduled rate.
+An absence that later steps have outweighed before the freeze is within the tolerance.

@@ -10,3 +10,7 @@ protocol changes. Other objects in attributes still restart from their initial v
 
 Fused Adagrad had a related fault: its initial state kept the strides of `channels_last` parameters, while
 the leader's parameters are contiguous. `tests/pytorch/test_handover_state.py` has both.
+
+A later test of the clients found that the leader's copies lost parameters' attributes and `id(parameter)` keys, so tagged parameters moved at 100 times their rate.
+Both are now carried over. A step hook that clipped `model.parameters()` acted on the original module, and steps were 11 times too long. A function's
+variables cannot be redirected to the copies, so such a hook is refused. One that reaches the module through another function is not recognized.

@@ -35,3 +35,7 @@ Schedulers are copied through every object that refers to the optimizer. Only ed
 A summary takes about 20 bytes for each edited item, and a restart replays the schedule from the edit.
 A rate that is set in every round costs its loop 1 to 3 ms a round.
 `tests/pytorch/test_loop_edits.py` compares eleven loops and three schedulers with plain PyTorch.
+
+A later test of the clients staged edits of `requires_grad` and `weight_decay`. A restarted loop repeated all but the last wrongly, and ended 45% to 101% off.
+The summary now keeps earlier values of every item, and one that is no number counts as unknown. A loop that edits after its `step` took its first step after
+a restart at the initial rate. That step now has the job's rate, while `param_groups` keeps the loop's, which the loop may still multiply.

@@ -1,6 +1,7 @@
 """A job that changes its leader after every step gives the values of one process."""
 
 from collections import deque
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -144,6 +145,8 @@ def test_only_a_hook_that_acts_on_the_original_module_is_refused():
     )
     root, model = TorchRootOptimizer(FlatModule(module), [optimizer], []), np.ones(26, np.float32)
     np.testing.assert_allclose(root.compute_step(model, model.copy(), 0), 0.5)
-    optimizer.register_step_pre_hook(lambda *_: nn.utils.clip_grad_value_(module.parameters(), 1))
-    with pytest.raises(InputError, match="step hook <lambda> refers to the module"):
-        TorchRootOptimizer(FlatModule(module), [optimizer], [])
+    program = SimpleNamespace(module=module)
+    for hook in (lambda *_: module.zero_grad(), lambda *_: program.module.zero_grad()):
+        refusal = pytest.raises(InputError, match="step hook <lambda> refers to the module")
+        with optimizer.register_step_pre_hook(hook), refusal:
+            TorchRootOptimizer(FlatModule(module), [optimizer], [])

@@ -62,13 +62,15 @@ def check_step_hooks(optimizer: Optimizer, module: nn.Module) -> None:
 
 
 def _list_captures(function: Any) -> list[Any]:
-    """Return the variables that `function` reads, and the items of lists among them."""
+    """Return the variables that `function` reads, with their items and the attributes it names."""
     values = [*map(function.__globals__.get, function.__code__.co_names)]
     values += function.__defaults__ or ()
     for cell in function.__closure__ or ():
         # The program may not have assigned the variable yet.
         with suppress(ValueError):
             values.append(cell.cell_contents)
+    attributes = [getattr(value, "__dict__", {}) for value in values]
+    values += [items.get(name) for items in attributes for name in function.__code__.co_names]
     return values + [item for value in values if isinstance(value, list | tuple) for item in value]
 
 
