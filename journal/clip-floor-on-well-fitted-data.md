@@ -62,8 +62,8 @@ that shard 0.49 and 0.12, and as an attacker it costs 9% and 20%. An absolute al
 ## Informed attacks
 
 One attack on hotspots rose from 20% to 33% when the calibration's copy of the model began to [follow the model](growth-against-an-outdated-model.md).
-The clip had not become weaker. The attack cancels its growth against that copy, and had become stronger: against the old rule, an attacker
-that cancels against the current model costs 42%.
+The clip had not become weaker. The attack cancels its growth against that copy, and had become stronger: an attacker
+that cancels against the current model costs 42% under either rule.
 
 These are single simulations of the MLP: two attacks on hotspots, and the informed one on the task with a loss of 0.024. No rule brought all three within the bound, and none was adopted.
 
