@@ -57,8 +57,8 @@ Each is one run, against scikit-learn's Newton solver. No flag had the opposite 
 |---|---|---|---|
 | 1 | Default | +0.02% | -0.05 |
 | 4 | Default | -0.01% | -0.03 |
-| 21 | Default | +0.02% | -0.08 |
-| 1 | 256 | +0.09% | -0.25 |
+| 21 | Default | +0.02% | -0.07 |
+| 1 | 256 | +0.09% | -0.23 |
 | 4 | 256 | +0.03% | -0.18 |
 | 4 | 64 | +0.23% | -0.57 |
 
