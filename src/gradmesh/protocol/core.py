@@ -142,10 +142,12 @@ class WorkerCore:
     @property
     def reported_round(self) -> int | None:
         """The round that clients may see. It is None until the process has caught up."""
-        durable, committed_round = self.committer.durable, self.admission.committed_round
+        durable, admission = self.committer.durable, self.admission
         if self.is_finished:
             return durable.round
-        return None if committed_round is None else durable.limit_round(committed_round)
+        if admission.nonce or durable.round < admission.min_round:
+            return None
+        return durable.limit_round(admission.committed_round)
 
     def request_stop(self) -> None:
         """Sync the current version, so that a restart of the whole job loses no round."""
@@ -467,6 +469,10 @@ class WorkerCore:
             self._add_action(log)
             self.committer.write(findings=self.committer.pending.join_findings(log.message))
             self.control.announce_finding(log.message)
+        if self.committer.pending.round < self.admission.min_round:
+            # The next push would log that round, but may wait for a gradient.
+            self.committer.write_version(version)
+            self.committer.write(round=self.admission.min_round)
         self.control.handle_version(self._round_seconds, now)
         self._outbox.note_version()
         if self.cosigner:

@@ -34,13 +34,14 @@ class Admission:
     Attributes:
         nonce: The value for the process's entries, which is 0 once it has caught up.
         committed_round: The highest one that it has seen since then.
+        min_round: The first of those. No earlier process has published a higher round.
     """
 
     def __init__(self, nonce: int, index: int, recovered_round: int) -> None:
         self._index = index
         self._recovered_round: int | None = recovered_round
         self.nonce = nonce
-        self.committed_round: int | None = None
+        self.committed_round = self.min_round = 0
         self._listing_term: int | None = None
 
     @property
@@ -49,13 +50,13 @@ class Admission:
 
     def handle_version(self, version: Version) -> Log | None:
         header = version.header
-        if header.term == self._listing_term:
-            self.nonce = 0
+        if self.nonce and header.term == self._listing_term:
+            self.nonce, self.min_round = 0, header.progress.committed_round
         elif self.nonce in header.nonces:
             self._listing_term = header.term
             self.nonce &= ~LOG_FLAGS
         if not self.nonce:
-            self.committed_round = max(self.committed_round or 0, header.progress.committed_round)
+            self.committed_round = max(self.committed_round, header.progress.committed_round)
         return self._check_recovered_round(version)
 
     def _check_recovered_round(self, version: Version) -> Log | None:
