@@ -10,7 +10,6 @@ from gradmesh.protocol.exchange.blocks import subtract_share
 from gradmesh.protocol.exchange.totals import Total
 from gradmesh.protocol.exchange.versions import Calibration, create_initial_version
 from gradmesh.simulation.job_simulation import simulate_job
-from gradmesh.verification.fuzz.checks import check_seed
 
 
 def write_rows(path, row_count, generator, distance, unusual_fraction=0.0):
@@ -87,11 +86,6 @@ def test_an_outdated_copy_of_the_model_is_replaced(scale, is_outdated):
         assert new.share == old.share
         copy = -subtract_share(np.zeros(3), new.model_share)
         np.testing.assert_allclose(copy, [0, scale, -2 * scale], rtol=0.02)
-
-
-def test_a_short_job_whose_model_overshoots_clips_no_honest_worker():
-    report = check_seed(720627)
-    assert report.passed, report
 
 
 def test_a_site_that_the_model_fits_worse_keeps_its_weight(tmp_path):

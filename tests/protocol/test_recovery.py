@@ -299,12 +299,6 @@ def test_a_worker_keeps_its_rounds_when_a_quorum_has_lost_its_machines():
     assert simulator.read_states()[4].version.id.number >= 49
 
 
-@pytest.mark.parametrize("seed", [720116, 720282])
-def test_a_start_finds_the_leader_that_enough_workers_reach(seed):
-    report = check_seed(seed)
-    assert report.passed, str(report)
-
-
 @pytest.mark.parametrize("seed", [1, 2, 3, 15, 20])
 def test_a_seed_with_restarts_and_amendments_passes(seed):
     report = check_seed(seed, create_recovery_case)

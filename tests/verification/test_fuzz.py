@@ -9,31 +9,27 @@ import typer
 from gradmesh.verification.fuzz.__main__ import check_seeds
 from gradmesh.verification.fuzz.checks import check_seed
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
+from tests.verification.stored_cases import check_stored_case, list_case_names
 
-REGRESSION_SEEDS = [
-    700184,
-    710090,
-    720061,
-    720124,
-    720161,
-    720282,
-    720485,
-    720627,
-    720929,
-    720967,
-    721001,
-]
+FAILURE_REASONS = {
+    "710576": "leaders are tried one at a time",
+    "721142": "earlier faults have spent the budget that added workers need",
+    "recovery-266": "earlier faults have spent the budget that added workers need",
+}
 
 
-@pytest.mark.parametrize("seed", [*range(1, 5), *REGRESSION_SEEDS])
+@pytest.mark.parametrize("seed", range(1, 5))
 def test_seed_passes(seed):
     report = check_seed(seed)
     assert report.passed, f"{report}\nreplay: python -m gradmesh.verification.fuzz {seed} --trace"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="leaders are tried one at a time")
-def test_a_quorum_that_reaches_few_candidates_trains_in_time():
-    assert check_seed(710576).passed
+@pytest.mark.parametrize("name", list_case_names())
+def test_stored_case_passes(request, name):
+    if reason := FAILURE_REASONS.get(name):
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    report = check_stored_case(name)
+    assert report.passed, str(report)
 
 
 def test_command_replays_a_seed_exactly():

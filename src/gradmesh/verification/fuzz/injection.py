@@ -8,7 +8,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from gradmesh.simulation.faults import DiskRollback, WorkerFault
+from gradmesh.simulation.faults import DiskRollback, Fault
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.verification.history.events import Write
 
@@ -37,7 +37,7 @@ class TriggeredFault:
         seconds: The duration. With None, the fault lasts until the caller removes it.
     """
 
-    fault: WorkerFault
+    fault: Fault
     trigger: Trigger
     role: Role | None = None
     progress: float = 0.0
@@ -59,7 +59,7 @@ class FaultInjector:
         self._has_rollback = any(isinstance(f.fault, DiskRollback) for f in self._waiting)
         self._rng = random.Random(simulator.scenario.seed)
         self._term = self._position = 0
-        self.injections: list[tuple[float, WorkerFault]] = []
+        self.injections: list[tuple[float, Fault]] = []
         self.transient_count = 0
         self.save_backups()
         self._schedule_faults({"start": True})
@@ -104,7 +104,7 @@ class FaultInjector:
         if triggered.seconds is not None:
             simulator.queue.schedule(triggered.seconds, partial(self._end_fault, fault))
 
-    def _end_fault(self, fault: WorkerFault) -> None:
+    def _end_fault(self, fault: Fault) -> None:
         self.transient_count -= 1
         self._simulator.remove_fault(fault)
 
