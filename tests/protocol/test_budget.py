@@ -65,9 +65,8 @@ def test_a_worker_that_never_pushes_is_not_awaited_at_the_end():
     assert_equal_weights(simulator, missing=[5])
 
 
-# The repair of the last 5 rounds fits between two outages, and that of the last 25 does not.
-@pytest.mark.parametrize(("position", "is_repaired"), [(145, True), (125, False)])
-def test_a_flapping_worker_does_not_double_the_time(position, is_repaired):
+def run_with_flapping_worker(position):
+    """Return the simulator, that worker, and the job's time as a multiple of its regular time."""
     network = SHORT_TIMEOUTS | {"reroute_rounds": 1000}
     simulator = create_simulator(TWENTY, 150, network=network)
     run_to_position(simulator, position)
@@ -75,12 +74,23 @@ def test_a_flapping_worker_does_not_double_the_time(position, is_repaired):
     while not simulator.get_final_models():
         isolate_briefly(simulator, index)
         wait_for_seconds(simulator, 0.1)
-    assert 1.3 * regular_seconds < simulator.queue.now < 2 * regular_seconds
+    time_ratio = simulator.queue.now / regular_seconds
     simulator.run_until_finished()
-    if is_repaired:
-        assert_equal_weights(simulator)
-    else:
-        assert simulator.audit().missing_workers == (index,)
+    return simulator, index, time_ratio
+
+
+@pytest.mark.parametrize(("position", "may_be_missing"), [(145, False), (125, True)])
+def test_a_flapping_worker_does_not_double_the_time(position, may_be_missing):
+    simulator, index, time_ratio = run_with_flapping_worker(position)
+    assert 1.3 < time_ratio < 2
+    is_missing = may_be_missing and simulator.audit().missing_workers
+    assert_equal_weights(simulator, missing=[index] if is_missing else [])
+
+
+def test_a_worker_that_flaps_through_every_repair_is_named_within_the_budget():
+    simulator, index, time_ratio = run_with_flapping_worker(100)
+    assert 1.3 < time_ratio < 8 / 3
+    assert simulator.audit().missing_workers == (index,)
 
 
 @pytest.mark.parametrize(
