@@ -78,7 +78,9 @@ def test_commands_read_a_stopped_run_without_changing_it(workspace, release, nam
     assert (audit.verdict, audit.relative_error, audit.applied_weights) == ("passed", None, {})
     metadata = workspace.read_metadata("model.safetensors")
     assert int(metadata["round"]) >= np.median([worker.round for worker in status.workers])
-    assert (metadata["is_final"], metadata["missing_workers"]) == ("false", "[]")
+    # `amended_run` has removed worker 0 and added worker 4, and has not yet trained again.
+    expected = "[0,4]" if name == "amended_run" else "[]"
+    assert (metadata["is_final"], metadata["missing_workers"]) == ("false", expected)
     assert read_files("run") == logs
 
 

@@ -42,8 +42,8 @@ def decode_state(records: Sequence[Buffer], manifest_directory: Path) -> Durable
     if not is_gossip_log(records):
         return recover_state(records)
     stored = read_gossip_state(records)
-    members = read_membership(manifest_directory, stored.signed_amendments).members
-    return convert_state(stored, read_manifest(manifest_directory).job, members)
+    membership = read_membership(manifest_directory, stored.signed_amendments)
+    return convert_state(stored, read_manifest(manifest_directory).job, membership)
 
 
 def load_durable_state(

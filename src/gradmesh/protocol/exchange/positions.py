@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol.exchange import schedule
 from gradmesh.protocol.exchange.budget import Budget
+from gradmesh.protocol.exchange.prior_rates import estimate_prior_rates
 from gradmesh.protocol.exchange.rollback import (
     Rollback,
     find_repairable_rows,
@@ -74,7 +75,8 @@ def plan_round(
         progress = replace(progress, recovery_rounds=schedule.RECOVERY_ROUNDS)
     planner = _Planner(settings, optimizer, rate_table, closed, budget)
     plan = (
-        planner.plan_wait(progress)
+        planner.plan_upgrade(progress)
+        or planner.plan_wait(progress)
         or planner.plan_rollback(progress)
         or planner.plan_step(progress)
     )
@@ -104,6 +106,24 @@ class _Planner(NamedTuple):
     rate_table: schedule.RateTable
     closed: ClosedRound
     budget: Budget
+
+    def plan_upgrade(self, progress: Progress) -> RoundPlan | None:
+        """An idle version adds the rate columns to the tallies that an earlier release stored."""
+        settings, _, table, closed, budget = self
+        parent, position, best_rates = closed.parent, progress.position, b""
+        if not position or budget.tally["reported_rate"].any():
+            return None
+        expected_rate = self._compute_rates(position - 1).expected_rate
+        rates = estimate_prior_rates(settings, table, parent.state.tally, position, expected_rate)
+        if not rates:
+            return None
+        if best := parent.best:
+            best_rates = estimate_prior_rates(
+                settings, table, best.tally, progress.best_position, 0
+            )
+        delta = Delta(prior_rates=(rates, best_rates))
+        progress = replace(progress, idle_count=progress.idle_count + 1)
+        return RoundPlan(delta, None, progress, parent.header.max_age + 1)
 
     def plan_wait(self, progress: Progress) -> RoundPlan | None:
         """An idle version charges a wait to the late workers, and shows that the leader lives."""
@@ -207,9 +227,7 @@ class _Planner(NamedTuple):
         before, after = map(self.rate_table.sum_remaining_rates, (position, position + 1))
         is_unknown = self.settings.validation_rounds or has_unscheduled_rates(self.optimizer)
         fraction = 0 if is_unknown else _EXPECTED_RATE_FRACTION
-        # A tally that an earlier release stored has no rates.
-        has_rates = self.budget.tally["reported_rate"].any()
-        prior_rate = None if has_rates else self.rate_table.sum_remaining_rates(0) - before
+        prior_rate = None if self.budget.tally["reported_rate"].any() else 0
         rate = (before - after) * compute_rate_ratio(self.optimizer, position)
         # A ratio of NaN gives the least rate.
         rate = min(max(1, rate), _MAX_RATE_SUM // self.settings.rounds)

@@ -18,7 +18,7 @@ _MIN_LAST_PART_ROUNDS = 32
 # At the peak learning rate, the tally's weights average over as many rounds as momentum does,
 # kept between these parts of the job.
 _MEMORY_FRACTIONS = 0.01, 0.1
-_PEAK_RATE = 2**24
+PEAK_RATE = 2**24
 _MIN_INTERVAL_COUNT = 128
 
 
@@ -33,7 +33,7 @@ class RateTable:
             width = max(1, min(count // 8, round_count // _MIN_INTERVAL_COUNT, round_count - count))
             factor = get_rate_factor(round_count - count - 1 - width // 2)
             self._counts.append(count + width)
-            self._rates.append(max(1, int(_PEAK_RATE * min(1.0, factor))))
+            self._rates.append(max(1, int(PEAK_RATE * min(1.0, factor))))
             self._sums.append(self._sums[-1] + width * self._rates[-1])
 
     def sum_remaining_rates(self, position: int) -> int:

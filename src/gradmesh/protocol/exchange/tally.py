@@ -103,7 +103,7 @@ def decode_tally(columns: bytes, rates: bytes) -> Tally:
 def add_rate(tally: Tally, has_reported: NDArray[np.bool_], rates: StepRates) -> Tally:
     tally = resize_tally(tally, len(has_reported))
     if rates.prior_rate is not None:
-        # Only `weight` describes those steps. If it is wrong, all of them count as wrong.
+        # Only stored deltas have a `prior_rate` above 0, and their digests depend on this rule.
         weights = tally["weight"] / (tally["weight"].max() or 1.0)
         tally["reported_rate"] = rates.prior_rate * (weights > WEIGHT_TOLERANCE)
         tally["settled_rate"] = rates.prior_rate * (weights >= 1 - WEIGHT_TOLERANCE)

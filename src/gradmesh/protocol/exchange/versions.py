@@ -186,6 +186,8 @@ class Delta(Struct, frozen=True, array_like=True):
         rates: Those of the step, for the workers in `contributions`.
         empty: The members that were provisioned without rows.
         medians: Those of all gradients in the step, if they predict the next round's.
+        prior_rates: The rate columns of the current and the best state, if an earlier release
+            stored those without them. They apply before `times`.
     """
 
     validation_losses: _Rows = b""
@@ -202,6 +204,7 @@ class Delta(Struct, frozen=True, array_like=True):
     savepoint_action: SavepointAction = SavepointAction.KEEP
     empty: Mask = b""
     medians: WorkerMedians | None = None
+    prior_rates: tuple[bytes, bytes] | None = None
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
@@ -309,6 +312,9 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
     if not state.model_digest:
         state = create_model_state(state.model, state.tally)
     parent_digest = state.model_digest
+    if delta.prior_rates:
+        state = _replace_rates(state, delta.prior_rates[0])
+        best = best and _replace_rates(best, delta.prior_rates[1])
     seconds, overtime_seconds, late = astuple(delta.times)
     state = replace(
         state, tally=add_times(state.tally, seconds, overtime_seconds, decode_mask(late))
@@ -342,6 +348,10 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
     has_same_model = delta.step is None and state.model_digest == parent_digest
     medians = parent.medians if has_same_model else delta.medians
     return Version(header, state, best, delta, calibration, savepoint, medians)
+
+
+def _replace_rates(state: ModelState, rates: bytes) -> ModelState:
+    return replace(state, tally=decode_tally(encode_tally(state.tally)[0], rates))
 
 
 def _select_savepoint(parent: Version, action: SavepointAction) -> Savepoint | None:
