@@ -5,8 +5,13 @@ to the end, with full weight. The new empty log replaced the accepted version, a
 invalid end, or one that was being compressed, had the same effect.
 
 Before an accepted version is dropped, the scanner now seeks its bytes in the files that it skipped, if they have its inode or the stem of its name. Such a file takes
-the version over as its prefix. A compressed one has no usable prefix, so the change waits. A restart knows only the size, and goes by the stem and a valid prefix.
+the version over as its prefix. A compressed one has no usable prefix, so the change waits. A restart applies the same rule, with a digest of each version's last bytes from the file history.
 It exits with the cause if only an invalid compressed file has the rows. `tests/data/test_changed_files.py` has the tests.
 
 The same test found that hard links were read twice. Equal inodes now count once in each partition, at the cost of one more `stat` for each file in a scan.
 A hard link from the holdout to a shard is still treated like a copy. The test is `test_hard_link_within_a_partition_does_not_double_rows`.
+
+At first a restart went only by the stem and a line break at the old size. A review and an independent test of the data fixes showed what that admits after a deletion:
+rows of an invalid `part-100.csv` were trained on as `part-1.csv`, and an unrelated truncated upload prevented the start. Hence the stored digest. A version that an earlier
+release accepted has none, so a restart drops it if only an invalid file has its rows, as that release did.
+The test is `test_invalid_file_with_other_rows_does_not_replace_a_deleted_one_at_a_restart`.

@@ -318,3 +318,12 @@ def test_restart_refuses_to_lose_a_log_to_an_invalid_compressed_file(worker, has
         (worker.path / "log.csv.1").unlink()
         with pytest.raises(InputError, match=r"log\.csv\.1\.gz: row 12 has 1 fields"):
             worker.restart_shard()
+
+
+@pytest.mark.parametrize("name", ["logins.csv", "log-2.csv", "log.csv.1.gz"])
+def test_invalid_file_with_other_rows_does_not_replace_a_deleted_one_at_a_restart(worker, name):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    (worker.path / "log.csv").unlink()
+    worker.append_bytes(name, HEADER + format_rows(50, 70) + b"1\n")
+    assert worker.restart_shard() == list(range(10))

@@ -32,12 +32,16 @@ class FileVersion(Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
 
 FileSet = frozenset[FileVersion]
 FileListing = dict[FileVersion, DataFile]
+# Hashes of the last bytes of versions, which identify them under another name.
+TailDigests = dict[FileVersion, int]
 
 
 class _Change(Struct, frozen=True):
     step_index: int
     added: FileSet
     removed: FileSet
+    # By the name of each added version. Releases before 0.5.0 stored none.
+    tail_digests: dict[str, int] = {}
 
 
 class _HistoryFile(Struct, kw_only=True):
@@ -92,6 +96,13 @@ class FileHistory:
                 files |= change.added
         return frozenset(files)
 
+    def get_tail_digests(self) -> TailDigests:
+        return {
+            version: change.tail_digests.get(version.name, 0)
+            for change in self._changes
+            for version in change.added
+        }
+
     def find_unchanged_steps(self, step_index: int) -> range:
         """Return the steps around `step_index` that have the same files."""
         starts = [change.step_index for change in self._changes]
@@ -100,11 +111,12 @@ class FileHistory:
             min((start for start in starts if start > step_index), default=2**63 - 1),
         )
 
-    def record_files(self, step_index: int, files: FileSet) -> None:
+    def record_files(self, step_index: int, files: FileSet, tail_digests: TailDigests) -> None:
         """Make `files` the set of `step_index` and of every later step."""
         previous = self.get_files(step_index - 1)
         changes = [change for change in self._changes if change.step_index < step_index]
-        changes.append(_Change(step_index, files - previous, previous - files))
+        digests = {version.name: tail_digests.get(version, 0) for version in files - previous}
+        changes.append(_Change(step_index, files - previous, previous - files, digests))
         try:
             write_atomically(self._path, msgspec.json.encode(_HistoryFile(changes=changes)))
         except OSError as error:

@@ -19,6 +19,7 @@ from gradmesh.data.file_history import (
     FileListing,
     FileSet,
     FileVersion,
+    TailDigests,
     list_file_versions,
     read_file_version,
 )
@@ -113,17 +114,14 @@ class FileScanner:
             self._is_delayed = True
             return None
 
-        def is_rotated(old: FileVersion) -> bool:
-            added = (files[version] for version in new_files - skipped_files)
-            return any(_begins_with(file, old.size, identities[old]) for file in added)
-
+        added = [files[version] for version in new_files - skipped_files]
         skipped = {version: files.pop(version) for version in skipped_files}
         for version, file in skipped.items():
             if (old := accepted.get(version.name)) is None:
                 continue
             if self._has_valid_prefix(file, version.size, old.size):
                 files[old] = replace(file, byte_count=old.size)
-            elif is_rotated(old):
+            elif any(_begins_with(other, old.size, identities[old]) for other in added):
                 # The new log may never have the same size in two scans.
                 with suppress(InputError):
                     self._check_file(file, None)
@@ -136,29 +134,20 @@ class FileScanner:
                     f"{file}: the file was overwritten, and is invalid or still changing; "
                     f"{_DELAY_CONSEQUENCE}"
                 )
-        # A rotated log that is still changing, or has an invalid end, keeps its accepted rows.
-        for old in accepted_files - files.keys():
-            for version, file in skipped.items():
-                if (
-                    (identities[version].inode == identities[old].inode or _has_stem(file, old))
-                    and all(version.name != other.name for other in files)
-                    and _begins_with(file, old.size, identities[old])
-                    and not is_rotated(old)
-                ):
-                    if (
-                        _read_identity(file.path, old.size).tail_digest
-                        != identities[old].tail_digest
-                    ):
-                        raise InputError(
-                            f"{file}: the file has the rows of {old.name}, and is invalid or "
-                            f"still changing; {_DELAY_CONSEQUENCE}"
-                        )
-                    files[replace(old, name=version.name)] = replace(file, byte_count=old.size)
-                    self._identities[replace(old, name=version.name)] = identities[old]
-                    break
+        missing = {old: identities[old] for old in accepted_files - files.keys()}
+        for old, version in self._keep_rotated_rows(files, missing, added, skipped):
+            raise InputError(
+                f"{skipped[version]}: the file has the rows of {old.name}, and is invalid or "
+                f"still changing; {_DELAY_CONSEQUENCE}"
+            )
         return files
 
-    def restore_files(self, accepted_files: FileSet) -> FileListing:
+    def get_tail_digests(self) -> TailDigests:
+        """Return the digests that `restore_files` needs, for the versions of the latest listing."""
+        identities = self._identities.copy()
+        return {version: identity.tail_digest for version, identity in identities.items()}
+
+    def restore_files(self, accepted_files: FileSet, tail_digests: TailDigests) -> FileListing:
         """Return `accepted_files` to load again, with replacements for those that are gone.
 
         Raises:
@@ -186,7 +175,7 @@ class FileScanner:
         # A compaction or rotation may have moved the missing rows into any of the new files.
         problem = f"{self._shard} has no valid file; check that it is mounted"
         errors: dict[FileVersion, InputError] = {}
-        missing_files = set(accepted_files - restored.keys())
+        rejections: dict[FileVersion, InputError] = {}
         for version, file in new_files.items():
             try:
                 if not file.table_entry:
@@ -198,19 +187,15 @@ class FileScanner:
                         raise
                     errors[accepted[version.name]] = error
                 elif not isinstance(error, ReadError):
-                    # A rotated log with an invalid end keeps its accepted rows.
-                    for old in sorted(missing_files, key=lambda old: -old.size):
-                        if not _has_stem(file, old):
-                            continue
-                        if self._has_valid_prefix(file, version.size, old.size):
-                            prefix = replace(old, name=version.name)
-                            restored[prefix] = replace(file, byte_count=old.size)
-                            missing_files.remove(old)
-                            break
-                        with suppress(InputError):
-                            if _read_decompressed_tail(file, old.size).endswith((b"\n", b"\r")):
-                                errors[old] = error
+                    rejections[version] = error
                 problem = str(error)
+        missing = {
+            old: _Identity(0, tail_digests.get(old, 0)) for old in accepted_files - restored.keys()
+        }
+        valid_files = [file for version, file in new_files.items() if version in restored]
+        skipped = {version: new_files[version] for version in rejections}
+        for _, version in self._keep_rotated_rows(restored, missing, valid_files, skipped):
+            raise rejections[version]
         added = {
             version: file for version, file in restored.items() if version not in accepted_files
         }
@@ -225,6 +210,38 @@ class FileScanner:
         if not restored:
             raise InputError(problem)
         return restored
+
+    def _keep_rotated_rows(
+        self,
+        files: FileListing,
+        missing: dict[FileVersion, _Identity],
+        added: list[DataFile],
+        skipped: FileListing,
+    ) -> list[tuple[FileVersion, FileVersion]]:
+        """Add to `files` each `missing` version that is a prefix of only a `skipped` file.
+
+        Returns:
+            The pairs of a missing and a skipped version whose prefix is compressed, so unusable.
+        """
+        identities = defaultdict(lambda: _Identity(0, 0), self._identities)
+        compressed = []
+        for old, identity in sorted(missing.items(), key=lambda item: -item[0].size):
+            for version, file in skipped.items():
+                if (
+                    (identities[version].inode == identity.inode or _has_stem(file, old))
+                    and all(version.name != other.name for other in files)
+                    and _begins_with(file, old.size, identity)
+                    and not any(_begins_with(other, old.size, identity) for other in added)
+                ):
+                    found = _read_identity(file.path, old.size)
+                    if found.tail_digest == identity.tail_digest:
+                        prefix = replace(old, name=version.name)
+                        files[prefix] = replace(file, byte_count=old.size)
+                        self._identities[prefix] = found
+                    else:
+                        compressed.append((old, version))
+                    break
+        return compressed
 
     def _is_valid(self, version: FileVersion, file: DataFile, accepted: FileVersion | None) -> bool:
         if version not in self._verdicts or isinstance(self._verdicts[version], ReadError):

@@ -107,7 +107,7 @@ class GrowingShard:
             return self._selection.sampler.read_batch(step_index)
         except GradmeshError:
             with self._lock:
-                files = self._scanner.restore_files(self._selection.files)
+                files = self._restore_files(self._selection.files)
                 if files.keys() == self._selection.files:
                     raise
                 self._select_files(self._load_files(files))
@@ -163,8 +163,11 @@ class GrowingShard:
         if self._history.is_empty:
             files = self._scanner.list_files()
         else:
-            files = self._scanner.restore_files(self._history.get_files(self._step_index))
+            files = self._restore_files(self._history.get_files(self._step_index))
         self._select_files(self._load_files(files))
+
+    def _restore_files(self, files: FileSet) -> FileListing:
+        return self._scanner.restore_files(files, self._history.get_tail_digests())
 
     def _load_files(self, listing: FileListing) -> _Selection:
         versions = sorted(listing, key=lambda version: compute_sort_key(version.name))
@@ -185,7 +188,11 @@ class GrowingShard:
     def _select_files(self, selection: _Selection) -> None:
         previous_files, is_first = self._history.get_files(self._step_index), self._history.is_empty
         if is_first or selection.files != previous_files:
-            self._history.record_files(0 if is_first else self._step_index, selection.files)
+            self._history.record_files(
+                0 if is_first else self._step_index,
+                selection.files,
+                self._scanner.get_tail_digests(),
+            )
         if not is_first and selection.files != previous_files:
             self._report_change(previous_files, selection)
         for other in filter(None, (self._selection, self._next_selection)):
