@@ -13,3 +13,7 @@ the fix and 0.472 after it (one run each).
 
 Shards with only keys or coarse numbers keep the earlier rule, because there a duplicate cannot be told from an independent row. So do
 selections that are already stored. `test_duplicates_of_a_validation_row_are_withheld` shows the bug, and is expected to fail for keys.
+
+An independent test of the data fixes found a regression. A burst of identical frauds, 0.5% of a shard, counted as one record and could be withheld whole.
+It then dominated the validation loss, and an early version with 25% more loss was returned. Repeated exports and oversampling multiply all rows of a label alike,
+so a row with over five times its label's median number of copies is now a frequent value. The test is `test_bursts_of_identical_positives_are_trained_on`.

@@ -175,3 +175,11 @@ def test_rows_that_recur_by_chance_are_trained_on(write_file, numeric_input):
     shard = ShardSampler(path, encoding, len(keys), 0)
     batch = split_shard(shard, 0.05, None, encoding, 8000)[0].read_batch(0)
     assert len(np.unique(batch.categorical)) == 2000
+
+
+def test_bursts_of_identical_positives_are_trained_on(tmp_path):
+    burst_values = np.arange(1, 41, 2)
+    write_values(tmp_path, "a.parquet", np.append(np.arange(100, 4100), burst_values.repeat(30)))
+    with open_shard(tmp_path, 1000) as shard:
+        source = split_shard(shard, 0.2, None)[0]
+        assert read_values(source, range(10)) >= set(burst_values)

@@ -30,6 +30,8 @@ _COMPACTION_COPY_FACTOR = 2
 _MIN_IDENTIFIED_FRACTION = 0.9
 # A row with a larger share of the sample is a frequent value, and not one duplicated record.
 _MAX_RECORD_FRACTION = 0.01
+# So is a row with more copies than this multiple of the median among its label's distinct rows.
+_MAX_RECORD_COPY_RATIO = 5
 
 
 class CountedSource(BatchSource, Protocol):
@@ -188,7 +190,11 @@ def _find_records(
     is_continuous = all(
         is_unique[labels == label].mean() >= _MIN_IDENTIFIED_FRACTION for label in np.unique(labels)
     )
-    return np.asarray(is_unique & (counts <= _MAX_RECORD_FRACTION * counts.sum()) & is_continuous)
+    is_rare = counts <= _MAX_RECORD_FRACTION * counts.sum()
+    for label in np.unique(labels):
+        max_count = _MAX_RECORD_COPY_RATIO * np.median(counts[labels == label])
+        is_rare &= (labels != label) | (counts <= max_count)
+    return np.asarray(is_unique & is_rare & is_continuous)
 
 
 def _load_selection(path: Path) -> _Selection | None:
