@@ -15,3 +15,6 @@ At first a restart went only by the stem and a line break at the old size. A rev
 rows of an invalid `part-100.csv` were trained on as `part-1.csv`, and an unrelated truncated upload prevented the start. Hence the stored digest. A version that an earlier
 release accepted has none, so a restart drops it if only an invalid file has its rows, as that release did.
 The test is `test_invalid_file_with_other_rows_does_not_replace_a_deleted_one_at_a_restart`.
+
+That test also found that `train` then reported the unlisted name of a linked file as removed, and refused to resume. A known file that still exists in its shard
+is now compared like a listed one. The test is `test_a_hard_link_to_a_known_file_does_not_prevent_a_resume`.

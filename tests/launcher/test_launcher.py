@@ -3,6 +3,7 @@
 import json
 import os
 import pty
+import re
 import signal
 import time
 from contextlib import suppress
@@ -101,6 +102,16 @@ def test_a_finished_run_is_only_reported_and_a_changed_one_is_refused(workspace)
     message = workspace.run(*TRAIN, exit_code=2)
     for difference in ("0.parquet was removed", "2.parquet was added", "1.parquet changed"):
         assert difference in message
+
+
+def test_a_hard_link_to_a_known_file_does_not_prevent_a_resume(workspace):
+    job_path = workspace.create_fraud_job(worker_count=1, rounds=20)
+    (directory := workspace.path / "shards/0").mkdir()
+    path = (workspace.path / "shards/shard-0.parquet").rename(directory / "day-1.parquet")
+    job_path.write_text(re.sub(r"(?m)^shards = .*", 'shards = "shards/*"', job_path.read_text()))
+    report = workspace.run_json(*TRAIN)
+    (directory / "current.parquet").hardlink_to(path)
+    assert workspace.run_json(*TRAIN) == report
 
 
 def test_files_of_other_programs_in_the_output_directory_survive(workspace):

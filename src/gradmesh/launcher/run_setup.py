@@ -200,6 +200,12 @@ def _create_record(
     }
     removed_names = known_files.keys() - files.keys()
     files |= {name: known_files[name] for name in removed_names if find_table(directory / name)}
+    # A listing has only one name of a linked file, which need not be the known one.
+    files |= {
+        name: _fingerprint_file(path, known_files[name])
+        for name in known_files.keys() - files.keys()
+        if (path := directory / name).is_file() and not set(path.parents).isdisjoint(shards)
+    }
     names = [get_name(shard) for shard in shards]
     return RunRecord(
         job_directory=os.path.realpath(directory), job_document=document, shards=names, files=files
