@@ -161,7 +161,7 @@ def test_other_spellings_of_a_key_are_equal(write_file, fit_encoding):
 @pytest.mark.parametrize(
     ("template", "message"),
     [
-        ("{}kg", "a unit"),
+        *((f"{{}}{unit}", "a unit") for unit in ("kg", "mg", "cm", "ml", "GB", "ms")),
         ("USD{}.50", "a unit"),
         ("{}JAN2024", "ISO 8601"),
         ("{}JAN24:13:45:00", "ISO 8601"),
@@ -173,6 +173,12 @@ def test_quantities_and_dates_without_spaces_are_refused(
     path = write_file("a.csv", {"x": [template.format(day) for day in range(10, 30)], **LABELS})
     with pytest.raises(InputError, match=message):
         fit_encoding(path)
+
+
+@pytest.mark.parametrize("suffix", ["A", "G", "rd", "cc", "fb"])
+def test_number_with_another_suffix_is_a_key(write_file, fit_encoding, suffix):
+    path = write_file("a.csv", {"x": [f"{index % 4}{suffix}" for index in range(20)], **LABELS})
+    assert [feature.name for feature in fit_encoding(path).categorical_features] == ["x"]
 
 
 def test_hashed_column_is_refused_only_if_many_keys_merge(write_file, fit_encoding):

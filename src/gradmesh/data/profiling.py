@@ -27,6 +27,8 @@ ColumnKind = Literal["empty", "boolean", "numeric", "timestamp", "categorical"]
 
 _MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
 _CURRENCY = r"(usd|eur|gbp|chf|jpy|cny|inr|cad|aud|kr|r\$)"
+# No unit has one letter, or only hexadecimal digits, because `12G` and `12cc` are ordinary keys.
+_UNIT = "([mk]g|lbs?|oz|[mck]m|ft|mi|ml|ms|secs?|mins?|hrs?|[kmgt]i?b|kwh?|[kmg]?hz|[km]ph)"
 _FORMATTED_DATE_PATTERN = (
     r"^(\d{1,4}[-/.]\d\d?[-/.]\d{1,4}([t ,].*)?|\d\d?:\d\d(:\d\d[.\d]*)?( ?[ap]m)?"
     rf"|([a-z]+,? )?(\d\d?[a-z.]*[- ]{_MONTH}|{_MONTH}\.? \d\d?[a-z]*)[-, ]+\d\d.*"
@@ -34,7 +36,7 @@ _FORMATTED_DATE_PATTERN = (
 )
 _FORMATTED_NUMBER_PATTERN = (
     rf"^[-+\x{{2212}}('=\x22]*({_CURRENCY}\pZ|\p{{Sc}}\pZ?)?-?[.,]?\d[\d.,'\x{{2019}}\pZ]*"
-    rf"(e[+-]?\d+)?({_CURRENCY}|\p{{Sc}}|%|kg|lbs?|km|\pZ\pL{{1,3}})?[-)\x22]?$"
+    rf"(e[+-]?\d+)?({_CURRENCY}|\p{{Sc}}|%|{_UNIT}|\pZ\pL{{1,3}})?[-)\x22]?$"
 )
 _AMOUNT_PATTERN = r"^-?([\d.]*\d,\d\d?|[\d,]+,\d{3}\.\d+|\p{Sc} ?[\d.,]+|[\d.,]+ ?\p{Sc})$"
 _ZERO_PADDED_PATTERN = r"^0\d+$"
