@@ -85,7 +85,6 @@ def test_compaction_releases_no_validation_row_for_good(tmp_path, copy_count, ro
         assert read_values(source, range(60, 90)).isdisjoint(list_values(validation))
 
 
-@pytest.mark.parametrize("row_kind", ["keys"], indirect=True)
 @pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize(("merged_row_count", "attempt_count"), [(300, 2), (300, 6), (60, 2)])
 def test_retried_compaction_releases_only_a_frequent_row(
@@ -103,7 +102,8 @@ def test_retried_compaction_releases_only_a_frequent_row(
         shard.read_batch(10)
         if is_restarted:
             source, validation = split_shard(shard, 0.1, tmp_path)
-        assert read_values(source, range(10, 200)) & {*list_values(validation)} == {frequent_value}
+        expected = {frequent_value} if row_kind == "keys" else set()
+        assert read_values(source, range(10, 200)) & {*list_values(validation)} == expected
         (tmp_path / "shard" / "frequent.parquet").unlink()
         shard.scan_directory()
         shard.scan_directory()
