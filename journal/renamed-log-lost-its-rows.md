@@ -18,3 +18,6 @@ The test is `test_invalid_file_with_other_rows_does_not_replace_a_deleted_one_at
 
 That test also found that `train` then reported the unlisted name of a linked file as removed, and refused to resume. A known file that still exists in its shard
 is now compared like a listed one. The test is `test_a_hard_link_to_a_known_file_does_not_prevent_a_resume`.
+
+With numbered names, the rotated log replaces an accepted file, and a restart did not search that one: a log with a truncated last line lost 1,000 of 1,850 rows.
+Every rejected file is now searched. The test is `test_restart_finds_a_truncated_log_under_an_accepted_name`.

@@ -327,3 +327,19 @@ def test_invalid_file_with_other_rows_does_not_replace_a_deleted_one_at_a_restar
     (worker.path / "log.csv").unlink()
     worker.append_bytes(name, HEADER + format_rows(50, 70) + b"1\n")
     assert worker.restart_shard() == list(range(10))
+
+
+@pytest.mark.parametrize("is_oldest_kept", [False, True])
+@pytest.mark.parametrize("oldest_stop", [35, 40, 45])
+def test_restart_finds_a_truncated_log_under_an_accepted_name(worker, oldest_stop, is_oldest_kept):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.append_bytes("log.csv.1", HEADER + format_rows(30, oldest_stop))
+    worker.restart_shard()
+    worker.append_bytes("log.csv", b"0,")
+    if is_oldest_kept:
+        (worker.path / "log.csv.1").rename(worker.path / "log.csv.2")
+    (worker.path / "log.csv").replace(worker.path / "log.csv.1")
+    worker.append_bytes("log.csv", HEADER)
+    expected = [*range(20), *(range(30, oldest_stop) if is_oldest_kept else ())]
+    assert worker.restart_shard() == expected
+    assert worker.read_rows(scan_count=3) == expected

@@ -163,6 +163,7 @@ class FileScanner:
             if (
                 old
                 and old.table_digest == version.table_digest
+                and tail_digests.get(old, 0) in (0, _read_identity(file.path, old.size).tail_digest)
                 and (
                     old.size == version.size or self._has_valid_prefix(file, version.size, old.size)
                 )
@@ -186,7 +187,7 @@ class FileScanner:
                     if isinstance(error, ReadError):
                         raise
                     errors[accepted[version.name]] = error
-                elif not isinstance(error, ReadError):
+                if not isinstance(error, ReadError):
                     rejections[version] = error
                 problem = str(error)
         missing = {
@@ -202,7 +203,8 @@ class FileScanner:
         for old, old_error in errors.items():
             # After a rotation, another file begins with as many bytes of whole rows.
             if not any(
-                self._has_valid_prefix(file, new.size, old.size)
+                new.name == old.name
+                or self._has_valid_prefix(file, new.size, old.size)
                 or _read_decompressed_tail(file, old.size).endswith((b"\n", b"\r"))
                 for new, file in added.items()
             ):
