@@ -102,6 +102,16 @@ def test_batches_after_a_crash_equal_those_of_an_unbroken_run(open_shard, write_
     np.testing.assert_array_equal(actual, expected[restart_step:])
 
 
+def test_batches_after_a_rollback_equal_the_discarded_ones(open_shard, write_file):
+    shard = open_shard()
+    before = read_rows(shard, range(30))
+    write_file("shard/1.parquet", create_columns(1))
+    scan_twice(shard)
+    after = read_rows(shard, range(30, 90))
+    assert after.max() >= FILE_ROW_COUNT
+    np.testing.assert_array_equal(read_rows(shard, range(10, 90)), [*before[10:], *after])
+
+
 def test_a_copied_shard_gives_the_same_batches(open_shard, tmp_path):
     expected = read_rows(open_shard(), range(60))
     shutil.copytree(tmp_path / "shard", tmp_path / "copy", copy_function=shutil.copy)

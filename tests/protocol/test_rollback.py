@@ -1,16 +1,21 @@
 """A job with absences ends at the fault-free job's model, however slowly that model forgets."""
 
 import dataclasses
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import Amendment, Member
+from gradmesh.optimizers import create_root_optimizer
+from gradmesh.protocol import Amendment, Gradient, Member
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
+from gradmesh.training.layout import ParameterLayout, TensorSpec
+from gradmesh.training.learner import RestartAdapter
 from gradmesh.worker.events import ChangeDetector
+from gradmesh.worker.publication import describe_version
 from tests.protocol.cluster import (
     TOPOLOGIES,
     create_settings,
@@ -186,3 +191,48 @@ def test_a_rollback_is_logged():
     run_to_position(simulator, 200)
     assert [log.event for log in detector.list_changes()] == ["repeat"]
     assert not detector.list_changes()
+
+
+@pytest.mark.parametrize("start", [0.0, 0.2], ids=["initial_model", "savepoint"])
+def test_the_model_has_each_minibatch_once_after_a_rollback(start):
+    training = replace(create_training(100), learning_rate=1.0)
+    faults = [create_kill(3, start, 0.6)]
+    scenario = create_simulator("flat", 100, faults, training=training).scenario
+    # The model has one parameter for each minibatch of each worker.
+    shape = (6, 200 * scenario.settings.local_steps)
+    initial_model = np.zeros(np.prod(shape), np.float32)
+
+    def create_learner(index):
+        def compute_gradient(task):
+            values, end = np.zeros(shape, np.float32), task.step_index + task.step_count
+            values[index, task.step_index : end] = -1
+            return Gradient(values.ravel(), 0.0, end, 1.0)
+
+        layout = ParameterLayout([TensorSpec("counts", initial_model.shape)])
+        optimizer = RestartAdapter(create_root_optimizer(layout, training), initial_model.copy)
+        return SimpleNamespace(compute_gradient=compute_gradient), optimizer
+
+    changes = {"create_learner": create_learner, "initial_model": initial_model}
+    simulator = Simulator(dataclasses.replace(scenario, **changes))
+    simulator.run_until_finished()
+    assert get_final_header(simulator).progress.repeated_rounds > 30
+    version = simulator.read_states()[0].version
+    for index, counts in enumerate(get_model(simulator).reshape(shape)):
+        is_applied = np.arange(len(counts)) < version.get_step_index(index)
+        assert is_applied.sum() > 90
+        np.testing.assert_array_equal(counts > 0.01, is_applied)
+
+
+def test_the_round_of_an_exported_model_does_not_fall_in_a_rollback():
+    simulator, versions = create_simulator("flat", 100, [create_kill(1, 0.2, 0.6)]), []
+    run_to_position(simulator, 10)
+
+    def record_version():
+        version = simulator.workers[0].core.committer.durable.version
+        if not versions or versions[-1] is not version:
+            versions.append(version)
+
+    simulator.run_until_finished(record_version)
+    rounds = [describe_version(version, None, simulator.membership).round for version in versions]
+    assert get_final_header(simulator).progress.repeated_rounds > 30
+    assert rounds == sorted(rounds) and rounds[-1] == 100

@@ -9,19 +9,23 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol.exchange.stopping import sum_loss_changes
+from gradmesh.simulation.faults import Kill
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
+from gradmesh.worker.publication import describe_version
 from tests.protocol.cluster import (
     assert_equal_weights,
     create_settings,
     create_simulator,
     get_final_header,
+    run_to_position,
+    run_until,
 )
 
 ROUNDS = 400
 
 
-def run_job(compute_loss, faults=(), topology="flat"):
+def create_job(compute_loss, faults=(), topology="flat"):
     """Return the simulator, and the model of each validated position at its first validation."""
     settings = replace(create_settings(ROUNDS), validation_rounds=10)
     scenario, models = create_simulator(topology, faults=faults, settings=settings).scenario, {}
@@ -38,7 +42,11 @@ def run_job(compute_loss, faults=(), topology="flat"):
 
         return SimpleNamespace(compute_gradient=compute_gradient), optimizer
 
-    simulator = Simulator(dataclasses.replace(scenario, create_learner=create_learner))
+    return Simulator(dataclasses.replace(scenario, create_learner=create_learner)), models
+
+
+def run_job(compute_loss, faults=(), topology="flat"):
+    simulator, models = create_job(compute_loss, faults, topology)
     simulator.run_until_finished()
     return simulator, models
 
@@ -145,3 +153,41 @@ def test_the_validation_loss_of_a_slow_worker_counts(speed):
     simulator, models = run_job(compute_loss, [{"kind": "slow", "workers": [3], "speed": speed}])
     assert get_final_bytes(simulator) == models[80]
     assert not get_final_header(simulator).progress.repeated_rounds
+
+
+def compute_loss_of_small_shards(index, position):
+    """Only worker 3 gains after position 40, and its gain outweighs the others' overfitting."""
+    return 100 - position / 10 if index == 3 else 1 + abs(position - 40) / 400
+
+
+@pytest.mark.parametrize(
+    ("topology", "indexes"),
+    [("flat", [3]), (create_topology([3, 2, 2]), [3, 4]), (create_topology([20]), [3])],
+    ids=["worker", "site", "defended"],
+)
+def test_a_selection_without_a_dead_worker_names_it(topology, indexes):
+    faults = [{"kind": "kill", "workers": indexes, "start": 0.11}]
+    simulator, models = run_job(compute_loss_of_small_shards, faults, topology)
+    assert get_final_bytes(simulator) == models[40]
+    for state in simulator.read_states().values():
+        if state.final:
+            result = describe_version(state.version, state.final, simulator.membership)
+            assert result.missing_workers == tuple(indexes)
+
+
+def test_a_worker_that_returns_after_the_selection_causes_a_rollback():
+    def compute_loss(index, position):
+        # The repair for worker 2 follows the selection, and worker 3 returns during that repair.
+        is_omitted = (index, position) == (2, 40)
+        return None if is_omitted else compute_loss_of_small_shards(index, position)
+
+    simulator, _ = create_job(compute_loss)
+    run_to_position(simulator, 44)
+    simulator.inject_fault(kill := Kill(workers=(3,)))
+    run_until(simulator, lambda: simulator.workers[0].core.relay.version.is_restored)
+    simulator.remove_fault(kill)
+    simulator.run_until_finished()
+    progress = get_final_header(simulator).progress
+    assert progress.repeated_rounds > 100
+    assert not progress.restored_position
+    assert_equal_weights(simulator)

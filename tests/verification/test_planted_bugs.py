@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import WorkerCore
-from gradmesh.protocol.exchange import aggregator, summing, votes
+from gradmesh.protocol.exchange import aggregator, summing, versions, votes
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership import roster
 from gradmesh.protocol.membership.terms import Election
@@ -156,6 +156,13 @@ def test_round_that_is_published_before_catching_up(monkeypatch):
 def test_rows_that_are_repeated_or_skipped(monkeypatch, factor):
     wrap_function(monkeypatch, Version, "get_step_index", lambda get, *a: factor * get(*a))
     assert "data_position" in run_trial()[0]
+
+
+def test_rollback_that_keeps_the_data_positions(monkeypatch):
+    kill = TriggeredFault(Kill(workers=(4,)), "round", progress=0.3, seconds=0.5)
+    assert not run_trial(kill)[0]
+    monkeypatch.setattr(versions, "restore_step_indexes", lambda tally, _: tally)
+    assert "data_position" in run_trial(kill)[0]
 
 
 def test_minority_that_finishes_alone(monkeypatch):

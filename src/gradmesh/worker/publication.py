@@ -48,7 +48,7 @@ def describe_version(
     members = list_term_members(membership, header.term)
     return TrainedModel(
         version.state.model,
-        header.progress.round if header.is_imported else header.progress.position,
+        header.progress.round,
         final is not None,
         *summarize_version(version, members),
     )

@@ -1,7 +1,8 @@
 """The role of every worker: it computes gradients at the pulled model, and reports its total.
 
 Its data position is the one in the version's tally. Rows whose total was not applied are therefore
-read again, and no restart or failover skips rows or applies them as new twice.
+read again, and no restart or failover skips rows or applies them as new twice. A rollback
+returns the position with the model, so the rows of the discarded steps are read again too.
 """
 
 import math

@@ -199,11 +199,11 @@ class _Planner(NamedTuple):
             is_repeating=False,
         )
         times = self._charge_rounds(budget.count_charged_rounds(count, is_late), is_late)
+        delta = Delta(times=times, savepoint_action=SavepointAction.ROLL_BACK, rewinds_data=True)
         if savepoint:
-            delta = Delta(times=times, savepoint_action=SavepointAction.ROLL_BACK)
             return RoundPlan(delta, None, progress, max_age=0)
         rates = StepRates(0, 0, prior_rate=0)
-        delta = Delta(times=times, rates=rates, savepoint_action=SavepointAction.RELEASE)
+        delta = replace(delta, rates=rates, savepoint_action=SavepointAction.RELEASE)
         step = Step(0, cast(RestartableOptimizer, optimizer).create_initial_model())
         return RoundPlan(delta, step, progress, max_age=0)
 

@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 from gradmesh.protocol.exchange.budget import Budget
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.schedule import RECOVERY_ROUNDS
-from gradmesh.protocol.exchange.tally import restore_tally
+from gradmesh.protocol.exchange.tally import find_missing_workers, restore_tally
 from gradmesh.protocol.exchange.versions import Delta, Progress
+from gradmesh.protocol.membership.roster import create_mask, encode_mask
 from gradmesh.protocol.settings import ProtocolSettings
 
 # After this many validations without a better loss, each further one halves the remaining rounds.
@@ -57,9 +58,11 @@ def judge_version(settings: ProtocolSettings, closed: ClosedRound, budget: Budge
     change, outlier_change = _compare_losses(settings, closed, budget, losses, weights)
     tolerance = settings.validation_tolerance
     if not remaining_rounds:
-        return Validation(
-            Delta(losses.tobytes(), restores_best=change + outlier_change > tolerance)
-        )
+        # With these workers, a later version might have been better than the best one.
+        missing_mask = create_mask(find_missing_workers(budget.tally, closed.roster.members))
+        missing = encode_mask(missing_mask & closed.member_mask)
+        is_worse = change + outlier_change > tolerance
+        return Validation(Delta(losses.tobytes(), restores_best=is_worse, missing=missing))
     # A barely trained version wins by chance if the validation rows have few positives.
     margin = tolerance if progress.best_position <= settings.validation_warmup_rounds else 0.0
     # Outliers can only keep the best version here. Otherwise liars could worsen it step by step.

@@ -187,6 +187,23 @@ def restore_tally(tally: Tally, best_tally: Tally) -> Tally:
     return tally
 
 
+def retain_absences(tally: Tally, discarded_tally: Tally, mask: int) -> Tally:
+    """Give each member in `mask` the greater of its errors in the two tallies."""
+    tally, indexes = tally.copy(), list_indexes(mask)
+    errors = np.maximum(*(compute_rate_errors(t, indexes) for t in (tally, discarded_tally)))
+    tally["settled_rate"][indexes] = 0
+    tally["present_rate"][indexes] = (1 - errors[indexes]) * tally["reported_rate"].max()
+    absences = np.maximum(tally["recent_absence"], discarded_tally["recent_absence"])
+    tally["recent_absence"][indexes] = absences[indexes]
+    return tally
+
+
+def restore_step_indexes(tally: Tally, earlier_tally: Tally) -> Tally:
+    tally = tally.copy()
+    tally["step_index"] = resize_tally(earlier_tally, len(tally))["step_index"]
+    return tally
+
+
 def get_presence_mask(tally: Tally, *kinds: Presence) -> int:
     return create_mask(i for i, kind in enumerate(tally["presence"].tolist()) if kind in kinds)
 

@@ -32,8 +32,10 @@ from gradmesh.protocol.exchange.tally import (
     encode_tally,
     mark_empty_workers,
     resize_tally,
+    restore_step_indexes,
     restore_tally,
     restore_weights,
+    retain_absences,
 )
 from gradmesh.protocol.membership.members import MAX_WORKER_COUNT, Mask, WorkerIndex
 from gradmesh.protocol.membership.roster import TERMS_PER_VERSION, decode_mask
@@ -188,6 +190,9 @@ class Delta(Struct, frozen=True, array_like=True):
         medians: Those of all gradients in the step, if they predict the next round's.
         prior_rates: The rate columns of the current and the best state, if an earlier release
             stored those without them. They apply before `times`.
+        missing: The members that the parent lacks. They stay missing after `restores_best`.
+        rewinds_data: Whether the data positions return to the savepoint's after `ROLL_BACK`, and
+            otherwise to 0. Stored rollbacks can be without it, and their digests depend on that.
     """
 
     validation_losses: _Rows = b""
@@ -205,6 +210,8 @@ class Delta(Struct, frozen=True, array_like=True):
     empty: Mask = b""
     medians: WorkerMedians | None = None
     prior_rates: tuple[bytes, bytes] | None = None
+    missing: Mask = b""
+    rewinds_data: bool = False
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
@@ -326,10 +333,14 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
     if delta.keeps_parent:
         best = state
     if delta.restores_best and best:
-        state = replace(best, tally=restore_tally(state.tally, best.tally))
+        tally = resize_tally(state.tally, (missing_mask := decode_mask(delta.missing)).bit_length())
+        tally = retain_absences(restore_tally(tally, best.tally), tally, missing_mask)
+        state = replace(best, tally=tally)
+    earlier_tally = state.tally[:0]
     if delta.savepoint_action == SavepointAction.ROLL_BACK and parent.savepoint:
         saved = parent.savepoint.state
         state = replace(saved, tally=restore_weights(state.tally, saved.tally))
+        earlier_tally = saved.tally
     if delta.contributions:
         rows = np.frombuffer(delta.contributions, CONTRIBUTION_TYPE)
         tally = add_contributions(state.tally, rows, delta.discount, delta.clip_factors)
@@ -337,6 +348,8 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
         if delta.rates:
             tally = add_rate(tally, rows["presence"] >= Presence.EMPTY.value, delta.rates)
         state = replace(state, tally=tally)
+    if delta.rewinds_data:
+        state = replace(state, tally=restore_step_indexes(state.tally, earlier_tally))
     if delta.step is not None:
         check_share(delta.step, len(state.model), (16, 64))
         model = subtract_share(state.model, delta.step)

@@ -69,6 +69,19 @@ class RootInput(Fields, frozen=True):
 
 class Progress(Fields, frozen=True):
     position: int
+    round: int
+    committed_round: int
+    repeated_rounds: int
+    skipped_rounds: int
+    regular_seconds: float
+    overtime_seconds: float
+    best_position: int
+    restored_position: int
+    failed_number: int
+    input_digest: bytes
+    recovery_rounds: int
+    idle_count: int
+    is_repeating: bool
 
 
 class Header(Fields, frozen=True):

@@ -1,8 +1,14 @@
 """Each identifier has one version, the job has one result, and that has used each row once."""
 
+from collections import defaultdict
+
 from gradmesh.verification.history.evidence import Evidence
 from gradmesh.verification.history.formats import VersionId
 from gradmesh.verification.history.report import HistoryReport
+
+# By worker index: each possible data position, and the number of the version that advanced to it.
+_DataPositions = dict[int, dict[int, int]]
+_INITIAL_POSITION = {0: 0}
 
 
 def check_versions(
@@ -70,30 +76,50 @@ def _check_data_positions(
     """A total starts at its worker's data position, or repeats the rows that end there.
 
     A repeated total must have been computed at a version that had not applied those rows.
+    A rollback returns the data positions to those of an ancestor at its schedule position.
     """
     if [number for _, number, _ in lineage] != list(range(len(lineage))):
         report.add_finding("lineage", f"the lineage from {lineage[0]} to {lineage[-1]} has gaps")
     forked_numbers = {number for _, number, _ in evidence.versions.keys() - set(lineage)}
-    # Each worker's data position, and the number of the version that advanced it.
-    positions: dict[int, tuple[int, int]] = {}
-    for version_id in filter(evidence.root_inputs.__contains__, lineage):
-        for entry in evidence.root_inputs[version_id].entries:
+    positions: _DataPositions = {}
+    ancestors: dict[int, list[_DataPositions]] = defaultdict(list)
+    repeated_rounds = 0
+    for version_id in lineage[1:]:
+        positions, root_input = dict(positions), evidence.root_inputs.get(version_id)
+        for entry in root_input.entries if root_input else ():
             if (
                 (total := entry.total) is None
                 or not total.weight
                 or entry.index in evidence.attackers
             ):
                 continue
-            position, number = positions.get(entry.index, (0, 0))
-            is_stale = total.version_number < number or total.version_number in forked_numbers
-            if total.step_index == position:
+            candidates = positions.get(entry.index, _INITIAL_POSITION)
+            is_forked = total.version_number in forked_numbers
+            number = candidates.get(total.next_step_index)
+            if total.step_index in candidates:
                 report.counts["applied totals"] += 1
-                positions[entry.index] = total.next_step_index, version_id[1]
-            elif total.next_step_index == position and is_stale:
+                positions[entry.index] = {total.next_step_index: version_id[1]}
+            elif number is not None and (total.version_number < number or is_forked):
                 report.counts["repeated totals"] += 1
             else:
                 message = (
                     f"version {version_id} applies minibatches {total.step_index} to "
-                    f"{total.next_step_index} of worker {entry.index} at data position {position}"
+                    f"{total.next_step_index} of worker {entry.index} at data position "
+                    f"{max(candidates)}"
                 )
                 report.add_finding("data_position", message)
+        progress = next(iter(evidence.versions[version_id])).header.progress
+        if progress.repeated_rounds > repeated_rounds and not progress.is_repeating:
+            report.counts["rollbacks"] += 1
+            positions = _merge_positions(ancestors[progress.position] if progress.position else [])
+        repeated_rounds = progress.repeated_rounds
+        ancestors[progress.position].append(positions)
+
+
+def _merge_positions(ancestors: list[_DataPositions]) -> _DataPositions:
+    """After a repeat, several ancestors have one schedule position. Each can be the savepoint."""
+    merged: _DataPositions = {index: {} for positions in ancestors for index in positions}
+    for index, candidates in merged.items():
+        for positions in ancestors:
+            candidates.update(positions.get(index, _INITIAL_POSITION))
+    return merged
