@@ -46,8 +46,8 @@ class MeshOptimizer:
     Attributes:
         round: The steps of the schedule. It can skip, and it goes back when rounds are repeated.
         step_index: The data position: the number of batches that this worker has consumed, also
-            before a restart. It goes back if the job did not apply their gradient. Without
-            `iterate_batches`, each `step` counts as one batch.
+            before a restart. It goes back if the job did not apply their gradient, or has rolled
+            it back. Without `iterate_batches`, each `step` counts as one batch.
         applied_weights: Each worker's weight in the final model, where 1 is its full weight.
         missing_workers: Those whose data the final model lacks.
         clipped_workers: The fraction of its weight that each clipped worker has retained. Like
