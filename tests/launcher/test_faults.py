@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from gradmesh.client.states import read_durable_state, read_progress
+from gradmesh.client.states import read_durable_state
 from gradmesh.launcher.train import train_job
 from gradmesh.verification.history.checker import check_history
 from gradmesh.verification.history.recorder import FileRecorder
@@ -69,8 +69,8 @@ def test_workers_recover_from_kills_pauses_and_partitions(workspace):
 
     assert report.missing_workers == ()
     assert [read_events(workspace, i).count('"event":"start"') for i in range(2)] == [3, 2]
-    steps = [read_progress(workspace.path / f"run/workers/{i}").step_index for i in range(5)]
-    assert max(steps[1:3]) < min(steps[3:])
+    counts = read_durable_state(workspace.path / "run/workers/0").version.state.tally["total_count"]
+    assert max(counts[1:3]) < min(counts[3:])
     np.testing.assert_allclose(workspace.read_weights(), 1 / 5, rtol=0.02)
 
 

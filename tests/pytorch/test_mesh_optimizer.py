@@ -205,3 +205,34 @@ def test_example_learns_the_classes_of_other_workers(provision_kits, tmp_path):
     processes = [subprocess.Popen(c, stdout=subprocess.PIPE, text=True) for c in commands]
     for output in [process.communicate()[0] for process in processes]:
         assert float(output.removeprefix("accuracy: ")) > 0.97
+
+
+def test_rollback_reads_the_discarded_batches_again(provision_kits, tmp_path):
+    provision_kits(tmp_path, 3, "rounds = 100\nlocal_steps = 1")
+    has_advanced, has_restarted = threading.Event(), threading.Event()
+
+    def run_worker(index, last_round=None):
+        # Each row has its own parameter, which is 0 unless the model has applied that row.
+        model, rows = nn.ParameterList([torch.zeros(3, 500)]), []
+        with start_worker(tmp_path, index, model) as optimizer:
+            if index == 1 and last_round is None:
+                has_restarted.set()
+            for row in optimizer.iterate_batches(DataLoader(range(500))):
+                if last_round and optimizer.round >= last_round:
+                    break
+                if index != 1 and optimizer.round > 60:
+                    has_advanced.set()
+                    assert has_restarted.wait(timeout=300)
+                rows.append(int(row))
+                (-model[0][index, row].sum()).backward()
+                optimizer.step()
+        assert has_advanced.wait(timeout=300)
+        return (model[0][index], rows) if optimizer.is_finished else run_worker(index)
+
+    with ThreadPoolExecutor(3) as executor:
+        results = list(executor.map(run_worker, range(3), (None, 20, None)))
+    for values, rows in results[::2]:
+        applied_rows = (values > 0.005).nonzero().ravel().tolist()
+        assert len(rows) > len(set(rows)) + 10
+        assert len(applied_rows) > 50
+        assert applied_rows == list(range(len(applied_rows)))
