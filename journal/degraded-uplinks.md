@@ -14,6 +14,9 @@ not awaited for up to 16 times their failed waits, or until a version lists them
 no handover either. `LeaderTimer` limits the transfers of one round, and raises that limit if the next leader is as slow.
 On five real processes, an uplink of 400 kbit/s for 1.5 million parameters paused the job once in 170 s, for 47 s. Before the fix, it did so twice.
 
+An independent test of that fix found that a worker with a slow gradient was exempt from its backoff. With 250 s for a minibatch, every round then
+waited 6 s in vain. The backoff now applies to every late worker, and the same job on real processes kept its 10 rounds a second.
+
 **Tried.** Denying the handover after every failed wait excluded workers under blocked dials, which only a handover reconnects.
 Retrying a replaced leader after a few seconds stalled the job twice, and did not readmit it.
 

@@ -4,6 +4,7 @@ from itertools import groupby
 
 import pytest
 
+from gradmesh.simulation.faults import Slow
 from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from tests.protocol.cluster import (
@@ -49,6 +50,17 @@ def measure_stall_seconds(simulator, vector_seconds, observed_seconds=OBSERVED_S
 def test_a_degraded_uplink_stalls_the_other_workers_at_most_once():
     stall_seconds = measure_stall_seconds(start_job(outbound_only=[FAULTY_INDEX]), 50.0)
     assert len(stall_seconds) <= 1
+
+
+def test_a_gradient_that_outlasts_the_longest_wait_does_not_delay_every_round():
+    simulator = start_job(outbound_only=[FAULTY_INDEX])
+    simulator.inject_fault(Slow(workers=(FAULTY_INDEX,), speed=0.001))
+    contributor = simulator.workers[FAULTY_INDEX].core.contributor
+    run_until(simulator, lambda: contributor.has_slow_gradient(simulator.queue.now), 2000)
+    simulator.queue.run_for(MAX_STALL_SECONDS)
+    number = simulator.workers[0].core.relay.version.id.number
+    simulator.queue.run_for(30)
+    assert simulator.workers[0].core.relay.version.id.number > number + 30
 
 
 def test_a_candidate_with_a_degraded_uplink_stalls_the_other_workers_for_a_bounded_time():

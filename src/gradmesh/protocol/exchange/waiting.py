@@ -117,7 +117,7 @@ class RoundTimer:
         if self.version.header.progress.idle_count:
             return 0
         mask = self._previous_mask & (connected_mask | limits.reconnecting_mask)
-        return (mask & ~limits.backoff_mask | limits.lagging_mask) & self._member_mask
+        return (mask | limits.lagging_mask) & ~limits.backoff_mask & self._member_mask
 
     def measure_times(self, now: float) -> RoundTimes:
         """A delay of the whole job counts neither as its regular time nor against any worker."""
