@@ -49,7 +49,8 @@ class SimulatedCluster(ABC):
         self._sites = {member.index: member.site for member in scenario.members}
         self._dial_rules = scenario.create_membership()
         self._backups: dict[tuple[float, int], SimulatedDisk] = {}
-        self._advanced_at = 0.0
+        self._advanced_at = self._moved_at = 0.0
+        self._position = -1
         for member in scenario.members:
             self._add_worker(member.index)
 
@@ -89,7 +90,7 @@ class SimulatedCluster(ABC):
     def remove_fault(self, fault: WorkerFault) -> None:
         self.schedule.injected_faults.remove(fault)
         self.schedule.update_active_faults()
-        self._advanced_at = self.queue.now
+        self._advanced_at = self._moved_at = self.queue.now
         self._follow_faults()
 
     def save_backup(self, backup: float, index: int) -> None:
@@ -132,7 +133,11 @@ class SimulatedCluster(ABC):
 
     def _update_progress(self) -> None:
         positions = [p for w in self.workers.values() if (p := w.get_position()) is not None]
-        progress = statistics.median_low(positions or [-1]) / self.scenario.settings.rounds
+        position = statistics.median_low(positions or [-1])
+        if position >= 0 and position != self._position:
+            # After a rollback, a healthy job can stay below `progress` for long.
+            self._position, self._moved_at = position, self.queue.now
+        progress = position / self.scenario.settings.rounds
         timeout = self.scenario.settings.network.liveness_timeout_seconds
         timeout *= 1 + len(self.workers) // 128
         stalled_timeouts = (self.queue.now - self._advanced_at) / timeout
@@ -141,7 +146,7 @@ class SimulatedCluster(ABC):
             progress = max(progress, boundary)
         if progress > self.progress and progress >= 0:
             self.progress, self._advanced_at = progress, self.queue.now
-        elif stalled_timeouts > _GIVE_UP_TIMEOUTS:
+        elif self.queue.now - max(self._advanced_at, self._moved_at) > _GIVE_UP_TIMEOUTS * timeout:
             reached = {index: worker.get_position() for index, worker in self.workers.items()}
             raise SimulationError(f"the job made no progress after {self.progress:.0%}: {reached}")
 
