@@ -8,13 +8,12 @@ PyTorch $78.50. The job exited with 0 and logged nothing.
 **Cause.** Totals are 64-bit integers, which limits a gradient value to 32,767. A larger one was skipped like an overflow of mixed precision.
 Which batches are large depends on their rows, so that removed those rows from the objective.
 
-**First fix.** A finite gradient above the limit raised `DivergenceError`. A review found that this ends ordinary programs, such as a regression on
-prices or a recurrent network with `max_gradient_norm`.
+**Fix.** A finite gradient above the limit raises `DivergenceError`, which names the remedy. That ends some ordinary programs, such as a regression on
+prices or a recurrent network with `max_gradient_norm`, so the limit is a known issue.
 
-**Fix.** A total has a shift of up to 48 bits, as sums already had. Checksums and integer sums are modulo 2**64, so the audit needs no change when they overflow.
-A parent with a shifted input takes its values from a second sum, in float64. Scaling one worker's gradient down would bias the objective, and a scale for
-the whole job would be state that late totals lack and that an attacker could raise.
+**Tried and undone.** Commit 3986ea8 gave a total a shift of up to 48 bits, and summed such totals a second time in float64. An independent test of that
+change found a silent error. A buffer's change shares a block, and so an exponent, with its layer's gradients. With a peak gradient of 5e6, batch
+normalization ended with a mean of 15.4 instead of 5, and a loss of 160 instead of 0.007. A block above about 2**43 also added nothing to a checksum.
+The refusal is the lesser fault. A larger range needs separate blocks for buffers, which changes the stored layout.
 
-**Cost.** That second sum. A block with values above about 2**43 adds nothing to a checksum. Above 9e18, where squares overflow float32, the error remains.
-
-**Tests:** `tests/protocol/test_large_gradients.py`, and `scale_loss` in `tests/pytorch/test_training_scripts.py`.
+**Tests:** `tests/protocol/test_divergence.py`, and the expected failure in `tests/protocol/test_large_gradients.py`.

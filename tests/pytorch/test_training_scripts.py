@@ -121,12 +121,6 @@ def use_mixed_precision(model, optimizer, rows):
         scaler.update()
 
 
-def scale_loss(model, optimizer, rows):
-    model.zero_grad()
-    (1e9 * compute_loss(model, rows)).backward()
-    optimizer.step()
-
-
 def validate_and_save(model, optimizer, rows):
     with torch.inference_mode():
         compute_loss(model.eval(), rows)
@@ -152,8 +146,6 @@ def run_workers(run_worker, worker_count):
     [
         (take_step, None),
         (take_step, 0.3),
-        (scale_loss, None),
-        (scale_loss, 0.3),
         (add_parameter_group, None),
         (unfreeze_and_freeze, None),
         (edit_hyperparameters, None),

@@ -5,7 +5,6 @@ read again, and no restart or failover skips rows or applies them as new twice. 
 returns the position with the model, so the rows of the discarded steps are read again too.
 """
 
-import math
 import statistics
 from collections import deque
 from contextlib import suppress
@@ -18,9 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.errors import DivergenceError
-from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.sketches import sketch_share
-from gradmesh.kernels.vectors import compute_magnitude
 from gradmesh.protocol.actions import Compute
 from gradmesh.protocol.defense.calibration import is_calibration_due
 from gradmesh.protocol.defense.smoothing import GradientSmoother, compute_horizon
@@ -33,16 +30,14 @@ from gradmesh.protocol.exchange.blocks import (
 )
 from gradmesh.protocol.exchange.rebasing import BufferGradient, Rebaser
 from gradmesh.protocol.exchange.stopping import is_validation_due
-from gradmesh.protocol.exchange.totals import MAX_TOTAL_SHIFT, EncodedTotal, Total
+from gradmesh.protocol.exchange.totals import EncodedTotal, Total
 from gradmesh.protocol.exchange.validation_offset import measure_validation_offset
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, Version, VersionId
 from gradmesh.protocol.learning import BlockShapes, Gradient, GradientSource, GradientTask
 from gradmesh.protocol.settings import ProtocolSettings
 
-# Without a shift, the totals of the largest possible job then have a sum that fits in 64 bits.
+# The totals of the largest possible job then have a sum that fits in 64 bits.
 MAX_GRADIENT_VALUE = 2.0**15 - 1
-# The square of a much larger value overflows float32, in a norm or in an optimizer.
-_MAX_SHIFTED_VALUE = MAX_GRADIENT_VALUE * 2**MAX_TOTAL_SHIFT
 # Mixed-precision training overflows several times in a row while it finds its loss scale.
 _MAX_ATTEMPTS = 20
 # A worker may compute for this much of a typical round longer than most workers do.
@@ -123,12 +118,12 @@ class Contributor:
         if not (self._calibration and self._is_calibrating(version)):
             return self._latest
         # An empty range keeps the data position, so the parent's held gradient stays applicable.
-        total = self._calibration.total
+        total, share = self._calibration.total, self._calibration.share
         if not total.step_index == total.next_step_index == step_index:
             total = msgspec.structs.replace(
                 total, step_index=step_index, next_step_index=step_index
             )
-            self._calibration = msgspec.structs.replace(self._calibration, total=total)
+            self._calibration = EncodedTotal(total, share)
         return self._calibration
 
     def is_ready(self, version: Version) -> bool:
@@ -195,7 +190,7 @@ class Contributor:
         if calibration and calibration.total.weight == total.weight:
             checksum = calibration.total.checksum
             total = msgspec.structs.replace(total, checksum=checksum, is_calibration=True)
-            self._calibration = msgspec.structs.replace(calibration, total=total)
+            self._calibration = EncodedTotal(total, calibration.share)
 
     def _is_calibrating(self, version: Version) -> bool:
         return self.is_defended and is_calibration_due(self._settings, version)
@@ -232,8 +227,9 @@ class Contributor:
         rebaser = None
         if isinstance(gradient, BufferGradient) and encoded.share and len(self._exact_indexes):
             rebaser = Rebaser(gradient, self._exact_indexes, self._index)
-        encoded = msgspec.structs.replace(encoded, unused_blocks=unused_blocks)
-        return ComputedTotals(encoded, calibration, rebaser)
+        return ComputedTotals(
+            EncodedTotal(encoded.total, encoded.share, unused_blocks), calibration, rebaser
+        )
 
     def _compute_gradient(self, task: GradientTask, attempt_count: int = _MAX_ATTEMPTS) -> Gradient:
         """Skip non-finite gradients. Skipping large ones would change the objective."""
@@ -242,13 +238,13 @@ class Contributor:
             if gradient.values is None or gradient.weight == 0:
                 return replace(gradient, values=None)
             values = np.ascontiguousarray(gradient.values, task.model.dtype)
-            if is_within_limit(values, _MAX_SHIFTED_VALUE / gradient.weight):
+            if is_within_limit(values, MAX_GRADIENT_VALUE / gradient.weight):
                 return replace(gradient, values=values)
             if np.isfinite(values).all():
                 raise DivergenceError(
                     f"a gradient in round {task.position} has the weighted value "
                     f"{gradient.weight * float(np.abs(values).max()):g}, above the limit of "
-                    f"{_MAX_SHIFTED_VALUE:g}; lower training.learning_rate, standardize the "
+                    f"{MAX_GRADIENT_VALUE:g}; lower training.learning_rate, standardize the "
                     "features or divide the loss by a constant, and start a new job"
                 )
             task = replace(task, step_index=gradient.next_step_index)
@@ -265,12 +261,9 @@ class Contributor:
             return EncodedTotal(create_total(0.0, 0, 0.0), None)
         bits = self._settings.tracking.share_bits
         dither = compute_dither(self._index, version_number)
-        _, exponent = math.frexp(gradient.weight * compute_magnitude(values) / MAX_GRADIENT_VALUE)
-        shift = min(max(0, exponent), MAX_TOTAL_SHIFT)
-        share = encode_vector(values, bits, dither, gradient.weight / 2**shift)
+        share = encode_vector(values, bits, dither, gradient.weight)
         checksum = sketch_share(share, compute_padded_size(len(values))).checksum
         # A signature covers the encoding, which differs between an int and a float.
         loss, offset = gradient.validation_loss, self._validation_offset or 0.0
         losses = float(gradient.loss), 0.0, None if loss is None else float(loss) + offset
-        total = create_total(float(gradient.weight), checksum << shift & MASK_64, *losses, horizon)
-        return EncodedTotal(total, share, shift=shift)
+        return EncodedTotal(create_total(float(gradient.weight), checksum, *losses, horizon), share)
