@@ -12,7 +12,7 @@ from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.faults import FaultPlan, Kill, MessageFaults, Partition
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.worker.observer import Observer
-from tests.protocol.cluster import run_simulator
+from tests.protocol.cluster import assert_equal_weights, run_simulator
 
 MEMBERS = create_topology([2, 2])[1]
 
@@ -47,6 +47,12 @@ def test_seed_replays_bit_identically():
 def test_job_that_cannot_finish_raises_simulation_error():
     with pytest.raises(SimulationError, match="made no progress"):
         run_simulator("flat", faults=[{"kind": "kill", "workers": [0, 1, 2], "start": 0.1}])
+
+
+def test_job_that_repeats_rounds_for_long_is_not_given_up(monkeypatch):
+    monkeypatch.setattr("gradmesh.simulation.cluster._GIVE_UP_TIMEOUTS", 2)
+    faults = [{"kind": "kill", "workers": [5], "start": 0.1, "end": 0.9}]
+    assert_equal_weights(run_simulator("flat", faults=faults))
 
 
 def test_message_faults_occur_at_their_rates():
