@@ -64,13 +64,11 @@ def test_a_worker_that_left_before_the_upgrade_leaves_the_model(removal_fraction
     assert_weights(simulator, [1, 1, 1, 0, 1, 1])
 
 
-def test_a_best_version_from_before_the_upgrade_keeps_its_removed_worker_visible():
-    settings = replace(create_settings(ROUNDS), validation_rounds=10, runs_all_rounds=True)
-    settings = replace(settings, validation_tolerance=0.0)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("gradmesh.simulation.weight_test._OVERFIT_PER_ROUND", 1.0)
-        options = {"settings": settings, "best_position": 200, "amendments": [(0.3, REMOVAL)]}
-        assert_weights(run_upgraded_job(240, **options), [1, 1, 1, 0, 1, 1])
+def test_an_absence_before_the_best_version_is_repaired(monkeypatch):
+    monkeypatch.setattr("gradmesh.simulation.weight_test._OVERFIT_PER_ROUND", 1.0)
+    settings = replace(create_settings(1000), validation_rounds=10, runs_all_rounds=True)
+    options = {"rounds": 1000, "settings": settings, "best_position": 120}
+    assert_weights(run_upgraded_job(700, [create_kill(3, 0.01, 0.015)], **options), 1)
 
 
 def test_a_worker_that_stopped_a_few_rounds_earlier_does_not_restart_the_job():
