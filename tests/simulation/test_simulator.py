@@ -52,7 +52,7 @@ def test_job_that_cannot_finish_raises_simulation_error():
 def test_job_that_repeats_rounds_for_long_is_not_given_up(monkeypatch):
     monkeypatch.setattr("gradmesh.simulation.cluster._GIVE_UP_TIMEOUTS", 2)
     faults = [{"kind": "kill", "workers": [5], "start": 0.1, "end": 0.9}]
-    assert_equal_weights(run_simulator("flat", faults=faults))
+    assert_equal_weights(run_simulator("flat", 1000, faults))
 
 
 def test_message_faults_occur_at_their_rates():
