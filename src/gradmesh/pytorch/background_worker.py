@@ -91,7 +91,7 @@ class BackgroundWorker(Generic[_Task, _Result]):
             if (model := run_worker()) is None:
                 raise WorkerStoppedError(
                     "the worker was stopped or removed before the job ended; "
-                    "run the program again to resume"
+                    "unless it was removed, run the program again to resume"
                 )
             self._events.put(model)
         except Exception as error:
