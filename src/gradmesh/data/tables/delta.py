@@ -41,5 +41,6 @@ def read_snapshot(root: Path) -> Snapshot:
         stored_name = mapping.get("delta.columnMapping.physicalName", field.name)
         field_id = int(mapping["delta.columnMapping.id"]) if mapping_mode == "id" else None
         columns.append(records.TableColumn(field.name, (stored_name,), field_id))
-    derived_formats = metadata.configuration.get("delta.universalFormat.enabledFormats", "")
-    return Snapshot(entries, records.encode_schema(columns), derived_formats.lower())
+    enabled_formats = metadata.configuration.get("delta.universalFormat.enabledFormats", "")
+    derived_formats = tuple(name.strip() for name in enabled_formats.lower().split(","))
+    return Snapshot(entries, records.encode_schema(columns), derived_formats)

@@ -67,7 +67,7 @@ class Snapshot(Struct):
 
     entries: dict[str, TableEntry]
     schema: bytes = b""
-    derived_formats: str = ""
+    derived_formats: tuple[str, ...] = ()
 
 
 _cached_entries: dict[Path, tuple[int, dict[str, TableEntry]]] = {}
