@@ -122,7 +122,7 @@ class LoopSchedule(ClockSchedule):
             # Unlike other edits, these must precede the backward pass.
             if name == GRADIENT_FLAG and values.get(position) is not None:
                 self._update_group(index, group_index, {name: values[position]})
-        for key in (key for key in self._list_unknown_rates() if key[2] == "lr"):
+        for key in (key for key in self._list_unknown_items() if key[2] == "lr"):
             # An assignment then shows as an edit, also if the rate happens to have that value.
             rate = self._get_group(key).get("lr", 0.0)
             self._update_group(*key[:2], {"lr": rate * (1 + 2**-20) + 1e-30})
@@ -136,9 +136,9 @@ class LoopSchedule(ClockSchedule):
 
     def has_unknown_rate(self) -> bool:
         """Return True in a repeat of skipped rounds for which the job has no usable rate."""
-        return bool(self._list_unknown_rates())
+        return bool(self._list_unknown_items())
 
-    def _list_unknown_rates(self) -> list[ItemKey]:
+    def _list_unknown_items(self) -> list[ItemKey]:
         keys = []
         for key, job_rates in self.job_rates.items():
             if self.round in self._edits.get(key, {}) or None not in job_rates.values():
@@ -240,7 +240,7 @@ class LoopSchedule(ClockSchedule):
         if not factors:
             return
         self.set_round(self.round - 1)
-        is_unknown = factors.keys() & self._list_unknown_rates()
+        is_unknown = factors.keys() & self._list_unknown_items()
         self.set_round(self.round + 1)
         if is_unknown:
             raise InputError(

@@ -70,11 +70,11 @@ class CheckHistory:
         self.held_counts[sender] = max(0, self.held_counts[sender] - 1)
         self.overdue_ids.pop(sender, None)
 
-    def start_term(self, is_excused: Callable[[VersionId], bool]) -> None:
+    def start_term(self, is_exempt: Callable[[VersionId], bool]) -> None:
         """Count each unanswered request of the previous term as a failure, unless it is excused."""
         overdue_ids, self.overdue_ids = self.overdue_ids, {}
         for sender, version_id in overdue_ids.items():
-            if not is_excused(version_id):
+            if not is_exempt(version_id):
                 self.record_failure(sender)
 
 

@@ -92,7 +92,7 @@ class Stepper:
     signer: Signer
     inverter: SmoothingInverter = dataclasses.field(default_factory=SmoothingInverter)
     rate_table: schedule.RateTable = dataclasses.field(init=False)
-    saved: SavedState | None = None
+    saved_state: SavedState | None = None
     limiter: ChangeLimiter = dataclasses.field(default_factory=ChangeLimiter)
 
     def __post_init__(self) -> None:
@@ -105,11 +105,13 @@ class Stepper:
         self.optimizer.load_state(optimizer_state)
         self.limiter = ChangeLimiter()
         # The copy releases the message that it arrived in.
-        self.saved = saved._replace(optimizer_state=bytes(saved.optimizer_state)) if saved else None
+        self.saved_state = (
+            saved._replace(optimizer_state=bytes(saved.optimizer_state)) if saved else None
+        )
 
     def matches_state(self, state: Buffer) -> bool:
         """Return whether another root's state equals this one's, within rounding."""
-        (current, saved), own = decode_root_state(state), self.saved
+        (current, saved), own = decode_root_state(state), self.saved_state
         _, optimizer_state = split_state(current)
         if saved and own and own.optimizer_state:
             is_close = self.optimizer.matches_state(saved.optimizer_state, own.optimizer_state)
@@ -141,23 +143,23 @@ class Stepper:
         self.optimizer.load_summary(parent.header.optimizer_summary)
         self.optimizer.load_settings(closed.optimizer_settings)
         plan = plan_round(self.settings, self.optimizer, self.rate_table, closed)
-        plan = self._follow_savepoint(parent, plan)
+        plan = self._update_saved_state(parent, plan)
         delta = plan.delta
         if plan.step:
             delta, root_input = self._add_step(delta, closed, totals, *plan.step)
         header = self._create_header(closed, totals, plan, root_input)
         return apply_delta(parent, header, delta), root_input
 
-    def _follow_savepoint(self, parent: Version, plan: RoundPlan) -> RoundPlan:
+    def _update_saved_state(self, parent: Version, plan: RoundPlan) -> RoundPlan:
         """Save or restore the optimizer's state together with the model. A failover loses it."""
-        action, progress, saved = plan.delta.savepoint_action, plan.progress, self.saved
+        action, progress, saved = plan.delta.savepoint_action, plan.progress, self.saved_state
         if action not in (SavepointAction.KEEP, SavepointAction.SAVE_BEST):
-            self.saved = None
+            self.saved_state = None
         if action == SavepointAction.SAVE_PARENT:
             header, state = parent.header, self.optimizer.export_state() or b""
             # `progress` already counts this round's step.
             recovery_rounds = progress.recovery_rounds + (progress.recovery_rounds > 0)
-            self.saved = SavedState(
+            self.saved_state = SavedState(
                 header.progress.position, recovery_rounds, header.optimizer_summary, state
             )
         if action == SavepointAction.ROLL_BACK:
@@ -174,10 +176,13 @@ class Stepper:
     def _export_state(self, parameter_count: int) -> Buffer | None:
         state = self.inverter.join_state(self.optimizer.export_state())
         max_bytes = compute_max_state_bytes(parameter_count)
-        if self.saved and len(state or b"") + len(self.saved.optimizer_state) > max_bytes:
-            self.saved = None
+        if (
+            self.saved_state
+            and len(state or b"") + len(self.saved_state.optimizer_state) > max_bytes
+        ):
+            self.saved_state = None
         check_state_size(state, parameter_count)
-        return encode_root_state(state, self.saved)
+        return encode_root_state(state, self.saved_state)
 
     def _add_step(
         self,

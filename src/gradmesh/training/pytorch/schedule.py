@@ -52,7 +52,7 @@ class ClockSchedule:
         self._checkpoints: deque[_Checkpoint] = deque(maxlen=_CHECKPOINT_COUNT)
         # Checkpoints of the whole schedule, so that a new leader's first step replays little.
         # They would not have later edits of `optimizers`.
-        self._index = [] if optimizers else [self._initial_checkpoint]
+        self._indexed_checkpoints = [] if optimizers else [self._initial_checkpoint]
         self._index_interval = _CHECKPOINT_INTERVAL_ROUNDS
         self._peak_rate = self._sum_rates()
         self._rates = array("d", [self._peak_rate])
@@ -104,13 +104,19 @@ class ClockSchedule:
                 rates.append(_sum_group_rates(optimizer))
         if self.round % _CHECKPOINT_INTERVAL_ROUNDS == 0:
             self._checkpoints.append(self._create_checkpoint())
-        if self._index and self.round == self._index[-1].round + self._index_interval:
-            self._index.append(self._checkpoints[-1])
-            if len(self._index) > _MAX_INDEX_LENGTH:
-                self._index, self._index_interval = self._index[::2], 2 * self._index_interval
+        if (
+            self._indexed_checkpoints
+            and self.round == self._indexed_checkpoints[-1].round + self._index_interval
+        ):
+            self._indexed_checkpoints.append(self._checkpoints[-1])
+            if len(self._indexed_checkpoints) > _MAX_INDEX_LENGTH:
+                self._indexed_checkpoints, self._index_interval = (
+                    self._indexed_checkpoints[::2],
+                    2 * self._index_interval,
+                )
 
     def _find_checkpoint(self, max_round: int) -> _Checkpoint:
-        checkpoints = (self._initial_checkpoint, *self._index, *self._checkpoints)
+        checkpoints = (self._initial_checkpoint, *self._indexed_checkpoints, *self._checkpoints)
         return max((item for item in checkpoints if item.round <= max_round), key=itemgetter(0))
 
     def _step_schedulers(self) -> None:
