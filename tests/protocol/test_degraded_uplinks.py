@@ -99,3 +99,8 @@ def test_a_job_whose_uplinks_all_degrade_continues_after_a_few_elections():
     measure_stall_seconds(simulator, 15.0, 800)
     assert simulator.workers[0].get_position() >= position + 5
     assert len(set(list_events(simulator, "election"))) <= 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader first waits for it")
+def test_a_degraded_uplink_does_not_stall_the_other_workers():
+    assert not measure_stall_seconds(start_job(outbound_only=[FAULTY_INDEX]), 50.0, 50)

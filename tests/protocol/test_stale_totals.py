@@ -77,3 +77,10 @@ def test_a_slow_worker_keeps_its_loss_without_rollbacks(tmp_path, speed):
     losses, report = run([{"kind": "slow", "workers": [FAULTY_INDEX], "speed": speed}])
     np.testing.assert_allclose(losses, run().losses, rtol=0.02)
     assert (report.audit.verdict, report.extension_rounds) == ("passed", 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads fewer rows")
+def test_a_slow_worker_keeps_its_loss_with_a_constant_rate():
+    expected_loss, _ = run_job([])
+    loss, _ = run_job([{"kind": "slow", "workers": [FAULTY_INDEX], "speed": 0.1}])
+    assert loss < 1.02 * expected_loss

@@ -1,6 +1,7 @@
 """A job that changes its leader after every step gives the values of one process."""
 
 from collections import deque
+from contextlib import suppress
 from types import SimpleNamespace
 
 import numpy as np
@@ -150,3 +151,20 @@ def test_only_a_hook_that_acts_on_the_original_module_is_refused():
         refusal = pytest.raises(InputError, match="step hook <lambda> refers to the module")
         with optimizer.register_step_pre_hook(hook), refusal:
             TorchRootOptimizer(FlatModule(module), [optimizer], [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only direct references are found")
+def test_hook_that_reaches_the_module_through_a_function_is_applied_or_refused():
+    optimizer = torch.optim.SGD((module := create_module()).parameters(), 1.0)
+
+    for parameter in module.parameters():
+        parameter.grad = torch.ones_like(parameter)
+
+    def clip_gradients():
+        nn.utils.clip_grad_value_(module.parameters(), 0.5)
+
+    optimizer.register_step_pre_hook(lambda *_: clip_gradients())
+    with suppress(InputError):
+        root = TorchRootOptimizer(FlatModule(module), [optimizer], [])
+        model = np.ones(26, np.float32)
+        np.testing.assert_allclose(root.compute_step(model, model.copy(), 0), 0.5)
