@@ -3,6 +3,7 @@
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from gradmesh.client.report import evaluate_holdout
 from gradmesh.provisioning.preflight import check_job
@@ -28,7 +29,20 @@ def write_job(directory):
     return job_path
 
 
-def test_a_small_logistic_job_returns_its_best_validated_version(tmp_path, monkeypatch):
+def write_rare_label_job(directory):
+    generator, job_path = np.random.default_rng(29), directory / "job.toml"
+    for name, row_count in [("shard", 10_000), ("holdout", 100_000)]:
+        values = generator.normal(size=(8, row_count))
+        columns = {f"x{index}": column for index, column in enumerate(values)}
+        columns["label"] = 0.4 * values.sum(axis=0) - 5.5 > generator.logistic(size=row_count)
+        pq.write_table(pa.table(columns), directory / f"{name}.parquet")
+    job_path.write_text(
+        'model.kind = "mlp"\n[data]\nshards = "shard.*"\nholdout = "holdout.parquet"'
+    )
+    return job_path
+
+
+def assert_best_version_is_returned(job_path, monkeypatch):
     validated_models = {}
 
     class RecordingSource:
@@ -45,10 +59,18 @@ def test_a_small_logistic_job_returns_its_best_validated_version(tmp_path, monke
         return RecordingSource(source), optimizer
 
     monkeypatch.setattr(job_simulation, "create_worker_learner", create_recording_learner)
-    job_path = write_job(tmp_path)
     report, manifest = job_simulation.simulate_job(job_path), check_job(job_path).manifest
     best_loss = min(
-        evaluate_holdout(manifest, model, tmp_path / "holdout.parquet").log_loss
+        evaluate_holdout(manifest, model, job_path.with_name("holdout.parquet")).log_loss
         for model in validated_models.values()
     )
     assert report.metrics.log_loss < 1.02 * best_loss
+
+
+def test_a_small_logistic_job_returns_its_best_validated_version(tmp_path, monkeypatch):
+    assert_best_version_is_returned(write_job(tmp_path), monkeypatch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it validates on about 4 positives")
+def test_a_job_with_few_positives_returns_its_best_validated_version(tmp_path, monkeypatch):
+    assert_best_version_is_returned(write_rare_label_job(tmp_path), monkeypatch)
