@@ -31,6 +31,7 @@ from gradmesh.protocol.membership.failures import FailureNotice
 from gradmesh.protocol.membership.members import MAX_WORKER_COUNT, Mask, WorkerIndex
 from gradmesh.protocol.membership.reports import StateReport
 from gradmesh.protocol.settings import Count, Unsigned
+from gradmesh.protocol.signatures import Signature
 from gradmesh.protocol.status import SignedFinding, WaitReason
 
 # Eight float32 vectors, and the defence's previous mean.
@@ -112,7 +113,7 @@ class Envelope(Struct, frozen=True, array_like=True):
     route: Annotated[tuple[WorkerIndex, ...], _PER_WORKER]
     is_request: bool
     payload: Buffer
-    signature: bytes = b""
+    signature: Signature = b""
     is_overtaking: bool = False
 
 
