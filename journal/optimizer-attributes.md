@@ -13,4 +13,5 @@ the leader's parameters are contiguous. `tests/pytorch/test_handover_state.py` h
 
 A later test of the clients found that the leader's copies lost parameters' attributes and `id(parameter)` keys, so tagged parameters moved at 100 times their rate.
 Both are now carried over. A step hook that clipped `model.parameters()` acted on the original module, and steps were 11 times too long. A function's
-variables cannot be redirected to the copies, so such a hook is refused. One that reaches the module through another function is not recognized.
+variables cannot be redirected to the copies, so such a hook is refused. One that reaches the module through another function is not recognized,
+which an expected failure in the same file shows.
