@@ -7,7 +7,6 @@ import pytest
 
 from gradmesh.protocol.defense.calibration import encode_calibration, refresh_calibration
 from gradmesh.protocol.exchange.blocks import subtract_share
-from gradmesh.protocol.exchange.totals import Total
 from gradmesh.protocol.exchange.versions import Calibration, create_initial_version
 from gradmesh.simulation.job_simulation import simulate_job
 
@@ -76,8 +75,7 @@ def test_an_honest_shard_with_unusual_frauds_keeps_its_weight(tmp_path, unusual_
 @pytest.mark.parametrize(("scale", "is_outdated"), [(0.2, True), (1.1, False), (2, True)])
 def test_an_outdated_copy_of_the_model_is_replaced(scale, is_outdated):
     model, exact_indexes = np.array([np.inf, 1, -2], np.float32), np.array([0])
-    totals = [Total(0, 0, 1, 1.0, 0, 0.0, is_calibration=True)]
-    old = Calibration(encode_calibration(np.ones(3), totals, model, exact_indexes), b"")
+    old = Calibration(encode_calibration(np.ones(3), model, exact_indexes), b"")
     version = dataclasses.replace(create_initial_version(scale * model), calibration=old)
     shares = refresh_calibration(version, exact_indexes)
     assert (shares is not None) == is_outdated

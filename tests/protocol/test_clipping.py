@@ -17,7 +17,6 @@ from gradmesh.protocol import (
 from gradmesh.protocol.defense.calibration import encode_calibration
 from gradmesh.protocol.defense.clipping import ClipInput, compute_clip
 from gradmesh.protocol.exchange.blocks import encode_vector
-from gradmesh.protocol.exchange.totals import Total
 from gradmesh.protocol.exchange.versions import (
     Calibration,
     Header,
@@ -44,12 +43,7 @@ def compute_factors(vectors, counts=(), zero_label=None, member=(), amendments=(
     membership.apply_amendments(amendments)
     version = create_initial_version(np.zeros(SIZE))
     if zero_label is not None:
-        calibration = Calibration(
-            encode_calibration(
-                zero_label, [Total(0, 0, 1, 1.0, 0, 0.0, is_calibration=True)], np.ones(SIZE), []
-            ),
-            b"",
-        )
+        calibration = Calibration(encode_calibration(zero_label, np.ones(SIZE), []), b"")
         header = Header(progress=Progress(position=1))
         version = dataclasses.replace(version, header=header, calibration=calibration)
     inputs = [

@@ -13,6 +13,8 @@ from numpy.typing import NDArray
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.kernels.matrices import sum_squares
+from gradmesh.protocol.defense.medians import WorkerMedians
+from gradmesh.protocol.defense.metric import compute_products
 from gradmesh.protocol.exchange.blocks import encode_vector, subtract_share
 from gradmesh.protocol.exchange.totals import Total
 from gradmesh.protocol.exchange.versions import CALIBRATION_BITS, Version
@@ -32,18 +34,37 @@ def is_calibration_due(settings: ProtocolSettings, version: Version) -> bool:
     return settings.positive_rate > 0 and is_scheduled and position + 1 < settings.rounds
 
 
-def encode_calibration(
+def compute_calibration(
     mean: FloatVector,
     totals: Collection[Total],
-    model: FloatVector,
-    exact_indexes: NDArray[np.intp],
-) -> bytes | None:
-    """Return the value of `Delta.calibration`, which needs half of the weight of `totals`."""
+    medians: WorkerMedians | None,
+    version: Version,
+    settings: ProtocolSettings,
+) -> FloatVector | None:
+    """Return the zero-label gradient, which needs half of the weight of `totals`.
+
+    Without the late workers, the mean has a sampling error, which would lengthen every radius. So
+    it replaces the previous calibration only as far as their distance exceeds that error.
+    """
     weight = math.fsum(total.weight for total in totals)
     calibrating_weight = math.fsum(total.weight for total in totals if total.is_calibration)
     if 2 * calibrating_weight < weight:
         return None
-    share = encode_vector(mean, CALIBRATION_BITS, 0.0, weight / calibrating_weight)
+    gradient = mean * (weight / calibrating_weight)
+    if version.calibration and medians and calibrating_weight < weight:
+        variance = max(0.0, math.fsum(medians.energies) - _compute_energy(gradient, settings))
+        squared_error = variance * (1 / calibrating_weight - 1 / weight)
+        change = subtract_share(gradient, version.calibration.share)
+        if squared_distance := _compute_energy(change, settings):
+            gradient -= change * min(1.0, squared_error / squared_distance)
+    return gradient
+
+
+def encode_calibration(
+    gradient: FloatVector, model: FloatVector, exact_indexes: NDArray[np.intp]
+) -> bytes:
+    """Return the value of `Delta.calibration`."""
+    share = encode_vector(gradient, CALIBRATION_BITS, 0.0)
     return _join_shares(share, _copy_parameters(model, exact_indexes))
 
 
@@ -56,6 +77,13 @@ def refresh_calibration(version: Version, exact_indexes: NDArray[np.intp]) -> by
     if sum_squares(difference) <= _MAX_MODEL_DISTANCE**2 * sum_squares(parameters):
         return None
     return _join_shares(version.calibration.share, parameters)
+
+
+def _compute_energy(values: FloatVector, settings: ProtocolSettings) -> float:
+    """Return the squared length of `values`, in the unit of `WorkerMedians.energies`."""
+    share, ones = encode_vector(values, CALIBRATION_BITS, 0.0), np.ones(1)
+    products = compute_products([share], ones, ones, settings.tensors, len(values), None)
+    return math.fsum(products.median_energies.tolist())
 
 
 def _copy_parameters(model: FloatVector, exact_indexes: NDArray[np.intp]) -> FloatVector:

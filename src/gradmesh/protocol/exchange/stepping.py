@@ -12,6 +12,7 @@ from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.errors import DivergenceError
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
 from gradmesh.protocol.defense.calibration import (
+    compute_calibration,
     encode_calibration,
     is_calibration_due,
     refresh_calibration,
@@ -208,9 +209,9 @@ class Stepper:
         is_calibrating = closed.roster.is_defended and is_calibration_due(self.settings, parent)
         if is_calibrating:
             exact_indexes, discount = get_exact_indexes(self.optimizer), 0.0
-            calibration = encode_calibration(
-                mean, totals.values(), parent.state.model, exact_indexes
-            )
+            gradient = compute_calibration(mean, totals.values(), medians, parent, self.settings)
+            if gradient is not None:
+                calibration = encode_calibration(gradient, parent.state.model, exact_indexes)
         elif closed.roster.is_defended:
             mean = self._invert_smoothing(mean, totals, find_unused_blocks(closed.pushes))
             calibration = refresh_calibration(parent, get_exact_indexes(self.optimizer))
