@@ -50,7 +50,7 @@ def assert_state(path, expected):
         assert getattr(progress, key) == expected["progress"][key]
 
 
-def assert_resumed(progresses):
+def assert_resumed(progresses, *, is_amended=False):
     """A job that had started anew would have applied a total in each of its versions."""
     digests = set()
     for path, before in progresses.items():
@@ -58,7 +58,12 @@ def assert_resumed(progresses):
         total_count = state.version.state.tally["total_count"][state.owner.index]
         assert after.is_finished and after.round >= before["round"]
         assert 0 < total_count <= state.version.id.number - before["model_round"]
-        assert after.step_index >= before["step_index"] + total_count
+        if is_amended:
+            # The rollback to the initial model rewinds the data positions to 0.
+            progress = state.version.header.progress
+            assert progress.repeated_rounds > 0 and after.step_index >= progress.position
+        else:
+            assert after.step_index >= before["step_index"] + total_count
         digests.add(state.version.state.model_digest)
     assert len(digests) == 1
 
