@@ -39,3 +39,8 @@ A rate that is set in every round costs its loop 1 to 3 ms a round.
 A later test of the clients staged edits of `requires_grad` and `weight_decay`. A restarted loop repeated all but the last wrongly, and ended 45% to 101% off.
 The summary now keeps earlier values of every item, and one that is no number counts as unknown. A loop that edits after its `step` took its first step after
 a restart at the initial rate. That step now has the job's rate, while `param_groups` keeps the loop's, which the loop may still multiply.
+
+An independent test of the PyTorch fixes then restarted a loop that edits at the end of an epoch. Its initial value was recorded for its first
+round, and undid the edit when a rollback repeated that round: a layer stayed frozen, with 17% more loss. A rollback now deletes that record
+(`test_edit_at_the_end_of_an_epoch_survives_a_restart_and_a_rollback`). The same test found an open case. After a warm-up over more than a factor
+of 16, a restarted loop that no longer sets the rate refuses the job's, because it looks like one that a leader has injected.

@@ -358,3 +358,35 @@ def test_restarted_loop_that_edits_after_its_step_starts_with_the_rate_of_the_jo
     for position in [*range(17, 25), *range(12, 25)]:
         restarted.run_body(position, unbroken.root.export_summary())
         assert restarted.compute_step(position) == expected[position], position
+
+
+@pytest.mark.parametrize("edit_groups", [set_rate_once, scale_rate_once, set_weight_decay])
+def test_edit_at_the_end_of_an_epoch_survives_a_restart_and_a_rollback(edit_groups):
+    def edit_at_epoch_end(loop, position):
+        if position % 10 == 9:
+            edit_groups(loop, position)
+
+    plain, unbroken, restarted = (Loop("steps", edit_at_epoch_end) for _ in range(3))
+    expected = plain.compute_plain_steps()
+    for position in range(14):
+        unbroken.run_body(position)
+        unbroken.compute_step(position)
+    restarted.run_body(14, unbroken.root.export_summary())
+    for position in range(3, ROUND_COUNT):
+        restarted.run_body(position, unbroken.root.export_summary())
+        assert restarted.compute_step(position) == expected[position], position
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the job's rate is over 16 times its own")
+def test_loop_resumes_after_a_warmup_that_it_no_longer_runs():
+    def warm_up(loop, position):
+        if position < 8:
+            loop.sgd.param_groups[0]["lr"] = 2.0**position
+
+    plain, unbroken, restarted = (Loop("steps", warm_up) for _ in range(3))
+    expected = plain.compute_plain_steps()
+    for position in range(14):
+        unbroken.run_body(position)
+        unbroken.compute_step(position)
+    restarted.run_body(14, unbroken.root.export_summary())
+    assert restarted.compute_step(14) == expected[14]

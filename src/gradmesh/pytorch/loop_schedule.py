@@ -107,6 +107,8 @@ class LoopSchedule(ClockSchedule):
         self.job_rates: dict[ItemKey, dict[int, Any]] = {}
         # The job's rates in the first round of a restarted loop, which may edit after its `step`.
         self.step_rates: dict[tuple[int, int, int], Any] = {}
+        # The round from which a restarted loop's value replaces a known one of the job.
+        self._override_rounds: dict[ItemKey, int] = {}
         self._factors: dict[ItemKey, float | None] = {}
         # Whether the loop's latest step was in this round or in the previous one, without a repeat.
         self._is_in_sequence = True
@@ -117,6 +119,10 @@ class LoopSchedule(ClockSchedule):
             self._previous_round = self._started_round if self._started_round < position else -1
             self._first_skipped_round = max(self._first_skipped_round, self._started_round + 1)
         self._started_round = position
+        for key, override_round in list(self._override_rounds.items()):
+            if position < override_round:
+                # That value can be from before the loop caught up with the job's edit.
+                self.job_rates[key].pop(self._override_rounds.pop(key), None)
         self.set_round(position)
         for (index, group_index, name), values in (*self.job_rates.items(), *self._edits.items()):
             # Unlike other edits, these must precede the backward pass.
@@ -311,8 +317,10 @@ class LoopSchedule(ClockSchedule):
                 # The loop's edits may cancel out, so its own rate holds from the current round.
                 # But a restarted loop does not catch up with edits that it makes in every step.
                 job_rates[current_round] = rates[key]
-                if key[2] == "lr" and start == 0 and job_rates[max(rounds)] is not None:
-                    unedited_keys.append(key)
+                if start == 0 and job_rates[max(rounds)] is not None:
+                    self._override_rounds[key] = current_round
+                    if key[2] == "lr":
+                        unedited_keys.append(key)
             first_round = min(first_round, *rounds)
         # The replay replaces the checkpoints.
         self.set_round(first_round)
