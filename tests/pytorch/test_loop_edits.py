@@ -377,7 +377,7 @@ def test_edit_at_the_end_of_an_epoch_survives_a_restart_and_a_rollback(edit_grou
         assert restarted.compute_step(position) == expected[position], position
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the job's rate is over 16 times its own")
+@pytest.mark.xfail(strict=True, raises=GradmeshError, reason="the job's rate is 16 times higher")
 def test_loop_resumes_after_a_warmup_that_it_no_longer_runs():
     def warm_up(loop, position):
         if position < 8:
