@@ -7,6 +7,7 @@ from gradmesh.protocol.actions import Action, Compute
 from gradmesh.protocol.exchange.acceptor import Acceptor
 from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
 from gradmesh.protocol.exchange.spot_checks import CheckHistory
+from gradmesh.protocol.exchange.stopping import is_validation_due
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import sign_push
 from gradmesh.protocol.exchange.versions import Version
@@ -38,7 +39,9 @@ class PushNode:
         self._acceptor = Acceptor(
             term, inbox, roster, settings, signer, history, outbox.set_input_request, add_action
         )
+        self._settings = settings
         self.inbox = inbox
+        self._require_validation(inbox.version)
         # A bound method would form a cycle, and keep the pushes in memory after the term.
         send_push = partial(_send_signed_push, outbox, signer, add_action)
         self.aggregator = Aggregator(
@@ -48,8 +51,13 @@ class PushNode:
     def start_round(self, version: Version, round_seconds: float, now: float) -> None:
         is_inherited = version.id.term < self._term
         self.inbox.pacer.start_round(version, round_seconds, now, is_inherited=is_inherited)
+        self._require_validation(version)
         self.inbox.start_round(version)
         self._acceptor.add_version(version)
+
+    def _require_validation(self, version: Version) -> None:
+        position = version.header.progress.position
+        self.inbox.needs_validation = is_validation_due(self._settings, position)
 
     def receive_message(self, link: Link, message: Message, now: float) -> None:
         if message.inputs:

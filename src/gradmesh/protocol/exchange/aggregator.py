@@ -12,7 +12,7 @@ from gradmesh.protocol.actions import Compute
 from gradmesh.protocol.exchange.exclusions import Exclusions
 from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.summing import compute_sum
-from gradmesh.protocol.exchange.totals import Push
+from gradmesh.protocol.exchange.totals import Entry, Push, Total
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, Version, VersionId
 from gradmesh.protocol.membership.roster import Roster, create_mask, list_indexes
 from gradmesh.protocol.settings import ProtocolSettings
@@ -56,6 +56,7 @@ class Inbox:
         newest_id: The newest version that any push has named.
         change_count: Rises whenever a push arrives or a child leaves.
         refused_mask: The workers in a push that does not count, because its sender failed a check.
+        needs_validation: Whether the totals of this round must have a validation loss of `version`.
     """
 
     def __init__(self, index: int, version: Version, pacer: Pacer) -> None:
@@ -63,6 +64,7 @@ class Inbox:
         self.version = version
         self.newest_id = version.id
         self.change_count = self.refused_mask = 0
+        self.needs_validation = False
         self.pacer = pacer
         self.exclusions = Exclusions()
         self._held: dict[int, _HeldPush] = {}
@@ -164,13 +166,10 @@ class Inbox:
         self.exclusions = self.exclusions._replace(owners=owners)
 
     def _hold_push(self, sender: int, held: _HeldPush) -> None:
-        """Drop a push that is too old, or has a superseded total, or an earlier calibration."""
+        """Drop a push that is too old, or has a total that the round cannot use."""
         version, entries = self.version, held.push.entries
         if is_recent_version(held.newest_id, version) and all(
-            entry.total.is_adjacent_to(version.get_step_index(entry.index))
-            and (
-                version.header.has_model_of(entry.version.number) or not entry.total.is_calibration
-            )
+            self._is_reusable(entry, entry.total)
             for entry in entries
             if entry.total and entry.version < version.id
         ):
@@ -180,6 +179,14 @@ class Inbox:
         elif sender == self.index:
             vote = Push((replace(entries[0], total=None),), None)
             self._held[sender] = dataclasses.replace(held, push=vote)
+
+    def _is_reusable(self, entry: Entry, total: Total) -> bool:
+        """A total must not be superseded, be an earlier calibration, or lack a due validation."""
+        header = self.version.header
+        if self.needs_validation and total.weight and not header.has_model_of(total.version_number):
+            return False
+        is_outdated = total.is_calibration and not header.has_model_of(entry.version.number)
+        return total.is_adjacent_to(self.version.get_step_index(entry.index)) and not is_outdated
 
 
 def sign_own_push(pushes: list[Push], parent: int, signer: Signer) -> list[Push]:

@@ -79,7 +79,7 @@ class Contributor:
         self._latest_version_id = INITIAL_VERSION_ID
         self._task_version_id: VersionId | None = None
         self._step_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
-        self._is_slow = False
+        self._is_slow = self._is_validating = False
         self._task_deadline = 0.0
         # An imported tally has the data position of only one worker.
         self.first_step_index = 0
@@ -93,8 +93,12 @@ class Contributor:
         return self._task_version_id == version.id
 
     def has_slow_gradient(self, now: float) -> bool:
-        """Return whether it computes for longer than a round, but not unusually long for itself."""
-        return self._is_slow and self.is_computing and now < self._task_deadline
+        """Return whether it computes for longer than a round, but not unusually long for itself.
+
+        A validation has no typical duration, so it counts for as long as its round is open.
+        """
+        is_expected = self._is_validating or (self._is_slow and now < self._task_deadline)
+        return self.is_computing and is_expected
 
     def get_total(self, version: Version) -> EncodedTotal | None:
         """Return the latest total, if the round of `version` may include it."""
@@ -135,6 +139,12 @@ class Contributor:
         self, version: Version, round_seconds: float, round_start: float, now: float
     ) -> Compute[ComputedTotals] | None:
         """A late total gets its turn before its rows are read again, unless the round stalls."""
+        position = version.header.progress.position
+        needs_validation = is_validation_due(self._settings, position)
+        self._is_validating &= self.is_computing_at(version)
+        if needs_validation and not version.header.is_proposal and not self._select_total(version):
+            # Its reuse after the validation would cause a second wait for a hung worker.
+            self._latest = None
         if self._task_version_id is not None or not self._needs_gradient(version):
             return None
         step_index, late = version.get_step_index(self._index), self._select_total(version)
@@ -145,10 +155,8 @@ class Contributor:
         if late and is_unapplied and late.share and not needs_fresh_total:
             return None
         step_count = self._plan_step_count(version.header.compute_seconds, round_seconds)
-        position = version.header.progress.position
-        needs_validation = is_validation_due(self._settings, position)
         task = GradientTask(version.state.model, step_index, step_count, position, needs_validation)
-        self._task_version_id = version.id
+        self._task_version_id, self._is_validating = version.id, needs_validation
         step_seconds = statistics.median_low(self._step_durations or [0.0])
         self._task_deadline = now + _MAX_SLOWDOWN * step_seconds
         run = partial(self._compute_totals, task, version, self._is_calibrating(version))
