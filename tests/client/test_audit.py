@@ -38,6 +38,7 @@ def audit_statuses(monkeypatch, statuses, sample_size=5):
         query_members=lambda: SimpleNamespace(answers=answers[:sample_size]),
     )
     monkeypatch.setattr(audit, "open_cluster", lambda _: cluster)
+    monkeypatch.setattr(audit, "update_membership", lambda _: cluster)
     monkeypatch.setattr(audit, "query_all_workers", lambda *_: SimpleNamespace(answers=answers))
     return audit.audit_job(None, wait_seconds=0)
 

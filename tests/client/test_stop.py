@@ -7,15 +7,18 @@ import struct
 import subprocess
 import sys
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
 import gradmesh
+from gradmesh.client import queries
 from gradmesh.client.stop import stop_job
 from gradmesh.errors import GradmeshError
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.lock import LOCK_FILE_NAME
 from gradmesh.storage.segments import FILE_NAMES
+from gradmesh.transport.errors import LinkError, LinkTimeoutError
 
 QUERY_LOCK = """
 import pathlib, sys
@@ -55,3 +58,21 @@ def test_run_worker_restores_the_signal_handlers(workspace):
     expected = list(map(signal.getsignal, numbers))
     assert gradmesh.run_worker("kits/worker-0", "shards/shard-0.parquet", "state")
     assert list(map(signal.getsignal, numbers)) == expected
+
+
+def test_stop_continues_to_query_a_worker_after_a_timeout(workspace, monkeypatch):
+    site = f'[[sites]]\nname = "east"\nworkers = 1\naddresses = {workspace.reserve_addresses(1)}\n'
+    gradmesh.provision_job(workspace.create_fraud_job(1, tables=site), "kits")
+    replies = [b"", LinkTimeoutError("no reply"), b"", LinkError("nothing listens")]
+
+    async def query_worker(*_):
+        if isinstance(reply := replies.pop(0), LinkError):
+            raise reply
+        return reply
+
+    answer = SimpleNamespace(status=SimpleNamespace(index=0))
+    monkeypatch.setattr(queries, "query_worker", query_worker)
+    monkeypatch.setattr(queries, "decode_answer", lambda _: answer)
+
+    assert gradmesh.stop_job("kits/worker-0") == 1
+    assert not replies

@@ -30,6 +30,49 @@ def test_a_member_that_was_added_after_the_end_is_missing():
     assert (audit.verdict, audit.missing_workers) == ("incomplete", (3,))
 
 
+@pytest.mark.parametrize("action", ["remove", "revoke"])
+def test_a_member_that_was_removed_after_the_end_is_missing(action):
+    simulator = start_job(3, rounds=30)
+    simulator.run_until_finished()
+
+    amend_job(simulator, action, 2)
+
+    audit = simulator.workers[0].get_status().audit
+    assert (audit.verdict, audit.missing_workers) == ("incomplete", (2,))
+
+
+def get_member_states(simulator):
+    statuses = (simulator.workers[core.index].get_status() for core in list_cores(simulator))
+    return {tuple(member.state for member in status.members) for status in statuses}
+
+
+@pytest.mark.parametrize("training_count", [0, 2])
+def test_every_waiting_worker_knows_the_recovering_ones(training_count):
+    simulator = start_job(10)
+    stop_workers(simulator, range(training_count, 10))
+    simulator.queue.run_for(4)
+    start_workers(simulator, range(training_count, 4))
+    simulator.queue.run_for(4)
+
+    expected = ("training",) * training_count + ("recovering",) * (4 - training_count)
+    assert get_member_states(simulator) == {expected + ("unreachable",) * 6}
+
+    start_workers(simulator, range(4, 10))
+    run_until(simulator, lambda: get_member_states(simulator) == {("training",) * 10})
+
+
+def test_a_restarted_finished_worker_shows_exited_ones_as_unreachable():
+    simulator = start_job(4, rounds=30)
+    run_until(simulator, lambda: not list_cores(simulator))
+    simulator.workers[0].kill(is_power_loss=False)
+    start_workers(simulator, [0])
+    run_until(simulator, lambda: list_cores(simulator))
+
+    for _ in range(5):
+        simulator.queue.run_for(1)
+        assert get_member_states(simulator) == {("finished",) + ("unreachable",) * 3}
+
+
 @pytest.mark.parametrize("dials", [{0: [0], 1: [0], 2: [1]}, {0: [1], 1: [1], 2: [1]}])
 def test_workers_behind_a_revoked_relay_wait(dials):
     topology = create_topology([3, 1, 2], dials)

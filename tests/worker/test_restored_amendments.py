@@ -175,3 +175,54 @@ def test_a_lost_quorum_needs_a_waiver_and_the_audit_reports_its_other_final_mode
         return violations
 
     assert "different final models: 0; 1" in wait_until(find_violations)[0]
+
+
+def test_an_outdated_kit_audits_and_stops_an_added_worker(workspace):
+    provision_weight_job(workspace, 2, ENDLESS_ROUNDS, column_count=3)
+    shutil.copytree("kits", "operator")
+    workers = resume_job(workspace, range(2))
+    workspace.write_unit_shard("added.csv", 2, 3)
+    address = workspace.reserve_addresses(1)[0]
+    workspace.run("members", "add", "kits", "--address", address, "--data", "added.csv")
+    worker = start_worker(workspace, 2, "added.csv")
+    wait_for_progress(workspace)
+    stop_workers(workspace, [worker])
+    shutil.rmtree("state/2")
+    workers.append(start_worker(workspace, 2, "added.csv"))
+    wait_until(lambda: gradmesh.audit_job("kits", 0).findings)
+
+    assert {finding.worker for finding in gradmesh.audit_job("operator", 0).findings} == {2}
+    assert gradmesh.stop_job("operator") == 3
+    for worker in workers:
+        workspace.finish(worker)
+
+
+def test_a_removal_after_the_end_is_not_confirmed(workspace):
+    provision_weight_job(workspace, 3, 20)
+    workspace.set_step_seconds(0)
+    for worker in [start_worker(workspace, index) for index in range(3)]:
+        workspace.finish(worker)
+    with pytest.raises(gradmesh.GradmeshError, match="no worker has confirmed"):
+        gradmesh.remove_member("kits", 2)
+    worker = start_worker(workspace, 0)
+    wait_for_status(workspace, lambda status: status.workers[0].state == "finished")
+
+    with pytest.raises(gradmesh.GradmeshError, match=r"finished before workers \[2\]"):
+        gradmesh.deliver_amendments("kits")
+    gradmesh.remove_member("kits", 2, "revoke")
+    assert gradmesh.audit_job("kits", 0).missing_workers == (2,)
+    stop_workers(workspace, [worker])
+
+
+def test_an_unwritable_copy_of_a_kit_does_not_delay_a_revocation(workspace):
+    workers = start_job(workspace, 3)
+    # Unlike a file mode, a directory at that path also stops the root user.
+    Path("operator/worker-0/amendments.jsonl").mkdir()
+
+    message = workspace.run("members", "revoke", "operator", 2, exit_code=1)
+
+    assert "have logged it" in message
+    assert "operator/worker-0" in message
+    assert read_amendments(Path("operator/worker-1")) == read_amendments(Path("operator"))
+    wait_until(lambda: read_amendments(Path("kits/worker-0")))
+    stop_workers(workspace, workers)

@@ -1,6 +1,7 @@
 """Compares the amendments of a kit with those of the workers. Either may be from a backup."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import replace
 
 from gradmesh.client.cluster import Cluster
@@ -53,3 +54,18 @@ def fetch_amendments(cluster: Cluster) -> tuple[bytes, ...]:
             "workers run"
         ) from None
     return tuple(membership.signed_amendments)
+
+
+def update_membership(cluster: Cluster) -> Cluster:
+    """Return `cluster` with the members of the later amendments that workers have logged.
+
+    Its kit is unchanged. An invalid or conflicting log is skipped, because the commands that stop
+    or inspect such a job must work. A run's kit has every amendment.
+    """
+    if cluster.run is not None:
+        return cluster
+    membership = cluster.kit.create_membership()
+    for answer in cluster.query_members(Query(attachment="amendments")).answers:
+        with suppress(ValueError):
+            membership.apply_amendments(answer.signed_amendments)
+    return replace(cluster, membership=membership)

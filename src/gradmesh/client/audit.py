@@ -10,7 +10,7 @@ from msgspec.structs import asdict, astuple, replace
 from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.replay import audit_durable_states
 from gradmesh.audit.weights import get_weight_summary, list_underweighted_workers
-from gradmesh.client.amendments import list_outdated_workers
+from gradmesh.client.amendments import list_outdated_workers, update_membership
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.descriptions import describe_outdated_workers, format_indexes
 from gradmesh.client.queries import query_all_workers
@@ -42,7 +42,7 @@ class JobAudit(AuditReport, frozen=True, kw_only=True):
 
 def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudit:
     """Audit a run or the job of a kit. Wait up to `wait_seconds` for a first online verdict."""
-    cluster = open_cluster(path)
+    cluster = update_membership(open_cluster(path))
     deadline = time.monotonic() + wait_seconds
     while True:
         if cluster.run and (report := _audit_disks(cluster, cluster.run)):

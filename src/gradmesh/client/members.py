@@ -7,6 +7,7 @@ each amendment to each other.
 
 import dataclasses
 import fcntl
+import statistics
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -53,7 +54,7 @@ from gradmesh.transport.certificates import (
     get_public_key,
     issue_certificate,
 )
-from gradmesh.worker.query_handler import Query
+from gradmesh.worker.query_handler import Answer, Query
 
 _CONFIRMATION_TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.1
@@ -159,17 +160,31 @@ def deliver_amendments(path: Path) -> list[int]:
     """Return workers that have all amendments in their logs, once there is at least one.
 
     The result is empty for a run without reachable workers, which read the amendments at start.
+    Raise GradmeshError after the delivery if it has not reached the model or a worker's kit.
     """
-    cluster = open_cluster(path)
+    cluster, failures = open_cluster(path), []
     if (cluster.kit_directory / AUTHORITY_KEY_FILE_NAME).exists():
         # Releases up to 0.4.0 did not update the workers' kits.
         with _open_authority(path) as (cluster, _):
-            _store_amendments(cluster, cluster.kit.signed_amendments)
+            failures = _store_amendments(cluster, cluster.kit.signed_amendments)
+    indexes = _send_amendments(cluster, path)
+    if failures:
+        summary = (
+            f"the change is stored, and workers {indexes} have logged it, but these copies of "
+            "workers' kits lack it. Before you use one, make it writable and run "
+            f"`gradmesh members deliver {path}`"
+        )
+        raise GradmeshError("\n".join([summary, *failures]))
+    return indexes
+
+
+def _send_amendments(cluster: Cluster, path: Path) -> list[int]:
     query = Query(cluster.kit.signed_amendments)
     deadline = time.monotonic() + _CONFIRMATION_TIMEOUT_SECONDS
     while (result := cluster.query_members(query)).answers and time.monotonic() < deadline:
         indexes = {answer.status.index for answer in result.answers}
         if confirmed := indexes.difference(list_outdated_workers(cluster, result.answers)):
+            _check_model_has_amendments(cluster, result.answers)
             return sorted(confirmed)
         time.sleep(_POLL_SECONDS)
     if not result.answers and cluster.run is not None:
@@ -179,6 +194,20 @@ def deliver_amendments(path: Path) -> list[int]:
         f"the change is signed and stored, but no worker has confirmed it; retry with "
         f"`gradmesh members deliver {path}`. Cause: {cause}"
     )
+
+
+def _check_model_has_amendments(cluster: Cluster, answers: list[Answer]) -> None:
+    """A change can be signed after the job's end if no worker answers. A revocation still works."""
+    membership = cluster.membership
+    versions = [a.status.model_membership_version for a in answers if a.status.final_digest]
+    if 2 * len(versions) > len(answers):
+        version = min(statistics.median_high(versions), membership.version)
+        changed = membership.copy_version(version).members.keys() ^ membership.members.keys()
+        if indexes := sorted(changed - membership.revoked_indexes):
+            raise GradmeshError(
+                f"the job finished before workers {indexes} were added or removed, so its final "
+                "model does not have that change; provision a new job"
+            )
 
 
 @contextmanager
@@ -199,14 +228,23 @@ def _open_authority(path: Path) -> Iterator[tuple[Cluster, Authority]]:
         yield cluster, Authority(cluster.kit.credentials.authority_pem, read_private_key(key_path))
 
 
-def _store_amendments(cluster: Cluster, signed_amendments: tuple[bytes, ...]) -> None:
-    """The workers' kits get them too, because a lost machine is replaced from those."""
+def _store_amendments(cluster: Cluster, signed_amendments: tuple[bytes, ...]) -> list[str]:
+    """The workers' kits get them too, because a lost machine is replaced from those.
+
+    Return the errors of those writes, which must not delay a revocation.
+    """
     update_amendments(cluster.kit_directory, signed_amendments)
     kit = dataclasses.replace(cluster.kit, signed_amendments=signed_amendments)
     membership = kit.create_membership()
-    for index in set(range(membership.index_count)) - membership.revoked_indexes:
-        if (directory := get_worker_kit_directory(cluster.kit_directory, index)).exists():
-            update_amendments(directory, signed_amendments)
+    failures = []
+    for index in sorted(set(range(membership.index_count)) - membership.revoked_indexes):
+        directory = get_worker_kit_directory(cluster.kit_directory, index)
+        try:
+            if directory.exists():
+                update_amendments(directory, signed_amendments)
+        except (OSError, GradmeshError) as error:
+            failures.append(f"{directory}: {error}")
+    return failures
 
 
 def _find_worker(cluster: Cluster, index: int) -> Member:

@@ -11,7 +11,7 @@ import msgspec
 
 from gradmesh.provisioning.kit import Kit
 from gradmesh.transport.control import query_worker
-from gradmesh.transport.errors import LinkError
+from gradmesh.transport.errors import LinkError, LinkTimeoutError
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.query_handler import Answer, Query, decode_answer
 
@@ -28,10 +28,14 @@ _STRAGGLER_SECONDS = 0.5
 
 @dataclass
 class QueryResult:
-    """`failures` has a message for each worker that could not be reached."""
+    """`failures` has a message for each worker that could not be reached.
+
+    Those in `timed_out_indexes` may still be running.
+    """
 
     answers: list[Answer] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
+    timed_out_indexes: list[int] = field(default_factory=list)
 
 
 def query_workers(
@@ -95,6 +99,8 @@ async def _query_batch(
             result.answers.append(answer)
         except LinkError as error:
             result.failures.append(str(error))
+            if isinstance(error, LinkTimeoutError):
+                result.timed_out_indexes.append(index)
         except msgspec.DecodeError as error:
             result.failures.append(f"Worker {index} sent an invalid answer: {error}.")
 

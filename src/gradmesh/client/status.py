@@ -5,11 +5,11 @@ is the highest of all sources, one of which is the previous report.
 """
 
 import fcntl
+import logging
 import statistics
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -36,6 +36,8 @@ from gradmesh.provisioning.tree_layout import compute_quorum_size
 from gradmesh.storage.files import write_atomically
 
 _REPORTED_ROUNDS_FILE_NAME = "reported-rounds.json"
+
+_logger = logging.getLogger(__name__)
 
 
 class WorkerSummary(Struct, kw_only=True):
@@ -96,9 +98,7 @@ def get_job_status(path: Path) -> JobStatus:
     for index, worker in workers.items():
         worker.applied_weight = weights.applied_weights.get(index)
         worker.effective_weight = weights.clipped_workers.get(index, 1.0)
-    # A kit may be read-only.
-    with suppress(OSError):
-        _merge_reported_rounds(workers, cluster.kit_directory, manifest.job_id)
+    _merge_reported_rounds(workers, cluster.kit_directory, manifest.job_id)
     return JobStatus(
         job_id=manifest.job_id,
         total_rounds=manifest.job.training.rounds,
@@ -210,17 +210,34 @@ def _add_local_processes(
 
 
 def _merge_reported_rounds(workers: dict[int, WorkerSummary], directory: Path, job_id: str) -> None:
+    """A read-only kit or a full disk must not prevent the report, and keeps its earlier record."""
     path = directory / _REPORTED_ROUNDS_FILE_NAME
-    with path.with_suffix(".lock").open("ab") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        previous: dict[int, int] = {}
-        with suppress(FileNotFoundError, ValueError):
-            reported = msgspec.json.decode(path.read_bytes(), type=_ReportedRounds)
-            previous = reported.rounds if reported.job_id == job_id else {}
-        for index, worker in workers.items():
-            worker.round = max(worker.round, previous.get(index, 0))
-        rounds = previous | {index: worker.round for index, worker in workers.items()}
-        if rounds != previous:
-            write_atomically(
-                path, msgspec.json.encode(_ReportedRounds(job_id=job_id, rounds=rounds))
-            )
+    try:
+        with path.with_suffix(".lock").open("ab") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            previous = _apply_reported_rounds(workers, path, job_id)
+            rounds = previous | {index: worker.round for index, worker in workers.items()}
+            if rounds != previous:
+                write_atomically(
+                    path, msgspec.json.encode(_ReportedRounds(job_id=job_id, rounds=rounds))
+                )
+    except OSError as error:
+        _apply_reported_rounds(workers, path, job_id)
+        _logger.warning("cannot write %s, so a later report may show lower rounds: %s", path, error)
+
+
+def _apply_reported_rounds(
+    workers: dict[int, WorkerSummary], path: Path, job_id: str
+) -> dict[int, int]:
+    """Raise the rounds of `workers` to those in `path`, and return the latter."""
+    try:
+        reported = msgspec.json.decode(path.read_bytes(), type=_ReportedRounds)
+    except FileNotFoundError:
+        return {}
+    except (OSError, ValueError) as error:
+        _logger.warning("cannot read %s, so rounds may be below an earlier report: %s", path, error)
+        return {}
+    previous = reported.rounds if reported.job_id == job_id else {}
+    for index, worker in workers.items():
+        worker.round = max(worker.round, previous.get(index, 0))
+    return previous

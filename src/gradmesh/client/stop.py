@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from gradmesh.client.amendments import update_membership
 from gradmesh.client.cluster import Cluster, open_cluster
 from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
@@ -70,16 +71,19 @@ def send_signal(pid: int, signal_number: int) -> bool:
 
 def _stop_remote_workers(cluster: Cluster) -> int:
     """Raise GradmeshError unless every addressed worker has confirmed and closed its port."""
+    if cluster.kit.index is None:
+        cluster = update_membership(cluster)
     kit, addresses = cluster.kit, cluster.get_addresses()
     indexes = set(cluster.membership.members) if kit.index is None else {kit.index}
     addresses = {index: addresses[index] for index in indexes & addresses.keys()}
     result = query_all_workers(kit, addresses, Query(kit.signed_amendments, is_stop_request=True))
-    answers, deadline = result.answers, time.monotonic() + _STOP_TIMEOUT_SECONDS
-    while answers and time.monotonic() < deadline:
+    stopping = [answer.status.index for answer in result.answers]
+    deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+    while stopping and time.monotonic() < deadline:
         time.sleep(_POLL_SECONDS)
-        stopping = {answer.status.index: addresses[answer.status.index] for answer in answers}
-        answers = query_all_workers(kit, stopping, Query()).answers
-    problems = [f"Worker {answer.status.index} is still in its round." for answer in answers]
+        latest = query_all_workers(kit, {index: addresses[index] for index in stopping}, Query())
+        stopping = [answer.status.index for answer in latest.answers] + latest.timed_out_indexes
+    problems = [f"Worker {i} is still in its round, or does not answer." for i in sorted(stopping)]
     stopped_count = len(result.answers) - len(problems)
     if outbound_only := sorted(indexes - addresses.keys()):
         problems.append(f"Workers {outbound_only} accept no connection.")

@@ -263,6 +263,7 @@ class WorkerCore:
         return max(rounds * self._round_seconds, _MIN_RETRY_SECONDS)
 
     def _poll_control(self, now: float) -> None:
+        self.control.is_recovering = self.reported_round is None
         self.control.poll(self.root, now)
         while self._follow_term(now):
             self.control.poll(self.root, now)

@@ -70,6 +70,7 @@ class LinkState(Struct, frozen=True, array_like=True):
         overdue: The workers for which that wait is about to time out.
         slow: `StragglerMonitor.announced_mask`, for a dialer.
         reachable: The result of `compute_reachable_masks`, while the sender waits.
+        recovering: The result of `compute_recovering_mask`, while the sender gets no version.
         finding: The sender's latest one. The audit cannot ask a worker without an address.
         required: The absent workers without whose state the leader cannot continue.
         reports: Those of `term`, until that has a version.
@@ -100,6 +101,7 @@ class LinkState(Struct, frozen=True, array_like=True):
     failures: Annotated[tuple[FailureNotice, ...], _PER_WORKER] = ()
     overdue: Mask = b""
     slow: Mask = b""
+    recovering: Mask = b""
 
 
 class Envelope(Struct, frozen=True, array_like=True):

@@ -5,6 +5,7 @@ import math
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.exchange.tally import (
     Presence,
+    compute_applied_weights,
     find_missing_workers,
     get_presence_mask,
     resize_tally,
@@ -28,10 +29,11 @@ def create_status(core: WorkerCore) -> WorkerStatus:
     final_members = list_term_members(core.membership, header.term)
     missing: tuple[int, ...] = ()
     if core.is_finished:
-        added = core.membership.members.keys() - final_members
-        missing = tuple(
-            sorted(added.union(find_missing_workers(version.state.tally, final_members)))
-        )
+        # Amendments after the final version have not changed its weights.
+        tally, indexes = version.state.tally, core.membership.members.keys()
+        added = indexes - final_members
+        removed = compute_applied_weights(tally, final_members).keys() - indexes
+        missing = tuple(sorted(added.union(removed, find_missing_workers(tally, final_members))))
     stalled_mask = get_presence_mask(version.state.tally, Presence.CONNECTED)
     absent = tuple(
         m.index for m in members if m.state == "unreachable" or stalled_mask >> m.index & 1
@@ -99,6 +101,8 @@ def _list_members(core: WorkerCore) -> tuple[MemberStatus, ...]:
             state, round_number = _get_own_state(core), core.reported_round or 0
         elif control.completion.finished_mask >> index & 1:
             state, round_number = "finished", core.settings.rounds
+        elif state == "training" and control.recovering_mask >> index & 1:
+            state = "recovering"
         statuses.append(
             MemberStatus(
                 index=index,

@@ -5,7 +5,7 @@ import asyncio
 from gradmesh.arrays import Buffer
 from gradmesh.transport.certificates import Credentials, create_ssl_context
 from gradmesh.transport.connection import Connection
-from gradmesh.transport.errors import LinkError, describe_failure
+from gradmesh.transport.errors import LinkError, LinkTimeoutError, describe_failure
 from gradmesh.transport.handshake import Address, Handshake, Hello, connect_socket
 
 MAX_CONTROL_FRAME_BYTES = 64 * 1024 * 1024
@@ -47,5 +47,5 @@ async def query_worker(
             f"No reply within {timeout:g} s. Check that a gradmesh worker listens at this address "
             "and is not suspended."
         )
-        raise LinkError(describe_failure(expected_index, address, reason))
+        raise LinkTimeoutError(describe_failure(expected_index, address, reason))
     return replies[0]

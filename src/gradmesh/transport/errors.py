@@ -7,6 +7,10 @@ class LinkError(GradmeshError):
     """A connection could not be made, or ended."""
 
 
+class LinkTimeoutError(LinkError):
+    """The peer has neither answered nor refused the connection within the timeout."""
+
+
 class RefusedError(LinkError):
     """The handshake failed for a reason that a retry does not remove."""
 

@@ -21,7 +21,7 @@ from gradmesh.transport.certificates import (
     get_identity,
 )
 from gradmesh.transport.connection import Connection
-from gradmesh.transport.errors import LinkError, RefusedError, UnexpectedPeerError
+from gradmesh.transport.errors import LinkError, LinkTimeoutError, RefusedError, UnexpectedPeerError
 from gradmesh.transport.resolver import resolve_host
 
 Address = tuple[str, int]
@@ -87,7 +87,7 @@ async def connect_socket(connection: Connection, address: Address, timeout: floa
             "it to this machine's DNS or /etc/hosts."
         ) from None
     except TimeoutError:
-        raise LinkError(
+        raise LinkTimeoutError(
             f"No answer within {timeout:g} s: the port is blocked, or the machine is off. Open TCP "
             f"port {address[1]} to this machine in the firewalls of both sites."
         ) from None

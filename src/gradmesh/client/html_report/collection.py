@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from gradmesh.client.amendments import update_membership
 from gradmesh.client.audit import JobAudit, add_applied_weights, audit_job, convert_verdict
 from gradmesh.client.cluster import Cluster, open_cluster
 from gradmesh.client.descriptions import describe_wait
@@ -43,7 +44,7 @@ def collect_report_source(path: Path) -> ReportSource:
     """Read a run, live or stopped, the running job of a kit, or one worker's state directory."""
     if is_state_directory(path):
         return _read_state_directory(path)
-    cluster = open_cluster(path)
+    cluster = update_membership(open_cluster(path))
     status = get_job_status(path)
     readable = cluster.membership.members if cluster.run else cluster.get_addresses()
     histories = _collect_histories(cluster, readable)

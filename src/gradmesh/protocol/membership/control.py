@@ -23,7 +23,10 @@ from gradmesh.protocol.membership.handover import Handover
 from gradmesh.protocol.membership.leader_timer import LeaderTimer
 from gradmesh.protocol.membership.links import Link, LinkTable
 from gradmesh.protocol.membership.omissions import OmissionCounter
-from gradmesh.protocol.membership.reachability import compute_reachable_masks
+from gradmesh.protocol.membership.reachability import (
+    compute_reachable_masks,
+    compute_recovering_mask,
+)
 from gradmesh.protocol.membership.reports import StateReport, merge_reports
 from gradmesh.protocol.membership.roster import (
     TERMS_PER_VERSION,
@@ -54,6 +57,7 @@ class ControlPlane:
         is_leading: Whether this process leads the term, and has not resigned.
         version_at: When this process got its current version, in whichever term.
         wait_reason: Why no version has arrived for a liveness timeout, if none has.
+        recovering_mask: The workers that have not caught up, after such a timeout.
         required_mask: The workers that the wait for a "recovery" is for.
         reports: Those of the current term, until it has a version.
     """
@@ -86,7 +90,9 @@ class ControlPlane:
         self._search: MemberSearch | None = None
         self.is_leading = False
         self.wait_reason: WaitReason | None = None
-        self.required_mask = 0
+        self.required_mask = self.recovering_mask = 0
+        self.is_recovering = True
+        self._has_new_version = False
         self.reports: tuple[StateReport, ...] = ()
         self._signer, self._membership = verifier.signer, verifier.rosters.membership
         self._former_turn = index
@@ -159,6 +165,7 @@ class ControlPlane:
 
     def handle_version(self, round_seconds: float, now: float) -> None:
         version, election, self.version_at = self._relay.version, self.election, now
+        self.recovering_mask, self._has_new_version = 0, True
         self._has_changed |= bool(self.wait_reason or self._source.link)
         self._has_changed |= self.deliveries.awaited_mask != 0 or self.delays.lagging_mask != 0
         if version.id.term < election.term:
@@ -261,7 +268,12 @@ class ControlPlane:
             is_leading=self.is_leading,
         )
         self._update_leadership(root, now)
-        if not self.wait_reason:
+        is_stalled = now >= self.version_at + self._timeout_seconds
+        if is_tick and is_stalled:
+            self.recovering_mask = compute_recovering_mask(
+                self.is_recovering << self._index, links.recent_links, self._relay.version.id
+            )
+        if not (self.wait_reason or (is_stalled and self.completion.final)):
             self._reachable = ()
         elif is_tick:
             own_mask, previous = router.subtree_mask, self._reachable
@@ -295,6 +307,7 @@ class ControlPlane:
             else encode_mask(self._exclusions.compute_mask(link.peer)),
             is_pulling=link is router.pull.parent or link is self._source.link,
             reachable=self._reachable,
+            recovering=encode_mask(self.recovering_mask),
             finding=self._finding,
             is_handing_over=self.handover.is_active(link),
             required=b"" if link.is_dialed else encode_mask(self.required_mask),
@@ -313,7 +326,9 @@ class ControlPlane:
         """Return the workers that `status` shows as running. Complete masks take some ticks."""
         if len(self._reachable) == MAX_HOP_COUNT:
             return decode_mask(self._reachable[-1])
-        if self.wait_reason in ("quorum", "start", "recovery"):
+        # The final version that a restarted worker reads from its disk may have any age.
+        is_restarted = self.completion.is_finished and not self._has_new_version
+        if is_restarted or self.wait_reason in ("quorum", "start", "recovery"):
             return self.find_reachable_workers()
         tally = self._relay.version.state.tally
         return get_listed_mask(tally) | get_presence_mask(tally, Presence.CONNECTED)

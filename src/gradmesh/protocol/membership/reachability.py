@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from gradmesh.protocol.exchange.versions import VersionId
 from gradmesh.protocol.membership.links import Link
 from gradmesh.protocol.membership.roster import decode_mask, encode_mask
 from gradmesh.protocol.messages import MAX_HOP_COUNT
@@ -21,3 +22,14 @@ def compute_reachable_masks(
         for hop in range(len(masks)):
             masks[hop] |= peer_masks[min(hop, len(peer_masks) - 1)]
     return tuple(map(encode_mask, masks))
+
+
+def compute_recovering_mask(own_mask: int, links: Iterable[Link], version_id: VersionId) -> int:
+    """Return the workers that have not caught up, which none can do without a new version.
+
+    The mask of a peer that lacks `version_id` may be outdated, so only its own bit counts.
+    """
+    for link in links:
+        peer_mask = decode_mask(link.state.recovering)
+        own_mask |= peer_mask if link.version_id >= version_id else peer_mask & 1 << link.peer
+    return own_mask

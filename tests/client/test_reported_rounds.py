@@ -1,0 +1,26 @@
+"""The record that keeps the rounds of `status` from falling."""
+
+from gradmesh.client.status import WorkerSummary, _merge_reported_rounds
+
+
+def report_round(directory, round_number):
+    worker = WorkerSummary(index=0, round=round_number, state="training", site="east")
+    _merge_reported_rounds({0: worker}, directory, "job")
+    return worker.round
+
+
+def test_an_unwritable_record_still_applies(tmp_path, caplog):
+    report_round(tmp_path, 10)
+    # Unlike a file mode, a directory at that path also stops the root user.
+    (tmp_path / "reported-rounds.lock").unlink()
+    (tmp_path / "reported-rounds.lock").mkdir()
+
+    assert report_round(tmp_path, 5) == 10
+    assert "cannot write" in caplog.text
+
+
+def test_a_corrupt_record_is_reported_and_replaced(tmp_path, caplog):
+    (tmp_path / "reported-rounds.json").write_text("{")
+
+    assert [report_round(tmp_path, number) for number in (10, 5)] == [10, 10]
+    assert caplog.text.count("cannot read") == 1
