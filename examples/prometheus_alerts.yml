@@ -23,7 +23,7 @@ groups:
 
       # A wait for gradients is normal if a round takes longer than the liveness timeout.
       - alert: GradmeshJobWaiting
-        expr: quantile by (job_id, reason) (0.5, gradmesh_wait_reason{reason!="gradients"}) == 1
+        expr: quantile by (job_id, reason) (0.5, gradmesh_wait_reason{reason!~"gradients|stragglers"}) == 1
         for: 1m
         labels:
           severity: critical

@@ -1,5 +1,7 @@
 """The record that keeps the rounds of `status` from falling."""
 
+import pytest
+
 from gradmesh.client.status import WorkerSummary, _merge_reported_rounds
 
 
@@ -24,3 +26,10 @@ def test_a_corrupt_record_is_reported_and_replaced(tmp_path, caplog):
 
     assert [report_round(tmp_path, number) for number in (10, 5)] == [10, 10]
     assert caplog.text.count("cannot read") == 1
+
+
+@pytest.mark.xfail(strict=True, reason="status has no other place for its record")
+def test_a_round_does_not_fall_without_a_writable_record(tmp_path):
+    (tmp_path / "reported-rounds.lock").mkdir()
+
+    assert [report_round(tmp_path, number) for number in (10, 5)] == [10, 10]

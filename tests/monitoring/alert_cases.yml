@@ -8,6 +8,7 @@ tests:
       - {series: 'gradmesh_underweighted_members{job_id="a",site="east"}', values: 0x20 1x30}
       - {series: 'gradmesh_wait_reason{job_id="a",reason="quorum"}', values: 0x20 1x30}
       - {series: 'gradmesh_wait_reason{job_id="long-rounds",reason="gradients"}', values: 1x50}
+      - {series: 'gradmesh_wait_reason{job_id="slow-worker",reason="stragglers"}', values: 1x50}
       - {series: 'gradmesh_members{job_id="a",site="east",state="unreachable",instance="0"}', values: 0x20 1x30}
       - {series: 'gradmesh_members{job_id="a",site="east",state="unreachable",instance="1"}', values: 0x20 1x30}
       - {series: 'gradmesh_members{job_id="a",site="east",state="unreachable",instance="cut-off"}', values: 9x50}
