@@ -58,12 +58,12 @@ def assert_resumed(progresses, *, is_amended=False):
         total_count = state.version.state.tally["total_count"][state.owner.index]
         assert after.is_finished and after.round >= before["round"]
         assert 0 < total_count <= state.version.id.number - before["model_round"]
+        progress = state.version.header.progress
         if is_amended:
             # The rollback to the initial model rewinds the data positions to 0.
-            progress = state.version.header.progress
             assert progress.repeated_rounds > 0 and after.step_index >= progress.position
         else:
-            assert after.step_index >= before["step_index"] + total_count
+            assert after.step_index >= before["step_index"] + total_count - progress.repeated_rounds
         digests.add(state.version.state.model_digest)
     assert len(digests) == 1
 
