@@ -17,3 +17,7 @@ selections that are already stored. `test_duplicates_of_a_validation_row_are_wit
 An independent test of the data fixes found a regression. A burst of identical frauds, 0.5% of a shard, counted as one record and could be withheld whole.
 It then dominated the validation loss, and an early version with 25% more loss was returned. Repeated exports and oversampling multiply all rows of a label alike,
 so a row with over five times its label's median number of copies is now a frequent value. The test is `test_bursts_of_identical_positives_are_trained_on`.
+
+A further test showed what that rule leaves open. With 20 copies of 40% of the positives, those rows count as frequent, and the loss on new rows was 0.94
+and 0.75, against 0.47 and 0.44 when they were withheld. Training on them without validating them was tried, and gave 0.85 and 0.74. Withholding them
+brings back the error with bursts. A fix needs a significance test that counts a record once. The case is an expected failure.

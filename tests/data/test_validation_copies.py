@@ -183,3 +183,12 @@ def test_bursts_of_identical_positives_are_trained_on(tmp_path):
     with open_shard(tmp_path, 1000) as shard:
         source = split_shard(shard, 0.2, None)[0]
         assert read_values(source, range(10)) >= set(burst_values)
+
+
+@pytest.mark.xfail(strict=True, reason="they look like bursts, which stay in training")
+def test_partly_oversampled_positives_are_not_both_trained_on_and_validated(tmp_path):
+    repeated_values = np.arange(1, 81, 2).repeat(20)
+    write_values(tmp_path, "a.parquet", np.append(np.arange(100, 4100), repeated_values))
+    with open_shard(tmp_path, 1000) as shard:
+        source, validation_rows = split_shard(shard, 0.2, None)
+        assert not read_values(source, range(10)) & set(validation_rows.numeric[:, 0].tolist())
