@@ -63,9 +63,11 @@ def test_a_late_return_repeats_rounds_and_lowers_the_effective_node_count(worksp
     workspace.set_step_seconds(0.002)
     fault = '{ kind = "kill", workers = [2], start = 0.1, end = 0.99 }'
     workspace.write_file("faults.toml", f"faults = [{fault}]")
-    assert re.search(r"repeated \d+ rounds", workspace.run(*TRAIN, "--faults", "faults.toml"))
+    match = re.search(r"repeated (\d+) rounds", workspace.run(*TRAIN, "--faults", "faults.toml"))
     np.testing.assert_allclose(workspace.read_weights(), 1 / 3, rtol=0.02)
-    assert 2 < workspace.run_json("speedup", "run")["effective_node_count"] < 2.9
+    node_count = workspace.run_json("speedup", "run")["effective_node_count"]
+    # The model has the rows of 200 rounds from each worker, and none of the discarded rounds.
+    assert node_count == pytest.approx(3 * 200 / (200 + int(match[1])), rel=0.15)
 
 
 def test_a_default_job_reports_its_early_stop(workspace):

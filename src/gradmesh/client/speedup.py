@@ -51,9 +51,7 @@ def _measure_tally(manifest_directory: Path, state: DurableState | None) -> Appl
     applied = summarize_weights(version.state.tally, members).applied_weights
     weights = {i: w * manifest.compute_objective_weight(row_counts[i]) for i, w in applied.items()}
     round_count = version.header.number - version.header.is_proposal
-    # The data positions do not count the rounds that a rollback has discarded.
-    retained_round_count = max(1, round_count - version.header.progress.repeated_rounds)
-    minibatch_count = retained_round_count * manifest.job.training.min_local_steps
+    minibatch_count = round_count * manifest.job.training.min_local_steps
     speeds = {i: count / minibatch_count for i in weights if (count := version.get_step_index(i))}
     mean_weight = statistics.fmean(weights.values())
     return AppliedWeights(
