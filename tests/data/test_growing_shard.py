@@ -102,14 +102,89 @@ def test_batches_after_a_crash_equal_those_of_an_unbroken_run(open_shard, write_
     np.testing.assert_array_equal(actual, expected[restart_step:])
 
 
-def test_batches_after_a_rollback_equal_the_discarded_ones(open_shard, write_file):
-    shard = open_shard()
+@pytest.mark.parametrize(("is_training", "replay_step_count"), [(True, 20), (False, 3)])
+def test_steps_that_are_read_again_have_the_same_batches(
+    open_shard, write_file, is_training, replay_step_count
+):
+    shard = open_shard(replay_step_count=replay_step_count)
+    if is_training:
+        shard.start_scanning(3600)
     before = read_rows(shard, range(30))
     write_file("shard/1.parquet", create_columns(1))
     scan_twice(shard)
     after = read_rows(shard, range(30, 90))
     assert after.max() >= FILE_ROW_COUNT
     np.testing.assert_array_equal(read_rows(shard, range(10, 90)), [*before[10:], *after])
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_rollback_records_the_latest_files_before_it_uses_them(
+    open_shard, write_file, is_restarted
+):
+    shard = open_shard(replay_step_count=3)
+    write_file("shard/1.parquet", create_columns(1))
+    shard.read_batch(200)
+    scan_twice(shard)
+    shard.read_batch(201)
+    if is_restarted:
+        shard = open_shard(40, replay_step_count=3)
+    shard.start_scanning(3600)
+    expected = read_rows(shard, range(40, 80))
+    np.testing.assert_array_equal(np.sort(expected.ravel()), np.arange(2 * FILE_ROW_COUNT))
+    np.testing.assert_array_equal(read_rows(open_shard(40), range(40, 80)), expected)
+
+
+@pytest.mark.parametrize("open_shard", ["memory"], indirect=True)
+@pytest.mark.parametrize("replay_step_count", [0, 100])
+@pytest.mark.parametrize("damaged_name", ["0.parquet", "1.parquet", None])
+def test_a_rollback_retains_loaded_rows_that_the_directory_has_lost(
+    open_shard, write_file, tmp_path, damaged_name, replay_step_count
+):
+    shard = open_shard(replay_step_count=replay_step_count)
+    shard.start_scanning(3600)
+    write_file("shard/1.parquet", create_columns(1))
+    scan_twice(shard)
+    shard.read_batch(30)
+    if damaged_name:
+        write_file(f"shard/{damaged_name}", b"PAR1")
+    else:
+        shutil.rmtree(tmp_path / "shard")
+        (tmp_path / "shard").mkdir()
+    assert find_used_files(shard, 10) == {0, 1}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("replay_step_count", [0, 100])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_rollback_retains_the_accepted_rows_of_rotated_logs(
+    open_shard, tmp_path, is_deleted, replay_step_count, is_restarted
+):
+    def write_log(rows, suffix=""):
+        log.write_text("row,label\n" + "".join(f"{row},1\n" for row in rows) + suffix)
+
+    def accept_files(step_index):
+        scan_twice(shard)
+        shard.read_batch(step_index)
+
+    log, rotated = tmp_path / "shard/log.csv", tmp_path / "shard/log.csv.1"
+    write_log(range(2000, 2100))
+    shard = open_shard(replay_step_count=replay_step_count)
+    write_log(range(2000, 2500))
+    accept_files(20)
+    write_log(range(2000, 2500), suffix="25")
+    log.rename(rotated)
+    write_log(range(2500, 2600))
+    accept_files(30)
+    if is_deleted:
+        rotated.unlink()
+        accept_files(40)
+        write_log(range(2500, 2600), suffix="26")
+    if is_restarted:
+        shard = open_shard(10, replay_step_count=replay_step_count)
+    shard.start_scanning(3600)
+    expected = {*range(2000 if is_deleted else 2500), *range(2500, 2600)}
+    assert set(read_rows(shard, range(10, 70)).ravel()) == expected
+    assert set(read_rows(open_shard(10), range(10, 70)).ravel()) == expected
 
 
 def test_a_copied_shard_gives_the_same_batches(open_shard, tmp_path):

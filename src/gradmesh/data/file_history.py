@@ -88,6 +88,10 @@ class FileHistory:
     def is_empty(self) -> bool:
         return not self._changes
 
+    @property
+    def last_change_step_index(self) -> int:
+        return self._changes[-1].step_index if self._changes else 0
+
     def get_files(self, step_index: float = math.inf) -> FileSet:
         files: set[FileVersion] = set()
         for change in self._changes:

@@ -147,6 +147,10 @@ class FileScanner:
         identities = self._identities.copy()
         return {version: identity.tail_digest for version, identity in identities.items()}
 
+    def find_files(self, versions: FileSet, tail_digests: TailDigests) -> FileListing:
+        """Return those of `versions` that the shard still has, possibly as a prefix of a file."""
+        return self._match_files(list_file_versions(self._shard), versions, tail_digests)
+
     def restore_files(self, accepted_files: FileSet, tail_digests: TailDigests) -> FileListing:
         """Return `accepted_files` to load again, with replacements for those that are gone.
 
@@ -155,24 +159,11 @@ class FileScanner:
         """
         files = self.list_files(accepted_files)
         accepted = {version.name: version for version in accepted_files}
-        restored: FileListing = {}
-        new_files: FileListing = {}
-        for version, file in files.items():
-            old = accepted.get(version.name)
-            # A copy of a shard has other modification times. A scan validates it again.
-            if (
-                old
-                and old.table_digest == version.table_digest
-                and tail_digests.get(old, 0) in (0, _read_identity(file.path, old.size).tail_digest)
-                and (
-                    old.size == version.size or self._has_valid_prefix(file, version.size, old.size)
-                )
-            ):
-                restored[old] = replace(file, byte_count=old.size)
-            else:
-                new_files[version] = file
+        restored = self._match_files(files, accepted_files, tail_digests)
         if len(restored) == len(accepted):
             return restored
+        names = {version.name for version in restored}
+        new_files = {version: file for version, file in files.items() if version.name not in names}
         # A compaction or rotation may have moved the missing rows into any of the new files.
         problem = f"{self._shard} has no valid file; check that it is mounted"
         errors: dict[FileVersion, InputError] = {}
@@ -211,6 +202,25 @@ class FileScanner:
                 raise old_error
         if not restored:
             raise InputError(problem)
+        return restored
+
+    def _match_files(
+        self, files: FileListing, accepted_files: FileSet, tail_digests: TailDigests
+    ) -> FileListing:
+        accepted = {version.name: version for version in accepted_files}
+        restored: FileListing = {}
+        for version, file in files.items():
+            old = accepted.get(version.name)
+            # A copy of a shard has other modification times. A scan validates it again.
+            if (
+                old
+                and old.table_digest == version.table_digest
+                and tail_digests.get(old, 0) in (0, _read_identity(file.path, old.size).tail_digest)
+                and (
+                    old.size == version.size or self._has_valid_prefix(file, version.size, old.size)
+                )
+            ):
+                restored[old] = replace(file, byte_count=old.size)
         return restored
 
     def _keep_rotated_rows(

@@ -3,12 +3,16 @@
 The batch of a step depends only on the seed, the step and the file set that `FileHistory` gives
 for that step. A thread validates new files and loads the next sampler, so training never waits for
 them. journal/growing-shards.md compares the alternatives.
+
+The latest file set is always loaded, because the directory may no longer have its rows. It replaces
+the sets of earlier steps after a rollback, and if one of them cannot be loaded exactly.
 """
 
 import logging
 import shutil
 from collections.abc import Callable
 from concurrent.futures import CancelledError
+from contextlib import suppress
 from pathlib import Path
 from threading import Event, Lock, Thread
 from typing import NamedTuple
@@ -49,7 +53,8 @@ class GrowingShard:
         state_directory: Holds the file history.
         cache_directory: A directory private to this object.
         replay_step_count: The number of steps from the first `read_batch` on that an earlier
-            process may have read. No scan changes their files.
+            process may have read. No scan changes their files. A step that precedes the
+            latest change by more than this number indicates a rollback.
     """
 
     def __init__(
@@ -67,7 +72,7 @@ class GrowingShard:
         self._cache_directory = cache_directory
         self._write_event = write_event
         self._history = FileHistory(state_directory / _HISTORY_FILE_NAME)
-        self._replay_step_count = 0 if self._history.is_empty else replay_step_count
+        self._replay_step_count = replay_step_count
         self._replay_steps: range | None = None
         self._closed = Event()
         self._scanner = FileScanner(path, encoding, self._report_rejection, self._closed)
@@ -75,6 +80,7 @@ class GrowingShard:
         self._lock = Lock()
         self._thread: Thread | None = None
         self._selection: _Selection | None = None
+        self._latest_selection: _Selection | None = None
         self._next_selection: _Selection | None = None
         self._selected_steps = range(0)
         self._step_index = 0
@@ -98,8 +104,13 @@ class GrowingShard:
     def read_batch(self, step_index: int) -> Batch:
         self._step_index = step_index
         if self._replay_steps is None:
-            self._replay_steps = range(step_index, step_index + self._replay_step_count)
-        if self._is_change_due() or step_index not in self._selected_steps:
+            step_count = 0 if self._history.is_empty else self._replay_step_count
+            self._replay_steps = range(step_index, step_index + step_count)
+        if (
+            self._is_change_due()
+            or self._is_rolled_back()
+            or step_index not in self._selected_steps
+        ):
             with self._lock:
                 self._update_selection()
         assert self._selection is not None
@@ -107,10 +118,13 @@ class GrowingShard:
             return self._selection.sampler.read_batch(step_index)
         except GradmeshError:
             with self._lock:
-                files = self._restore_files(self._selection.files)
-                if files.keys() == self._selection.files:
-                    raise
-                self._select_files(self._load_files(files))
+                selection = self._latest_selection
+                if selection is None or selection is self._selection:
+                    files = self._restore_latest_files()
+                    if files.keys() == self._selection.files:
+                        raise
+                    selection = self._load_files(files)
+                self._select_latest_files(selection)
         return self.read_batch(step_index)
 
     def start_scanning(self, interval_seconds: float) -> None:
@@ -149,25 +163,46 @@ class GrowingShard:
         self._cancellation.set()
         if self._thread:
             self._thread.join()
-        for selection in filter(None, (self._selection, self._next_selection)):
-            selection.sampler.close()
+        self._close_selections()
 
     def _is_change_due(self) -> bool:
         is_replay = self._step_index in (self._replay_steps or ())
         return self._next_selection is not None and not is_replay
 
+    def _is_rolled_back(self) -> bool:
+        # Before `start_scanning`, the selection of validation rows may read the first steps again.
+        first_replay_step = self._history.last_change_step_index - self._replay_step_count
+        return self._thread is not None and self._step_index < first_replay_step
+
     def _update_selection(self) -> None:
         if self._next_selection is not None and self._is_change_due():
-            self._select_files(self._next_selection)
+            self._select_latest_files(self._next_selection)
             return
-        if self._history.is_empty:
-            files = self._scanner.list_files()
+        latest = self._latest_selection or self._load_files(self._restore_latest_files())
+        self._latest_selection = latest
+        is_history_valid = latest.files == self._history.get_files() and not self._is_rolled_back()
+        if is_history_valid and (selection := self._load_step_files(latest)):
+            self._select_files(selection, latest)
         else:
-            files = self._restore_files(self._history.get_files(self._step_index))
-        self._select_files(self._load_files(files))
+            self._select_latest_files(latest)
 
-    def _restore_files(self, files: FileSet) -> FileListing:
-        return self._scanner.restore_files(files, self._history.get_tail_digests())
+    def _restore_latest_files(self) -> FileListing:
+        history = self._history
+        if history.is_empty:
+            return self._scanner.list_files()
+        return self._scanner.restore_files(history.get_files(), history.get_tail_digests())
+
+    def _load_step_files(self, latest: _Selection) -> _Selection | None:
+        """Return None if the current step has no recorded set that can be loaded exactly."""
+        if self._history.is_empty:
+            return None
+        if (files := self._history.get_files(self._step_index)) == latest.files:
+            return latest
+        with suppress(GradmeshError):
+            listing = self._scanner.find_files(files, self._history.get_tail_digests())
+            if listing.keys() == files:
+                return self._load_files(listing)
+        return None
 
     def _load_files(self, listing: FileListing) -> _Selection:
         versions = sorted(listing, key=lambda version: compute_sort_key(version.name))
@@ -185,23 +220,28 @@ class GrowingShard:
             raise
         return _Selection(frozenset(listing), sampler, cache_directory)
 
-    def _select_files(self, selection: _Selection) -> None:
+    def _select_latest_files(self, selection: _Selection) -> None:
+        """Record and use `selection` for the current step and every later one."""
         previous_files, is_first = self._history.get_files(self._step_index), self._history.is_empty
-        if is_first or selection.files != previous_files:
-            self._history.record_files(
-                0 if is_first else self._step_index,
-                selection.files,
-                self._scanner.get_tail_digests(),
-            )
+        self._history.record_files(
+            0 if is_first else self._step_index, selection.files, self._scanner.get_tail_digests()
+        )
         if not is_first and selection.files != previous_files:
             self._report_change(previous_files, selection)
-        for other in filter(None, (self._selection, self._next_selection)):
-            if other is not selection:
-                other.sampler.close()
-        self._selection, self._next_selection = selection, None
+        self._select_files(selection, selection)
+
+    def _select_files(self, selection: _Selection, latest: _Selection) -> None:
+        self._close_selections(selection, latest)
+        self._selection, self._latest_selection, self._next_selection = selection, latest, None
         self._selected_steps = self._history.find_unchanged_steps(self._step_index)
-        for directory in set(self._cache_directory.glob("*")) - {selection.cache_directory}:
+        used_directories = {selection.cache_directory, latest.cache_directory}
+        for directory in set(self._cache_directory.glob("*")) - used_directories:
             shutil.rmtree(directory, ignore_errors=True)
+
+    def _close_selections(self, *retained: _Selection) -> None:
+        selections = filter(None, (self._selection, self._latest_selection, self._next_selection))
+        for selection in set(selections).difference(retained):
+            selection.sampler.close()
 
     def _report_change(self, previous_files: FileSet, selection: _Selection) -> None:
         added = sorted(file.name for file in selection.files - previous_files)
