@@ -13,7 +13,7 @@ A hard link from the holdout to a shard is still treated like a copy. The test i
 
 At first a restart went only by the stem and a line break at the old size. A review and an independent test of the data fixes showed what that admits after a deletion:
 rows of an invalid `part-100.csv` were trained on as `part-1.csv`, and an unrelated truncated upload prevented the start. Hence the stored digest. A version that an earlier
-release accepted has none, so a restart drops it if only an invalid file has its rows, as that release did.
+release accepted has none until the first start after the upgrade, which drops it if only an invalid file has its rows, as that release did.
 The test is `test_invalid_file_with_other_rows_does_not_replace_a_deleted_one_at_a_restart`.
 
 That test also found that `train` then reported the unlisted name of a linked file as removed, and refused to resume. A known file that still exists in its shard
@@ -21,3 +21,6 @@ is now compared like a listed one. The test is `test_a_hard_link_to_a_known_file
 
 With numbered names, the rotated log replaces an accepted file, and a restart did not search that one: a log with a truncated last line lost 1,000 of 1,850 rows.
 Every rejected file is now searched. The test is `test_restart_finds_a_truncated_log_under_an_accepted_name`.
+
+An independent test of that fix found that a restart still kept only 50 of 1,050 rows if the rotated name had another stem, or if an earlier release had accepted
+the log. A restart now compares the digest under any name, and each start stores the missing digests. The test is `test_restart_finds_a_truncated_rotated_log_by_its_digest`.

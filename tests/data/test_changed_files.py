@@ -2,6 +2,7 @@
 
 import errno
 import gzip
+import json
 import shutil
 from functools import partial
 
@@ -291,6 +292,21 @@ def test_rotated_log_with_an_invalid_end_keeps_its_rows(worker, appended, is_res
     if is_restarted:
         worker.restart_shard()
     assert [worker.read_rows(scan_count=1) for _ in range(4)] == [list(range(20))] * 4
+
+
+@pytest.mark.parametrize(("name", "is_upgraded"), [("2027-01-08.csv", False), ("log.csv.1", True)])
+def test_restart_finds_a_truncated_rotated_log_by_its_digest(worker, name, is_upgraded):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    if is_upgraded:
+        history = json.loads((path := worker.state / "shard-files.json").read_text())
+        del history["changes"][0]["tail_digests"]
+        path.write_text(json.dumps(history))
+        worker.restart_shard()
+    worker.append_bytes("log.csv", b"0,2")
+    (worker.path / "log.csv").rename(worker.path / name)
+    worker.append_bytes("log.csv", HEADER + format_rows(20, 25))
+    assert worker.restart_shard() == list(range(25))
 
 
 @pytest.mark.parametrize("appended", [b"", b"1\n"])

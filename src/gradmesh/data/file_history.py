@@ -121,6 +121,19 @@ class FileHistory:
         changes = [change for change in self._changes if change.step_index < step_index]
         digests = {version.name: tail_digests.get(version, 0) for version in files - previous}
         changes.append(_Change(step_index, files - previous, previous - files, digests))
+        self._save_changes(changes)
+
+    def add_tail_digests(self, tail_digests: TailDigests) -> None:
+        """Store those of `tail_digests` that the recorded versions lack."""
+        changes = []
+        for change in self._changes:
+            digests = {v.name: tail_digests[v] for v in change.added if tail_digests.get(v)}
+            digests |= {name: digest for name, digest in change.tail_digests.items() if digest}
+            changes.append(msgspec.structs.replace(change, tail_digests=digests))
+        if changes != self._changes:
+            self._save_changes(changes)
+
+    def _save_changes(self, changes: list[_Change]) -> None:
         try:
             write_atomically(self._path, msgspec.json.encode(_HistoryFile(changes=changes)))
         except OSError as error:

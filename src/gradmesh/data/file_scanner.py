@@ -232,6 +232,8 @@ class FileScanner:
     ) -> list[tuple[FileVersion, FileVersion]]:
         """Add to `files` each `missing` version that is a prefix of only a `skipped` file.
 
+        After a restart, the inode of a `missing` version is 0, and only its digest is compared.
+
         Returns:
             The pairs of a missing and a skipped version whose prefix is compressed, so unusable.
         """
@@ -240,7 +242,7 @@ class FileScanner:
         for old, identity in sorted(missing.items(), key=lambda item: -item[0].size):
             for version, file in skipped.items():
                 if (
-                    (identities[version].inode == identity.inode or _has_stem(file, old))
+                    (identity.inode in (0, identities[version].inode) or _has_stem(file, old))
                     and all(version.name != other.name for other in files)
                     and _begins_with(file, old.size, identity)
                     and not any(_begins_with(other, old.size, identity) for other in added)

@@ -190,7 +190,10 @@ class GrowingShard:
         history = self._history
         if history.is_empty:
             return self._scanner.list_files()
-        return self._scanner.restore_files(history.get_files(), history.get_tail_digests())
+        files = self._scanner.restore_files(history.get_files(), history.get_tail_digests())
+        tail_digests = self._scanner.get_tail_digests()
+        history.add_tail_digests({version: tail_digests.get(version, 0) for version in files})
+        return files
 
     def _load_step_files(self, latest: _Selection) -> _Selection | None:
         """Return None if the current step has no recorded set that can be loaded exactly."""
