@@ -16,6 +16,8 @@ On five real processes, an uplink of 400 kbit/s for 1.5 million parameters pause
 
 An independent test of that fix found that a worker with a slow gradient was exempt from its backoff. With 250 s for a minibatch, every round then
 waited 6 s in vain. The backoff now applies to every late worker, and the same job on real processes kept its 10 rounds a second.
+A further test showed its cost. After one hang, a worker that is 6 to 10 times slower offers no recent total that could end its backoff. The job discarded
+440 rounds instead of 59. That is bounded and repaired, so the rule stays. The case is open, and has no test.
 
 **Tried.** Denying the handover after every failed wait excluded workers under blocked dials, which only a handover reconnects.
 Retrying a replaced leader after a few seconds stalled the job twice, and did not readmit it.

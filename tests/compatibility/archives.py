@@ -50,7 +50,7 @@ def assert_state(path, expected):
         assert getattr(progress, key) == expected["progress"][key]
 
 
-def assert_resumed(progresses, *, is_amended=False):
+def assert_resumed(progresses, *, rewinds_data=False):
     """A job that had started anew would have applied a total in each of its versions."""
     digests = set()
     for path, before in progresses.items():
@@ -59,9 +59,9 @@ def assert_resumed(progresses, *, is_amended=False):
         assert after.is_finished and after.round >= before["round"]
         assert 0 < total_count <= state.version.id.number - before["model_round"]
         progress = state.version.header.progress
-        if is_amended:
+        if rewinds_data:
             # The rollback to the initial model rewinds the data positions to 0.
-            assert progress.repeated_rounds > 0 and after.step_index >= progress.position
+            assert progress.position <= after.step_index < before["step_index"] + total_count
         else:
             assert after.step_index >= before["step_index"] + total_count - progress.repeated_rounds
         digests.add(state.version.state.model_digest)

@@ -50,7 +50,7 @@ def test_an_amended_run_resumes_and_no_round_falls(workspace, release):
             assert worker.round >= progresses[Path(f"run/workers/{worker.index}")]["round"]
     workspace.finish(launcher)
 
-    assert_resumed(progresses, is_amended=True)
+    assert_resumed(progresses, rewinds_data=release not in GOSSIP_RELEASES)
     np.testing.assert_allclose(workspace.read_weights(), [0, 0.2, 0.2, 0.2, 0.4], atol=0.004)
 
 

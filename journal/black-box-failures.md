@@ -1,0 +1,13 @@
+# Five black-box fault scenarios fail their own limits
+
+An independent set of 29 fault scenarios ran once at 3ee7ce0, on real processes in network namespaces and on overloaded cores. Twenty-four passed.
+None of the other five had a wrong weight that the result did not name, but each shows a cost of a safety rule.
+
+| Scenario | Result | Cause |
+|---|---|---|
+| Six workers start in a partition that only an outbound-only worker bridges | No round in 240 s | At most four reach one leader, and a start needs five (vote-after-disk-loss.md) |
+| 5 of 8, or 12 of 20, disks are erased, and one more worker is killed | No round until that worker returns. The final weights are equal | The same rule |
+| That partition begins in mid-job, and one disk is erased | The result names three workers instead of two | Both sides are a quorum with the bridge, and the job stayed on the smaller one |
+| One of six workers is 100 times slower | Equal weights after 443 s, against a limit of 240 s | The job waits for it (stale-totals-count-as-present.md) |
+
+The cause of the third row is inferred from the quorum sizes, not traced. All are open.
