@@ -4,6 +4,7 @@ import dataclasses
 
 import pytest
 
+from gradmesh.protocol import Amendment, Member
 from gradmesh.protocol.exchange.versions import RoundTimes
 from gradmesh.simulation.faults import Partition, Stall
 from gradmesh.simulation.weight_test import create_topology
@@ -130,4 +131,29 @@ def test_steady_faults_share_their_repeats():
     ]
     simulator = run_simulator("flat", 600, faults)
     assert get_final_header(simulator).progress.repeated_rounds < 240
+    assert_equal_weights(simulator)
+
+
+@pytest.mark.parametrize("action", ["add", "remove"])
+def test_an_amendment_renews_a_spent_budget(action):
+    amendments, member = [], Member(6 if action == "add" else 5, "site-0")
+    simulator = create_simulator(
+        "flat", 150, network=SHORT_TIMEOUTS, amendments=amendments, added_worker_count=1
+    )
+    run_to_position(simulator, 10)
+    for _ in range(5):
+        simulator.inject_fault(fault := Partition(workers=(4,)))
+        run_until(simulator, lambda: get_progress(simulator).position >= 110)
+        simulator.remove_fault(fault)
+        run_until(simulator, lambda: not 110 <= get_progress(simulator).position < 140)
+    assert get_progress(simulator).position >= 140, "the budget must not cover this rollback"
+    amendments.append((0.0, Amendment(1, action, member)))
+    simulator.run_until_finished()
+    assert_equal_weights(simulator, excluded=[] if action == "add" else [5, 6])
+
+
+def test_no_repeat_precedes_a_rollback_that_would_discard_it():
+    amendments = [(0.85, Amendment(1, "add", Member(6, "site-0")))]
+    simulator = run_simulator("flat", 100, amendments=amendments, added_worker_count=1)
+    assert get_final_header(simulator).progress.repeated_rounds == pytest.approx(100, abs=2)
     assert_equal_weights(simulator)

@@ -13,9 +13,6 @@ from tests.verification.stored_cases import check_stored_case, list_case_names
 
 FAILURE_REASONS = {
     "710576": "leaders are tried one at a time",
-    "721142": "earlier faults have spent the budget that added workers need",
-    "900902": "earlier faults have spent the budget of a worker that could contribute",
-    "recovery-266": "earlier faults have spent the budget that added workers need",
 }
 
 

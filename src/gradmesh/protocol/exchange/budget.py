@@ -2,7 +2,8 @@
 
 They share one budget, and each has a reserve that no other can spend. All tolerated attackers
 together can use less than 1.5 times the shared budget, which is the job's regular time, and all
-workers twice the shared budget. Long rollbacks can add the job's regular time once.
+workers twice the shared budget. Long rollbacks can add the job's regular time once. Each amendment
+renews all but the reserves, because it can require a rollback of the whole job.
 journal/applied-weights.md compares the alternatives.
 """
 
@@ -31,6 +32,7 @@ class Budget:
     Attributes:
         tally: That of the version, with a row for each member.
         round_seconds: The mean time of a round without waits.
+        overtime_seconds: `Progress.overtime_seconds`, after its renewal by an amendment.
         shared_seconds: What remains of the shared part.
         seconds: What each row of the tally may still cost.
         spare_seconds: The part of that which repeats and idle versions may use.
@@ -46,6 +48,10 @@ class Budget:
         step_count = int(tally["total_count"].max()) - progress.repeated_rounds
         round_count = max(step_count, settings.rounds - progress.skipped_rounds)
         self._free_rounds = max(0, round_count - progress.repeated_rounds)
+        self.overtime_seconds = progress.overtime_seconds
+        if roster.membership.version > version.header.membership_version:
+            # `repeated_rounds` cannot be reset, so the used free rounds become a credit.
+            self.overtime_seconds = (self._free_rounds - round_count) * self.round_seconds
         shared_limit = max(
             _SHARED_FRACTION * self.round_seconds * round_count,
             _MIN_SHARED_START_TIMEOUTS * settings.network.start_timeout_seconds,
@@ -55,7 +61,7 @@ class Budget:
             max_silent_seconds = shared_limit / _MIN_SHARED_START_TIMEOUTS
         else:
             shared_limit = reserve_seconds = max_silent_seconds = 2 * shared_limit
-        self.shared_seconds = shared_limit - progress.overtime_seconds
+        self.shared_seconds = shared_limit - self.overtime_seconds
         seconds = np.maximum(self.shared_seconds, reserve_seconds - tally["overtime_seconds"])
         seconds = seconds.clip(max=self.shared_seconds + shared_limit)
         is_silent = tally["presence"] == Presence.CONNECTED.value

@@ -87,7 +87,7 @@ def plan_round(
     progress = replace(
         plan.progress,
         regular_seconds=progress.regular_seconds + seconds,
-        overtime_seconds=progress.overtime_seconds + charged_times.overtime_seconds,
+        overtime_seconds=budget.overtime_seconds + charged_times.overtime_seconds,
     )
     return plan._replace(progress=progress)
 
@@ -181,9 +181,7 @@ class _Planner(NamedTuple):
         return RoundPlan(delta, step, progress, max_age, is_proposal)
 
     def plan_rollback(self, progress: Progress) -> RoundPlan | None:
-        _, optimizer, _, closed, budget = self
-        can_restart = hasattr(optimizer, "create_initial_model")
-        rollback = find_rollback(closed, budget, can_restart=can_restart)
+        optimizer, budget, rollback = self.optimizer, self.budget, self._find_rollback()
         if not (rollback and self._is_rollback_due(rollback, progress)):
             return None
         savepoint, count, is_late, _ = rollback
@@ -206,6 +204,10 @@ class _Planner(NamedTuple):
         delta = replace(delta, rates=rates, savepoint_action=SavepointAction.RELEASE)
         step = Step(0, cast(RestartableOptimizer, optimizer).create_initial_model())
         return RoundPlan(delta, step, progress, max_age=0)
+
+    def _find_rollback(self) -> Rollback | None:
+        can_restart = hasattr(self.optimizer, "create_initial_model")
+        return find_rollback(self.closed, self.budget, can_restart=can_restart)
 
     def _is_rollback_due(self, rollback: Rollback, progress: Progress) -> bool:
         settings, (savepoint, count, is_late, is_complete) = self.settings, rollback
@@ -239,6 +241,9 @@ class _Planner(NamedTuple):
         if not schedule.is_last_part(settings, progress.position):
             return np.zeros(1, np.int64)
         remaining_rounds = settings.rounds - progress.position
+        if remaining_rounds and self._find_rollback():
+            # The repair at the last round would discard this repeat, and needs its budget.
+            return np.zeros(1, np.int64)
         counts = self._count_decay_rounds(remaining_rounds)
         if not (remaining_rounds or settings.validation_rounds):
             counts = np.maximum(counts, self._count_outweighing_rounds())

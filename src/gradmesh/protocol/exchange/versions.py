@@ -77,7 +77,8 @@ class Progress(Struct, frozen=True, array_like=True):
         repeated_rounds: The rounds that were added to restore equal weights.
         skipped_rounds: Those that early stopping left out before the first repeat or restart.
         regular_seconds: The time of all rounds, without waits.
-        overtime_seconds: What late workers have cost, in waits and in repeated rounds.
+        overtime_seconds: What late workers have cost, in waits and in repeated rounds, since the
+            latest amendment. It starts below 0 if rounds were repeated before that.
         best_position: The position of the best validated model, or 0 if none counts.
         restored_position: That of the best model to which the job first returned, or 0.
         failed_number: The first version whose input failed the audit, or 0.
@@ -93,7 +94,7 @@ class Progress(Struct, frozen=True, array_like=True):
     repeated_rounds: Count = 0
     skipped_rounds: Counter = 0
     regular_seconds: Quantity = 0.0
-    overtime_seconds: Quantity = 0.0
+    overtime_seconds: Annotated[float, Meta(ge=-1e15, le=1e15)] = 0.0
     best_position: Counter = 0
     restored_position: Counter = 0
     failed_number: Count = 0
