@@ -42,5 +42,18 @@ a restart at the initial rate. That step now has the job's rate, while `param_gr
 
 An independent test of the PyTorch fixes then restarted a loop that edits at the end of an epoch. Its initial value was recorded for its first
 round, and undid the edit when a rollback repeated that round: a layer stayed frozen, with 17% more loss. A rollback now deletes that record
-(`test_edit_at_the_end_of_an_epoch_survives_a_restart_and_a_rollback`). The same test found an open case. After a warm-up over more than a factor
-of 16, a restarted loop that no longer sets the rate refuses the job's, because it looks like one that a leader has injected.
+(`test_edit_at_the_end_of_an_epoch_survives_a_restart_and_a_rollback`).
+
+## The job's record holds
+
+The same test found that a restarted loop refused the job's rate after a warm-up over more than a factor of 16, and that a loop which halves its rate at each
+epoch's end returned to its initial rate. Both came from trusting a restarted loop's own value from its second round on.
+
+The job's record now holds for every skipped round and every item, and the loop continues from it. `EditRecorder` runs a round again to observe what an edit
+depends on: first with the loop's outdated values, so that it can catch up, and then with the job's. Co-signers check a value when it enters the record, which
+replaces the limit of 16 on its use. Two runs with equal inputs and different edits show a counter, which is refused. The record also has its first round, so
+an edit from before an upgrade makes earlier rounds unknown instead of wrong.
+
+**Open.** A counter that edits only now and then shows nothing after a restart until its first edit, so an edit that was due before that is missed.
+
+**Tests:** `test_job_restarts_in_any_round_and_inside_a_repeat` and the five after it in `tests/pytorch/test_loop_edits.py`.

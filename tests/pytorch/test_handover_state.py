@@ -1,7 +1,6 @@
 """A job that changes its leader after every step gives the values of one process."""
 
 from collections import deque
-from contextlib import suppress
 from types import SimpleNamespace
 
 import numpy as np
@@ -153,18 +152,22 @@ def test_only_a_hook_that_acts_on_the_original_module_is_refused():
             TorchRootOptimizer(FlatModule(module), [optimizer], [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only direct references are found")
-def test_hook_that_reaches_the_module_through_a_function_is_applied_or_refused():
+@pytest.mark.parametrize("phase", ["pre", "post"])
+@pytest.mark.parametrize(
+    "use_parameters",
+    [
+        lambda parameters: nn.utils.clip_grad_value_(parameters, 0.5),
+        lambda parameters: [parameter.data.clamp_(0) for parameter in parameters],
+        lambda parameters: torch._foreach_norm(list(parameters)),
+    ],
+)
+def test_hook_that_reaches_the_module_through_a_function_is_refused(use_parameters, phase):
     optimizer = torch.optim.SGD((module := create_module()).parameters(), 1.0)
 
-    for parameter in module.parameters():
-        parameter.grad = torch.ones_like(parameter)
+    def use_module():
+        use_parameters(module.parameters())
 
-    def clip_gradients():
-        nn.utils.clip_grad_value_(module.parameters(), 0.5)
-
-    optimizer.register_step_pre_hook(lambda *_: clip_gradients())
-    with suppress(InputError):
-        root = TorchRootOptimizer(FlatModule(module), [optimizer], [])
-        model = np.ones(26, np.float32)
-        np.testing.assert_allclose(root.compute_step(model, model.copy(), 0), 0.5)
+    getattr(optimizer, f"register_step_{phase}_hook")(lambda *_: use_module())
+    root, model = TorchRootOptimizer(FlatModule(module), [optimizer], []), np.ones(26, np.float32)
+    with pytest.raises(InputError, match="a step hook refers to the module"):
+        root.compute_step(model, model.copy(), 0)

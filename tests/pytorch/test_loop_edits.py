@@ -1,5 +1,7 @@
 """A leader applies the rates of plain PyTorch, whichever rounds its loop skips or repeats."""
 
+from itertools import product
+
 import msgspec
 import numpy as np
 import pytest
@@ -30,6 +32,7 @@ class WarmupScheduler(LRScheduler):
 
 
 SCHEDULERS = {
+    "constant": lambda optimizer: MultiStepLR(optimizer, []),
     "steps": lambda optimizer: MultiStepLR(optimizer, [10, 20]),
     "cosine": lambda optimizer: CosineAnnealingLR(optimizer, ROUND_COUNT),
     "nested": WarmupScheduler,
@@ -104,10 +107,15 @@ class Loop:
         self.root = LoopOptimizer(FlatModule(self.module), [self.sgd], [self.scheduler], None)
         self.edit_groups, self.edit_count = edit_groups, 0
 
-    def run_body(self, position, *summary):
-        self.root.start_round(position)
+    def run_body(self, position, summary=b"", run_setup=None):
+        self.root.start_round(position, summary)
+        if run_setup:
+            run_setup()
+        self.root.record_setup()
         self.edit_groups(self, position)
-        self.root.record_step(set(), False, *filter(None, summary))
+        self.root.record_step(set(), False)
+        if self.root.needs_rerun:
+            self.run_body(position, summary)
 
     def compute_step(self, position, leader=None, edit_flag=0):
         self.root.load_summary(self.root.export_summary())
@@ -172,7 +180,7 @@ def test_slow_leader_steps_an_added_group_with_the_rate_of_the_stepped_round(sch
 
 def test_cosigner_follows_the_leader_on_whether_an_added_group_is_active():
     leader, cosigner = Loop("steps", add_group), Loop("steps", add_group)
-    for loop, positions in ((leader, (5, 5)), (cosigner, (7, 5))):
+    for loop, positions in ((leader, (0, 5, 5)), (cosigner, (0, 7, 5))):
         for position in positions:
             loop.run_body(position)
     assert cosigner.compute_step(5, leader) == leader.compute_step(5) == [1, 0.5]
@@ -211,9 +219,7 @@ def test_frozen_parameter_is_trainable_while_earlier_rounds_repeat():
 
 def test_flag_set_before_a_restarted_loop_holds_from_round_0():
     loop = Loop("steps", edit_nothing)
-    loop.root.start_round(20)
-    loop.module[0].requires_grad_(False)
-    loop.root.record_setup(b"")
+    loop.run_body(20, run_setup=lambda: loop.module[0].requires_grad_(False))
     loop.run_body(0)
     assert not loop.module[0].requires_grad
 
@@ -231,8 +237,6 @@ def create_restarted_loop(factors, restart_round, scheduler_name="steps"):
     expected = []
     for position in range(restart_round + 5):
         if position == restart_round:
-            restarted.root.start_round(position)
-            restarted.root.record_setup(unbroken.root.export_summary())
             restarted.run_body(position, unbroken.root.export_summary())
         unbroken.run_body(position)
         expected.append(pytest.approx(unbroken.compute_step(position), abs=1e-6))
@@ -245,6 +249,7 @@ def create_restarted_loop(factors, restart_round, scheduler_name="steps"):
     [
         pytest.param(dict.fromkeys(range(4, 400, 4), 0.98), 302, id="many_edits"),
         pytest.param({3: 10, 22: 0.05}, 25, id="high_peak"),
+        pytest.param({4: 1000, 22: 0.0001}, 25, id="very_high_peak"),
         pytest.param({3: 8, 22: 0.125}, 25, id="no_net_change"),
         pytest.param({3: 0.01, 7: 100}, 9, id="low_minimum"),
         pytest.param({3: 0.5, 25: 0.5}, 25, id="restart_at_milestone"),
@@ -262,7 +267,6 @@ def test_restarted_leader_repeats_the_rates_of_the_job(factors, restart_round, s
     ("factors", "restart_round"),
     [
         pytest.param(dict.fromkeys(range(4, 2100, 2), 0.999), 2101, id="truncated_history"),
-        pytest.param({4: 1000, 22: 0.0001}, 25, id="implausible_rate"),
     ],
 )
 def test_restarted_leader_refuses_only_rounds_with_an_unknown_rate(factors, restart_round):
@@ -313,18 +317,114 @@ def test_tally_gets_the_rate_of_each_step(edit_groups):
     assert loop.root.has_unscheduled_rates() == (edit_groups is not edit_nothing)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the counter restarts at 0")
-def test_rate_from_an_iteration_counter_survives_a_restart():
-    def set_rate_by_counter(loop, position):
-        set_rate_in_every_round(loop, loop.edit_count)
+def scale_rate_at_epoch_end(loop, position):
+    if position % 7 == 6:
+        loop.sgd.param_groups[0]["lr"] *= 0.5
+
+
+def set_rate_by_epoch(loop, position):
+    loop.sgd.param_groups[0]["lr"] = 0.5 ** (position // 7)
+
+
+def warm_up_rate_and_decay(loop, position):
+    if position < 8:
+        loop.sgd.param_groups[0].update(lr=2.0**position, weight_decay=position / 8)
+
+
+def scale_rate_in_listed_rounds(loop, position):
+    loop.sgd.param_groups[0]["lr"] *= {4: 0.5, 11: 0.25, 13: 0.5}.get(position, 1)
+
+
+def cancel_earlier_edit(loop, position):
+    for milestone, factor in [(3, 8), (12, 0.125)][loop.edit_count :]:
+        if position >= milestone:
+            loop.sgd.param_groups[0]["lr"] *= factor
+            loop.edit_count += 1
+
+
+def run_only_worker(edit_groups, processes, scheduler_name="constant"):
+    """Compare each step with PyTorch's. `processes` has the rounds of each start of the program."""
+    expected, summary = Loop(scheduler_name, edit_groups).compute_plain_steps(), b""
+    for positions in processes:
+        loop = Loop(scheduler_name, edit_groups)
+        loop.root.load_summary(summary)
+        for position in positions:
+            loop.run_body(position, summary)
+            assert loop.compute_step(position) == expected[position], (processes, position)
+            summary = loop.root.export_summary()
+
+
+@pytest.mark.parametrize(
+    "edit_groups",
+    [
+        add_group,
+        cancel_earlier_edit,
+        scale_rate_at_epoch_end,
+        scale_rate_at_milestones,
+        scale_rate_in_early_rounds,
+        scale_rate_in_listed_rounds,
+        set_rate_by_epoch,
+        stage_weight_decay,
+        warm_up_rate_and_decay,
+    ],
+)
+def test_job_restarts_in_any_round_and_inside_a_repeat(edit_groups):
+    for start in range(1, 25):
+        run_only_worker(edit_groups, [range(start), [*range(start, 30), *range(30)]])
+        run_only_worker(edit_groups, [[*range(26), *range(start)], range(start, 30)])
+
+
+RESTART, ROLLBACK = [range(17), range(17, 30)], [[*range(17), *range(4, 30)]]
+LATE_EDIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an edit is refused")
+
+
+@pytest.mark.parametrize(
+    ("edit_groups", "processes"),
+    [
+        *product([set_rate_in_every_round, set_rate_by_epoch], [RESTART, ROLLBACK]),
+        (scale_rate_at_epoch_end, ROLLBACK),
+        pytest.param(scale_rate_at_epoch_end, RESTART, marks=LATE_EDIT),
+    ],
+)
+def test_rate_from_an_iteration_counter_is_refused_before_a_wrong_step(edit_groups, processes):
+    def edit_by_counter(loop, position):
+        edit_groups(loop, loop.edit_count)
         loop.edit_count += 1
 
-    plain, unbroken, restarted = (Loop("steps", set_rate_by_counter) for _ in range(3))
-    for position in range(20):
-        unbroken.run_body(position)
-        unbroken.compute_step(position)
-    restarted.run_body(20, unbroken.root.export_summary())
-    assert restarted.compute_step(20) == plain.compute_plain_steps()[20]
+    run_only_worker(edit_by_counter, [range(30)])
+    with pytest.raises(InputError, match="not from the loop's own counter"):
+        run_only_worker(edit_by_counter, processes)
+
+
+@pytest.mark.parametrize("edit_groups", [scale_rate_at_milestones, add_group, stage_weight_decay])
+def test_rollback_to_rounds_without_a_record_needs_a_restart(edit_groups):
+    with pytest.raises(GradmeshError, match="round 2 is unknown"):
+        run_only_worker(edit_groups, [[25, 26, *range(2, 30)]])
+    with pytest.raises(GradmeshError, match="round 2 is unknown"):
+        run_only_worker(edit_groups, [[25, 26], [27, *range(2, 30)]])
+    run_only_worker(edit_groups, [[25, 26], range(2, 20), [20, *range(3, 30)]])
+
+
+def test_rate_that_depends_on_the_previous_round_survives_a_rollback():
+    def set_rate_after_step(loop, position):
+        set_rate_in_every_round(loop, loop.edit_count)
+        loop.edit_count = position
+
+    run_only_worker(set_rate_after_step, ROLLBACK)
+
+
+def test_assigned_rate_needs_no_record():
+    run_only_worker(set_rate_by_epoch, [[25, 26, *range(30)]])
+
+
+@pytest.mark.parametrize("edits", [{"lr": 1000.0}, {"lr": 0.0}, {"weight_decay": 0.5}])
+def test_cosigner_does_not_record_a_value_far_from_its_own(edits):
+    leader = Loop("steps", lambda loop, _: loop.sgd.param_groups[0].update(edits))
+    cosigner = Loop("steps", set_rate_in_every_round)
+    for loop in (leader, cosigner):
+        loop.run_body(0)
+        loop.compute_step(0, leader)
+    assert cosigner.root.export_summary() != leader.root.export_summary()
 
 
 def test_restarted_loop_repeats_a_staged_freeze():
@@ -377,7 +477,6 @@ def test_edit_at_the_end_of_an_epoch_survives_a_restart_and_a_rollback(edit_grou
         assert restarted.compute_step(position) == expected[position], position
 
 
-@pytest.mark.xfail(strict=True, raises=GradmeshError, reason="the job's rate is 16 times higher")
 def test_loop_resumes_after_a_warmup_that_it_no_longer_runs():
     def warm_up(loop, position):
         if position < 8:

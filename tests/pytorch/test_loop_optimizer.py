@@ -27,8 +27,9 @@ def compute_step(leader, position, edit_flag=0.0):
 
 def test_slow_leader_uses_the_rate_of_the_stepped_round():
     _, sgd, leader = create_leader()
-    leader.start_round(1)
-    leader.record_step(set(), False)
+    for position in range(2):
+        leader.start_round(position)
+        leader.record_step(set(), False)
     assert compute_step(leader, 3) == [0.125, 0, 0]
     assert sgd.param_groups[0]["lr"] == 0.5
 
@@ -70,6 +71,7 @@ def test_leader_with_an_empty_loader_refuses_edits_that_it_cannot_repeat():
         peer.start_round(position)
         peer.record_step(set(), False)
     assert compute_step(leader, 1, peer.edit_flag) == [0.5, 0, 0]
+    peer.start_round(2)
     sgd.param_groups[0]["lr"] = 0.1
     peer.record_step(set(), False)
     with pytest.raises(InputError, match="loader is empty"):

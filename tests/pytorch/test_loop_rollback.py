@@ -22,9 +22,9 @@ def test_the_summary_shows_a_rate_that_the_loop_has_set():
     loop = LoopOptimizer(flat_module, [sgd], [], None)
     root, results = BufferAveragingOptimizer(flat_module, loop), []
     for position, rate in enumerate([0.1, 0.1, 0.01, 0.01]):
-        loop.start_round(position)
+        loop.start_round(position, root.export_summary())
         sgd.param_groups[0]["lr"] = rate
-        loop.record_step(set(), False, root.export_summary())
+        loop.record_step(set(), False)
         root.load_settings(root.propose_settings())
         root.load_summary(root.export_summary())
         results.append(has_unscheduled_rates(root))

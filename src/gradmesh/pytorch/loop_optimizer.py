@@ -17,14 +17,17 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.pytorch.loop_edits import EditRecorder
 from gradmesh.pytorch.loop_schedule import (
     ADDITION,
     GRADIENT_FLAG,
     MAX_PEAK_RATIO,
     MAX_RATE_RATIO,
+    RECORD_START,
     ItemKey,
     LoopSchedule,
     Origin,
+    decode_value,
 )
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.optimizer_copies import Group, copy_groups
@@ -80,6 +83,7 @@ class LoopOptimizer(TorchRootOptimizer):
         self._loop_optimizers = optimizers
         parameters = list(flat_module.module.parameters())
         self._loop_schedule = LoopSchedule(parameters, optimizers, schedulers, scheduler_rounds)
+        self._recorder = EditRecorder(self._loop_schedule)
         self._edited_keys: set[ItemKey] = set()
         self._group_counts = [len(optimizer.param_groups) for optimizer in optimizers]
         # Replaced as a whole, because the thread of the step reads it.
@@ -92,21 +96,32 @@ class LoopOptimizer(TorchRootOptimizer):
         self._has_settings = threading.Event()
         self._is_loader_empty = self._is_abandoned = False
 
-    def start_round(self, position: int) -> None:
-        self._loop_schedule.start_round(position)
+    @property
+    def needs_rerun(self) -> bool:
+        """Whether the loop must discard the round's gradient, and run the same task again."""
+        return self._recorder.needs_rerun
+
+    def start_round(self, position: int, summary: bytes = b"", steps: range = range(0)) -> None:
+        """`summary` is that of the latest version, and `steps` has the task's data positions."""
+        self._recorder.start_round(position, _decode_summary(summary), steps)
         self._update_peak_rates()
 
-    def record_setup(self, summary: bytes) -> None:
+    def record_setup(self) -> None:
         """Record the edits before the loop, which a worker with an empty loader makes too."""
-        if not self._has_settings.is_set():
-            self._record_edits(summary, is_setup=True)
+        if not (self._has_settings.is_set() or self.needs_rerun):
+            self._record_edits(is_setup=True)
 
     def record_step(
-        self, used_parameters: set[Tensor], is_loader_empty: bool, summary: bytes = b""
+        self, used_parameters: set[Tensor], is_loader_empty: bool, *, ends_round: bool = True
     ) -> None:
-        """`summary` is that of the latest version."""
-        if self._record_edits(summary):
+        if self._record_edits():
             self.edit_flag = _EDIT_FLAG
+        if ends_round:
+            self._recorder.finish_round()
+        if self._recorder.is_provisional:
+            return
+        self._edited_keys |= self._loop_schedule.edits.keys()
+        self._update_peak_rates()
         schedule = self._loop_schedule
         edits = list(map(self._collect_edits, range(len(self._loop_optimizers))))
         keys = ((index, i) for index, groups in enumerate(edits) for i in range(len(groups)))
@@ -115,7 +130,7 @@ class LoopOptimizer(TorchRootOptimizer):
             frozenset(i for i, tensor in enumerate(self._tensors) if tensor in used_parameters),
             _collect_rates(edits),
             frozenset(key for key in keys if not schedule.is_group_active(*key)),
-            dict(schedule.origins),
+            dict(self._recorder.origins),
             schedule.has_unknown_rate(),
         )
         self._loop_state, self._is_loader_empty = (edits, proposal), is_loader_empty
@@ -147,7 +162,8 @@ class LoopOptimizer(TorchRootOptimizer):
     def has_unscheduled_rates(self) -> bool:
         """A parameter that the loop has frozen has the rate 0 from then on."""
         return any(
-            name == "lr" or (name == GRADIENT_FLAG and 0 in origin.select_values(1, 2**31).values())
+            name == "lr"
+            or (name == GRADIENT_FLAG and 0 in origin.select_values(1, 2**31, 0).values())
             for (*_, name), origin in _decode_summary(self._summary).items()
         )
 
@@ -157,13 +173,17 @@ class LoopOptimizer(TorchRootOptimizer):
         scheduled = _collect_rates([template.param_groups for template in self._templates])
         origins, proposal = _decode_summary(self._summary), self._proposal or _Proposal()
         # A restarted leader proposes nothing before the first step of its loop.
-        recorded = {key[:2]: origins[key].value or 0.0 for key in origins if key[2] == "lr"}
+        recorded = {
+            key[:2]: origin.value
+            for key, origin in origins.items()
+            if key[2] == "lr" and isinstance(origin.value, float)
+        }
         rates = scheduled | (self._scale_rates(proposal) if self._proposal else recorded)
         total = sum(rate for key, rate in rates.items() if key not in proposal.inactive_groups)
         # All roots need the same tally, and the last bits of a scheduler's cosine can differ.
         return (
             float(np.float32(total / (sum(scheduled.values()) or 1.0)))
-            if origins or proposal.rates
+            if origins.keys() - {RECORD_START} or proposal.rates
             else 1.0
         )
 
@@ -173,6 +193,8 @@ class LoopOptimizer(TorchRootOptimizer):
         rate_count = sum(name == "lr" or bool(item.earlier) for (*_, name), item in origins.items())
         max_count = max(_TOTAL_EARLIER_COUNT // max(rate_count, 1), _MIN_EARLIER_COUNT)
         for key, origin in (self._proposal or _Proposal()).origins.items():
+            if origin and not self._is_plausible(key, origin):
+                continue
             known = origins.pop(key, None)
             if origin and len(key[2]) <= _MAX_NAME_LENGTH:
                 latest = Origin(origin.round, origin.value, factor=origin.factor)
@@ -184,15 +206,28 @@ class LoopOptimizer(TorchRootOptimizer):
     def load_settings(self, proposal: bytes) -> None:
         self._proposal = _decode_proposal(proposal) if proposal else None
 
+    def _is_plausible(self, key: ItemKey, origin: Origin) -> bool:
+        """Other loops adopt a recorded value, so a co-signer's own must be near the leader's."""
+        if key[2] == ADDITION or self._is_loader_empty or not self._has_settings.is_set():
+            return True
+        own_origins = self._loop_state[1].origins
+        if not (own := own_origins.get(key)) or own.value == origin.value:
+            return key in own_origins
+        values, own_values = (np.array(item.value, float) for item in (origin, own))
+        return values.shape == own_values.shape and bool(
+            (
+                (own_values / MAX_RATE_RATIO <= values) & (values <= own_values * MAX_RATE_RATIO)
+            ).all()
+        )
+
     def _select_settings(self) -> LoopSettings:
         own_edits, own = self._loop_state
         if own.has_unknown_rate:
             raise GradmeshError(
                 f"the learning rate of round {own.position} is unknown, or another item of "
-                "param_groups that is no number: the job repeats rounds "
-                "that this worker's loop skipped, and its record of the edits of param_groups is "
-                f"truncated there, or exceeds {MAX_RATE_RATIO} times this loop's rates; restart "
-                "this worker, or pass a scheduler instead"
+                "param_groups is: this worker's loop skipped the round of an edit, and the job's "
+                "record of it is truncated, is no number, or precedes an upgrade from 0.4.0; "
+                "restart this worker, and assign the item in every step or pass a scheduler"
             )
         proposal = self._proposal or own
         edits = [list(map(Group, groups)) for groups in own_edits]
@@ -217,13 +252,12 @@ class LoopOptimizer(TorchRootOptimizer):
         }
         return {key: rate * ratios.get(key[0], 1) for key, rate in proposal.rates.items()}
 
-    def _record_edits(self, summary: bytes, *, is_setup: bool = False) -> bool:
-        keys = self._loop_schedule.record_edits(_decode_summary(summary), is_setup=is_setup)
+    def _record_edits(self, *, is_setup: bool = False) -> bool:
+        keys = self._recorder.record_changes(is_setup=is_setup)
         keys = {key for key in keys if key[2] != GRADIENT_FLAG}
         if any(name == "params" for *_, name in keys):
             self._flat_module.check_optimizers(self._loop_optimizers)
-        self._edited_keys |= keys | self._loop_schedule.job_rates.keys()
-        self._update_peak_rates()
+        self._edited_keys |= keys
         return bool(keys)
 
     def _update_peak_rates(self) -> None:
@@ -238,9 +272,9 @@ class LoopOptimizer(TorchRootOptimizer):
             for group_index, group in enumerate(copy_groups(self._loop_optimizers[index]))
         ]
         self._group_counts[index] = max(self._group_counts[index], len(edits))
-        for (step_index, group_index, step_round), rate in self._loop_schedule.step_rates.items():
-            if (step_index, step_round) == (index, self._loop_schedule.round):
-                edits[group_index]["lr"] = rate
+        for (owner_index, group_index, name), value in self._recorder.get_pending_values().items():
+            if owner_index == index and 0 <= group_index < len(edits):
+                edits[group_index][name] = decode_value(value, edits[group_index].get(name))
         return edits + [{"params": []}] * (self._group_counts[index] - len(edits))
 
 
@@ -249,13 +283,15 @@ def _merge_origins(name: str, known: Origin | None, new: Origin, max_count: int)
         return new
     if name == ADDITION:
         return new if new.round < known.round else known
-    if new.round <= known.round:
+    if new.round == known.round:
         return known
-    earlier, truncated_round = known.earlier, known.truncated_round
-    earlier = (*earlier, (known.round, known.value))
+    # A repeat can show an edit that the record lacks.
+    older, latest = sorted((known, new), key=lambda origin: origin.round)
+    earlier = sorted(({older.round: older.value} | dict(known.earlier)).items())
+    truncated_round = known.truncated_round
     if name == "lr" and truncated_round is None and len(earlier) > max_count:
         truncated_round = earlier[0][0]
-    return Origin(new.round, new.value, earlier[-max_count:], truncated_round, new.factor)
+    return latest._replace(earlier=tuple(earlier[-max_count:]), truncated_round=truncated_round)
 
 
 def _decode_summary(summary: bytes) -> dict[ItemKey, Origin]:

@@ -60,7 +60,7 @@ class RoundLoop:
         return self._driver.result
 
     def record_setup(self) -> None:
-        self._optimizer.record_setup(self._get_summary())
+        self._optimizer.record_setup()
 
     def start_round(self) -> tuple[int, int] | None:
         """Load the next model. Return its round and the data position, or None if it is final."""
@@ -70,7 +70,8 @@ class RoundLoop:
         self._sum = GradientSum(self._flat_module, event.model)
         self._step_count = event.step_count
         self._used_parameters: set[Tensor] = set()
-        self._optimizer.start_round(event.position)
+        steps = range(event.step_index, event.step_index + event.step_count)
+        self._optimizer.start_round(event.position, self._get_summary(), steps)
         return event.position, event.step_index
 
     def add_step(self, is_loader_empty: bool) -> bool:
@@ -81,8 +82,9 @@ class RoundLoop:
         for tensor in set(self._flat_module.get_tensors()) - optimized:
             tensor.grad = None
         self._used_parameters |= self._sum.add_gradients()
-        self._optimizer.record_step(self._used_parameters, is_loader_empty, self._get_summary())
-        return self._sum.minibatch_count == self._step_count
+        ends_round = self._sum.minibatch_count == self._step_count
+        self._optimizer.record_step(self._used_parameters, is_loader_empty, ends_round=ends_round)
+        return ends_round
 
     def finish_round(self, loss: float, next_step_index: int) -> None:
         _check_parameter_objects(self._flat_module, self._parameters)
@@ -119,7 +121,10 @@ class RoundLoop:
         if self._is_first_task:
             self._is_first_task, task = False, self._wait_for_current_task(task)
         if task.position < self._rounds:
-            return self._worker.run_task(task)
+            gradient = self._worker.run_task(task)
+            while self._optimizer.needs_rerun:
+                gradient = self._worker.run_task(task)
+            return gradient
         # The last version needs only a vote, and the loop must not see a round past its schedule.
         values = None if self._is_loader_empty else np.zeros_like(task.model)
         return Gradient(values, self._loss, task.step_index, self._weight)

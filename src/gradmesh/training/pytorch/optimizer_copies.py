@@ -2,14 +2,16 @@
 
 import copy
 import inspect
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import AbstractContextManager, nullcontext, suppress
 from types import MethodType
 from typing import Any, cast
 
 from torch import Tensor, is_tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
 
 from gradmesh.errors import InputError
 
@@ -51,14 +53,43 @@ def _replace_ids(value: Any, ids: Mapping[int, int], visited: set[int]) -> Any:
 def check_step_hooks(optimizer: Optimizer, module: nn.Module) -> None:
     """Raise InputError for a hook that would act on `module`, and not on the leader's copies."""
     originals = {id(item) for item in (optimizer, *module.modules(), *module.parameters())}
-    for hooks in (optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks):
-        for hook in hooks.values():
-            if inspect.isfunction(hook) and not originals.isdisjoint(map(id, _list_captures(hook))):
-                raise InputError(
-                    f"the step hook {hook.__name__} refers to the module or the optimizer of this "
-                    "worker, but the leader steps copies of them; use the param_groups of the "
-                    "hook's first argument, or max_gradient_norm to clip"
-                )
+    for hook in filter(inspect.isfunction, _list_step_hooks(optimizer)):
+        if not originals.isdisjoint(map(id, _list_captures(hook))):
+            raise _create_hook_error(f"the step hook {hook.__name__}")
+
+
+def guard_step_hooks(
+    optimizer: Optimizer, originals: Iterable[Tensor]
+) -> AbstractContextManager[Any]:
+    """Return a context that raises InputError if this thread uses a tensor of `originals`."""
+    return _TensorGuard(originals) if _list_step_hooks(optimizer) else nullcontext()
+
+
+class _TensorGuard(TorchFunctionMode):
+    def __init__(self, tensors: Iterable[Tensor]) -> None:
+        self._tensor_ids = set(map(id, tensors))
+
+    def __torch_function__(
+        self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        if not self._tensor_ids.isdisjoint(map(id, tree_leaves((args, kwargs)))):
+            raise _create_hook_error("a step hook")
+        return func(*args, **(kwargs or {}))
+
+
+def _list_step_hooks(optimizer: Optimizer) -> list[Any]:
+    return [
+        *optimizer._optimizer_step_pre_hooks.values(),
+        *optimizer._optimizer_step_post_hooks.values(),
+    ]
+
+
+def _create_hook_error(subject: str) -> InputError:
+    return InputError(
+        f"{subject} refers to the module or the optimizer of this worker, but the leader steps "
+        "copies of them; use the param_groups of the hook's first argument, or max_gradient_norm "
+        "to clip"
+    )
 
 
 def _list_captures(function: Any) -> list[Any]:
@@ -124,4 +155,6 @@ def find_group_changes(before: Group, after: Group) -> Group:
 
 
 def _is_equal(key: str, first: Any, second: Any) -> bool:
-    return set(first) == set(second) if key == "params" else bool(first == second)
+    return (
+        set(first) == set(second) if key == "params" else first is second or bool(first == second)
+    )

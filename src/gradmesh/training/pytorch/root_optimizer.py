@@ -28,6 +28,7 @@ from gradmesh.training.pytorch.optimizer_copies import (
     copy_groups,
     copy_optimizer,
     copy_scheduler,
+    guard_step_hooks,
 )
 from gradmesh.training.pytorch.optimizer_state import are_states_close, decode_state, encode_state
 from gradmesh.training.pytorch.schedule import ClockSchedule
@@ -216,7 +217,8 @@ class TorchRootOptimizer:
             for parameter in (parameter for group in groups for parameter in group["params"]):
                 if parameter.grad is not None:
                     parameter.grad = parameter.grad.to_sparse(1)
-        optimizer.step()
+        with guard_step_hooks(optimizer, self._copies):
+            optimizer.step()
         # Some optimizers keep state in their groups, such as a step count.
         for group_index, group in enumerate(groups):
             written = optimizer.param_groups[group_index].items()
