@@ -1,8 +1,12 @@
 """Errors that the command line reports as a message and an exit code."""
 
+import errno
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+
+# Any other error may pass without a change to the command, so a service should restart after it.
+_PATH_ERRORS = {"ENOENT", "ENOTDIR", "EISDIR", "EEXIST", "EACCES", "EPERM", "ELOOP", "ENAMETOOLONG"}
 
 
 class GradmeshError(Exception):
@@ -17,10 +21,23 @@ class InputError(GradmeshError):
     exit_code = 2
 
 
+class ReadError(InputError):
+    """A failure of the file system, which says nothing about the file's content."""
+
+    def __init__(self, message: str, cause: OSError | None = None) -> None:
+        super().__init__(message)
+        if cause is not None and not is_path_error(cause):
+            self.exit_code = GradmeshError.exit_code
+
+
 class DivergenceError(GradmeshError):
     """Training keeps giving non-finite or out-of-range values. A restart would repeat them."""
 
     exit_code = 4
+
+
+def is_path_error(error: OSError) -> bool:
+    return errno.errorcode.get(error.errno or 0) in _PATH_ERRORS
 
 
 @contextmanager
@@ -29,4 +46,5 @@ def prefix_errors(source: Path | str) -> Iterator[None]:
     try:
         yield
     except InputError as error:
-        raise InputError(f"{source}: {error}") from None
+        error.args = (f"{source}: {error}",)
+        raise

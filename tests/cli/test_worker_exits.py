@@ -4,6 +4,7 @@ import errno
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -30,6 +31,31 @@ def test_a_failed_write_at_the_start_exits_with_1(workspace, number, expected):
     )
 
     assert result.returncode == expected and b"planted error; check" in result.stderr
+
+
+@pytest.mark.parametrize(("number", "expected"), [(errno.ESTALE, 1), (errno.EACCES, 2)])
+@pytest.mark.parametrize("path", ["kits/worker-0/manifest.json", "data", "data/0.csv"])
+def test_a_failed_read_at_the_start_exits_with_1(workspace, path, number, expected):
+    provision_weight_job(workspace, 1, rounds=20)
+    Path("data").mkdir()
+    Path("shards/0.csv").rename("data/0.csv")
+    program = (
+        "import sys\n"
+        "from gradmesh.cli.main import app\n"
+        "def fail_read(event, arguments):\n"
+        f"    if event in ('open', 'os.scandir') and str(arguments[0]).endswith({path!r}):\n"
+        f"        raise OSError({number}, 'planted error', arguments[0])\n"
+        "sys.addaudithook(fail_read)\n"
+        "app()"
+    )
+    arguments = ["worker", "kits/worker-0", "--data", "data", "--state-directory", "state"]
+
+    result = subprocess.run(
+        [sys.executable, "-c", program, *arguments], capture_output=True, check=False, text=True
+    )
+
+    assert result.returncode == expected and "Traceback" not in result.stderr, result.stderr
+    assert "--accept-new-data" not in result.stderr
 
 
 def test_a_worker_can_restart_as_soon_as_stop_has_returned(workspace):

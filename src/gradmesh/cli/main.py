@@ -1,6 +1,5 @@
 """The `gradmesh` command. Each command imports what it needs, so that `--help` is fast."""
 
-import errno
 import os
 import sys
 from typing import Annotated, Any
@@ -9,11 +8,8 @@ import typer
 from typer.core import TyperGroup
 
 from gradmesh.cli import deployment, inspection, members, models, training
-from gradmesh.errors import GradmeshError, InputError
+from gradmesh.errors import GradmeshError, InputError, is_path_error
 from gradmesh.threads import exit_if_blocked
-
-# Any other error may pass without a change to the command, so a service should restart after it.
-_PATH_ERRORS = {"ENOENT", "ENOTDIR", "EISDIR", "EEXIST", "EACCES", "EPERM", "ELOOP", "ENAMETOOLONG"}
 
 
 class _ErrorReportingGroup(TyperGroup):
@@ -26,7 +22,7 @@ class _ErrorReportingGroup(TyperGroup):
             if error.filename is None:
                 raise
             remedy, exit_code = "the disk and its free space", GradmeshError.exit_code
-            if errno.errorcode.get(error.errno or 0) in _PATH_ERRORS:
+            if is_path_error(error):
                 remedy, exit_code = "the path and its permissions", InputError.exit_code
             message = f"{error.filename}: {error.strerror}; check {remedy}"
         else:

@@ -10,9 +10,8 @@ import msgspec
 from msgspec import Struct
 
 from gradmesh.data.data_file import DataFile
-from gradmesh.data.files import ReadError
 from gradmesh.data.shards import list_data_files
-from gradmesh.errors import GradmeshError, InputError
+from gradmesh.errors import GradmeshError, InputError, ReadError
 from gradmesh.storage.files import write_atomically
 
 
@@ -70,7 +69,7 @@ def read_file_version(file: DataFile) -> FileVersion | None:
     except FileNotFoundError:
         return None
     except OSError as error:
-        raise ReadError(f"{file}: {error.strerror}; check its file system") from None
+        raise ReadError(f"{file}: {error.strerror}; check its file system", error) from None
     return FileVersion(file.name, status.st_size, status.st_mtime_ns, file.compute_table_digest())
 
 

@@ -23,9 +23,9 @@ from gradmesh.data.file_history import (
     list_file_versions,
     read_file_version,
 )
-from gradmesh.data.files import ReadError, is_parquet, translate_read_errors
+from gradmesh.data.files import is_parquet, translate_read_errors
 from gradmesh.data.reader import encode_file
-from gradmesh.errors import InputError
+from gradmesh.errors import InputError, ReadError
 
 _TAIL_BYTES = 4096
 _BLOCK_BYTES = 1 << 20
@@ -165,7 +165,7 @@ class FileScanner:
         names = {version.name for version in restored}
         new_files = {version: file for version, file in files.items() if version.name not in names}
         # A compaction or rotation may have moved the missing rows into any of the new files.
-        problem = f"{self._shard} has no valid file; check that it is mounted"
+        problem = InputError(f"{self._shard} has no valid file; check that it is mounted")
         errors: dict[FileVersion, InputError] = {}
         rejections: dict[FileVersion, InputError] = {}
         for version, file in new_files.items():
@@ -180,7 +180,7 @@ class FileScanner:
                     errors[accepted[version.name]] = error
                 if not isinstance(error, ReadError):
                     rejections[version] = error
-                problem = str(error)
+                problem = error
         missing = {
             old: _Identity(0, tail_digests.get(old, 0)) for old in accepted_files - restored.keys()
         }
@@ -201,7 +201,7 @@ class FileScanner:
             ):
                 raise old_error
         if not restored:
-            raise InputError(problem)
+            raise problem
         return restored
 
     def _match_files(

@@ -19,11 +19,7 @@ from gradmesh.data.data_file import DataFile, parse_partition_values
 from gradmesh.data.parquet_files import read_parquet
 from gradmesh.data.physical_types import simplify_type
 from gradmesh.data.tables.records import decode_schema, decode_values
-from gradmesh.errors import InputError
-
-
-class ReadError(InputError):
-    """A failure of the file system, which says nothing about the file's content."""
+from gradmesh.errors import InputError, ReadError
 
 
 @contextmanager
@@ -42,7 +38,8 @@ def translate_read_errors(file: Path) -> Iterator[None]:
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         # EINVAL comes from an offset in a corrupt file.
         if isinstance(error, OSError) and error.errno and error.errno != errno.EINVAL:
-            raise ReadError(f"{file}: {os.strerror(error.errno)}; check its file system") from None
+            message = f"{file}: {os.strerror(error.errno)}; check its file system"
+            raise ReadError(message, error) from None
         raise InputError(
             f"{file}: the file is corrupt, truncated, or not a valid Parquet or CSV file; "
             "copy or export it again"

@@ -11,7 +11,7 @@ from pathlib import Path
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile, parse_partition_values
 from gradmesh.data.tables.snapshot import TableEntry, detect_format, find_table, load_entries
-from gradmesh.errors import InputError
+from gradmesh.errors import InputError, ReadError
 
 # Names of metadata, checksum and lock files from Spark, Hadoop, operating systems and Excel.
 _METADATA_PREFIXES = (".", "_", "~$")
@@ -131,8 +131,9 @@ def _scan_directory(directory: Path, links: list[str]) -> _Entries:
             child.path for child in children if child.is_symlink() and _is_data_name(child.name)
         )
     except OSError as error:
-        raise InputError(
-            f"{directory}: {error.strerror}; check the directory's permissions"
+        raise ReadError(
+            f"{directory}: {error.strerror}; check its permissions and file system",
+            error,
         ) from None
     entries: _Entries = []
     for name in sorted(filter(_is_data_name, is_file), key=compute_sort_key):

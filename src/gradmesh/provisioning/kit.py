@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from gradmesh.data.shard_fingerprint import ShardFingerprint
-from gradmesh.errors import InputError
+from gradmesh.errors import InputError, ReadError
 from gradmesh.protocol import Amendment, Membership
 from gradmesh.provisioning.manifest import AmendmentRecord, Manifest, verify_document
 from gradmesh.storage.files import write_atomically
@@ -155,8 +155,8 @@ def read_kit_file(path: Path) -> bytes:
     try:
         return path.read_bytes()
     except OSError as error:
-        raise InputError(
-            f"{path}: {error.strerror}; name a complete kit from `gradmesh provision`"
+        raise ReadError(
+            f"{path}: {error.strerror}; name a complete kit from `gradmesh provision`", error
         ) from None
 
 

@@ -12,6 +12,7 @@ import msgspec
 import xxhash
 from msgspec import Struct
 
+from gradmesh.data.files import translate_read_errors
 from gradmesh.data.growing_shard import EventWriter
 from gradmesh.data.profiling import ColumnStatistics
 from gradmesh.data.shard_fingerprint import (
@@ -104,6 +105,10 @@ def check_own_shard(
         problem = f"{path} has none of the files that identify the shard of worker {index}"
         is_accepted |= record.path == previous.path
     if problem and not is_accepted:
+        # An unreadable file matches no digest, although it may be this worker's.
+        for file in files:
+            with translate_read_errors(file.path), file.path.open("rb") as stream:
+                stream.read(1)
         raise InputError(
             f"--data: {problem}; name this worker's own shard, or pass --accept-new-data once if "
             "these files replace it"
