@@ -9,8 +9,6 @@ worker could write the same log. The holder now also has an open file descriptio
 closes. After such a copy, `stop STATE_DIRECTORY` still cannot find the process. Neither fix has a cost. The
 tests are in `tests/storage/test_silent_damage.py`.
 
-Two related cases stay. A last record that is damaged after a power loss looks like a torn tail. Telling them
-apart takes a second sync for each commit, and every start already allows for an old disk. That file has it as an expected failure. A read that fails
-with `EIO` ends the worker and leaves the log, because that error can be temporary.
+A read that fails with `EIO` ends the worker and leaves the log, because that error can be temporary.
 
 A `flock` on the directory was tried first. An independent test showed that it conflicts with a user's `flock RUN gradmesh train`.

@@ -131,13 +131,13 @@ def create_log(disk, *records):
     return log
 
 
-def test_each_commit_takes_one_sync():
+def test_each_commit_takes_two_syncs():
     disk = SimulatedDisk(random.Random(0))
     log = create_log(disk, b"first")
     for commit in (log.append, log.write_checkpoint, log.write_checkpoint, log.append):
         sync_count = disk.sync_count
         commit(b"record")
-        assert disk.sync_count == sync_count + 1
+        assert disk.sync_count == sync_count + 2
 
 
 def test_full_disk_poisons_the_log_and_loses_nothing():

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -9,6 +10,7 @@ from contextlib import closing
 
 import pytest
 
+from gradmesh.simulation.simulated_disk import SimulatedDisk
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.log import CommitLog
 from gradmesh.storage.segments import FILE_NAMES, HEADER_BYTES, CorruptLogError
@@ -32,19 +34,18 @@ def test_a_log_with_records_and_two_zeroed_headers_is_corrupt(tmp_path):
             CommitLog(disk).recover()
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from a torn tail")
-def test_a_last_record_that_is_damaged_after_a_power_loss_is_corrupt(tmp_path):
-    with closing(DirectoryDisk(tmp_path)) as disk:
-        log, name = CommitLog(disk), FILE_NAMES[0]
-        log.recover()
-        log.write_checkpoint(b"checkpoint")
-        synced_header = disk.read(name, 0, HEADER_BYTES)
-        log.append(b"record")
-        disk.write(name, 0, synced_header)
-        disk.write(name, disk.get_size(name) - 1, b"?")
+@pytest.mark.parametrize("seed", range(8))
+def test_a_last_record_that_is_damaged_after_a_power_loss_is_corrupt(seed):
+    disk = SimulatedDisk(random.Random(seed))
+    log, name = CommitLog(disk), FILE_NAMES[0]
+    log.recover()
+    log.write_checkpoint(b"checkpoint")
+    log.append(b"record")
+    disk.crash(lose_unsynced=True)
+    disk.write(name, disk.get_size(name) - 1, b"?")
 
-        with pytest.raises(CorruptLogError):
-            CommitLog(disk).recover()
+    with pytest.raises(CorruptLogError):
+        CommitLog(disk).recover()
 
 
 def test_a_program_that_copies_its_state_directory_keeps_other_writers_out(tmp_path):

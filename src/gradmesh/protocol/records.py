@@ -141,7 +141,7 @@ def recover_state(records: Iterable[Buffer]) -> DurableState:
 
 
 class Committer:
-    """Collects changes while a commit is in flight, and writes them with one sync.
+    """Collects changes while a commit is in flight, and writes them as one record.
 
     Attributes:
         durable: The state that is on the disk.

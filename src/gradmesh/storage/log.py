@@ -1,4 +1,4 @@
-"""The commit log: a checkpoint record and the commits after it, each durable after one sync.
+"""The commit log: a checkpoint record and the commits after it.
 
 `segments.py` describes the format. Disk use is at most twice the largest segment.
 """
@@ -78,7 +78,7 @@ class CommitLog:
             raise ValueError("The first record must be written with write_checkpoint().")
         is_jump, self._watermark = watermark > self._watermark + 1, max(self._watermark, watermark)
         if is_jump:
-            # The header that follows the sync may be lost, and the watermark may lag by 1 only.
+            # A crash may follow the record's sync, and the watermark may lag by 1 only.
             self._is_poisoned = True
             header = encode_header(end.epoch, watermark, end.offset)
             self._disk.write(get_file_name(end.epoch), 0, header)
@@ -134,8 +134,9 @@ class CommitLog:
     def _sync_to(self, end: Position) -> None:
         name = get_file_name(end.epoch)
         self._disk.sync(name)
-        # The header needs no sync of its own: a synced offset that lags is still true.
+        # Until the synced offset is durable too, damage to the record would pass as a torn tail.
         self._disk.write(name, 0, encode_header(end.epoch, self._watermark, end.offset))
+        self._disk.sync(name)
 
     def _sync_segment(self, segment: Segment) -> None:
         """Rewrite what may be only in the page cache, where a failed sync leaves it as clean."""
