@@ -16,6 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from gradmesh.protocol import MAX_WORKER_COUNT, Member, NetworkConfig
+from gradmesh.provisioning.manifest import PROTOCOL_VERSION
 from gradmesh.storage.lock import find_lock_holder
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.heap import release_free_pages
@@ -49,6 +50,8 @@ _TABLE_FILE_NAME = "processes-3.table"
 _LOCK_FILE_NAME = "processes-2.lock"
 # The launcher locks this byte while the workers load. Its death releases them too.
 _START_LOCK_OFFSET = MAX_WORKER_COUNT
+# Worker `i` also locks the byte at this offset plus `i`, which shows its protocol version.
+_PROTOCOL_LOCK_OFFSET = PROTOCOL_VERSION * MAX_WORKER_COUNT
 _RELEASE_INTERVAL_SECONDS = 3.0
 _WORKERS_PER_TIMEOUT = 128
 
@@ -65,12 +68,16 @@ class ProcessTable:
     def find_pid(self, index: int) -> int | None:
         return find_lock_holder(self._lock_file.fileno(), index) or None
 
+    def has_current_protocol(self, index: int) -> bool:
+        return bool(find_lock_holder(self._lock_file.fileno(), _PROTOCOL_LOCK_OFFSET + index))
+
     def register_worker(self, index: int) -> bool:
         """Become the process of worker `index`, or return False if it has one."""
         try:
             fcntl.lockf(self._lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, index)
         except (BlockingIOError, PermissionError):
             return False
+        fcntl.lockf(self._lock_file, fcntl.LOCK_EX, 1, _PROTOCOL_LOCK_OFFSET + index)
         self.clear_row(index)
         self.rows["start_count"][index] += 1
         return True

@@ -129,11 +129,14 @@ class Launcher:
             self._processes.stop_workers(range(self._membership.index_count))
 
     def _adopt_workers(self) -> None:
-        header = self._run.process_table.header
-        # The workers of an earlier release hold the locks, but write to another table.
-        if header["fault_digest"] != self._injector.digest or not self._rows["start_count"].any():
+        table = self._run.process_table
+        has_other_protocol = any(
+            self._processes.find_pid(index) and not table.has_current_protocol(index)
+            for index in self._membership.members
+        )
+        if table.header["fault_digest"] != self._injector.digest or has_other_protocol:
             self._processes.stop_workers(range(self._membership.index_count))
-            header["fault_digest"] = self._injector.digest
+            table.header["fault_digest"] = self._injector.digest
         self._processes.stop_workers(self._membership.former_members)
         for index in self._membership.members:
             row = self._rows[index]

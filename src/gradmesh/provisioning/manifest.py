@@ -15,7 +15,7 @@ from gradmesh.training.validation_limits import ShardSummary, compute_loss_toler
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
 
-_PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 3
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
@@ -86,7 +86,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
     def create_hello(self) -> Hello:
         feature_schema = self.encoding.compute_fingerprint()
-        return Hello(_PROTOCOL_VERSION, self.job_id, self.model_layout, feature_schema)
+        return Hello(PROTOCOL_VERSION, self.job_id, self.model_layout, feature_schema)
 
     def compute_objective_weight(self, row_count: int) -> float:
         """Return the weight of a worker with `row_count` rows. The original members average 1."""
