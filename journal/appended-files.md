@@ -20,9 +20,4 @@ The cost is one more pass over an appended file at a restart. The history's form
 
 An independent review then rotated a log by copy, compression and truncation, and no new file joined: the accepted bytes were
 compared with compressed ones. They are now also sought in the decompressed content, at the cost of one more pass over each new compressed
-file while a file is overwritten. `test_rotation_with_compression_keeps_its_rows` shows the bug. A copy to another directory
-leaves nothing to tell it from a slow rewrite, so other changes still wait until that log is the same in two scans.
-
-Taking any overwritten file as soon as it is valid would end that wait, and delete the test for a rotation. It was tried, and dropped the rows of
-an export during its rewrite (`test_new_file_waits_for_a_rewrite_in_progress`). A timeout only moves that loss to larger exports. The wait is
-logged and trains on valid rows, so it stays. `test_new_file_joins_after_a_log_is_copied_out_of_the_shard` is expected to fail.
+file while a file is overwritten. `test_rotation_with_compression_keeps_its_rows` shows the bug. truncated-log-delayed-files.md covers a copy to another directory.

@@ -13,7 +13,7 @@ A hard link from the holdout to a shard is still treated like a copy. The test i
 
 At first a restart went only by the stem and a line break at the old size. A review and an independent test of the data fixes showed what that admits after a deletion:
 rows of an invalid `part-100.csv` were trained on as `part-1.csv`, and an unrelated truncated upload prevented the start. Hence the stored digest. A version that an earlier
-release accepted has none until the first start after the upgrade, which drops it if only an invalid file has its rows, as that release did.
+release accepted has none until the first start after the upgrade.
 The test is `test_invalid_file_with_other_rows_does_not_replace_a_deleted_one_at_a_restart`.
 
 That test also found that `train` then reported the unlisted name of a linked file as removed, and refused to resume. A known file that still exists in its shard
@@ -24,3 +24,11 @@ Every rejected file is now searched. The test is `test_restart_finds_a_truncated
 
 An independent test of that fix found that a restart still kept only 50 of 1,050 rows if the rotated name had another stem, or if an earlier release had accepted
 the log. A restart now compares the digest under any name, and each start stores the missing digests. The test is `test_restart_finds_a_truncated_rotated_log_by_its_digest`.
+
+A rotation before that first start still lost the rows. Without a digest, a restart now takes an invalid file for the rotated one if it begins with as many bytes
+of valid rows, and either its name is the stem and a separator or the old name exists again. `part-100.csv` is thus no rotation of `part-1.csv`.
+A compressed file with an invalid end is only rejected then. The test is `test_first_start_after_an_upgrade_finds_a_truncated_rotated_log`.
+
+An independent test of the clients found that a running worker still lost 2,000 rows if such a log was copied to another stem. A scan now also goes by the digest alone.
+It compares that digest before it takes a longer file under the old name for an append. The tests are `test_truncated_log_that_is_copied_to_another_stem_keeps_its_rows`
+and `test_new_log_that_outgrew_the_rotated_one_is_not_its_continuation`.

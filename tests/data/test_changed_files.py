@@ -51,6 +51,11 @@ class Worker:
         )
         return self.read_rows()
 
+    def remove_tail_digests(self):
+        history = json.loads((path := self.state / "shard-files.json").read_text())
+        del history["changes"][0]["tail_digests"]
+        path.write_text(json.dumps(history))
+
     def read_rows(self, scan_count=0):
         for _ in range(scan_count):
             self.shard.scan_directory()
@@ -254,7 +259,6 @@ def test_unrelated_compressed_file_is_not_a_rotation(worker, stop):
         assert worker.read_rows(scan_count=1) == list(range(20))
 
 
-@pytest.mark.xfail(strict=True, reason="The truncated log is treated as a rewrite in progress")
 def test_new_file_joins_after_a_log_is_copied_out_of_the_shard(worker):
     worker.append_bytes("log.csv", HEADER + format_rows(100, 500))
     worker.restart_shard()
@@ -264,6 +268,18 @@ def test_new_file_joins_after_a_log_is_copied_out_of_the_shard(worker):
         worker.append_bytes("log.csv", format_rows(row, row + 1))
         rows = worker.read_rows(scan_count=1)
     assert set(rows) >= set(range(20, 30))
+    assert worker.read_rows(scan_count=2) == [*range(10), *range(20, 50)]
+
+
+def test_new_file_waits_for_a_slow_export_of_the_same_rows(worker):
+    worker.append_bytes("export.csv", content := HEADER + format_rows(1000, 1900))
+    expected = worker.restart_shard()
+    (worker.path / "export.csv").write_bytes(b"")
+    worker.append_bytes("new.csv", HEADER + format_rows(20, 30))
+    worker.append_bytes("export.csv", content[:4200])
+    for start in range(4200, 6000, 60):
+        worker.append_bytes("export.csv", content[start : start + 60])
+        assert worker.read_rows(scan_count=1) == expected
 
 
 @pytest.mark.parametrize("name", ["log.csv.1", "renamed.csv"])
@@ -299,9 +315,7 @@ def test_restart_finds_a_truncated_rotated_log_by_its_digest(worker, name, is_up
     worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
     worker.restart_shard()
     if is_upgraded:
-        history = json.loads((path := worker.state / "shard-files.json").read_text())
-        del history["changes"][0]["tail_digests"]
-        path.write_text(json.dumps(history))
+        worker.remove_tail_digests()
         worker.restart_shard()
     worker.append_bytes("log.csv", b"0,2")
     (worker.path / "log.csv").rename(worker.path / name)
@@ -359,3 +373,48 @@ def test_restart_finds_a_truncated_log_under_an_accepted_name(worker, oldest_sto
     expected = [*range(20), *(range(30, oldest_stop) if is_oldest_kept else ())]
     assert worker.restart_shard() == expected
     assert worker.read_rows(scan_count=3) == expected
+
+
+@pytest.mark.parametrize(
+    ("name", "has_new_log"), [("log.csv.1", True), ("log-1.csv", False), ("2027-01-08.csv", True)]
+)
+def test_first_start_after_an_upgrade_finds_a_truncated_rotated_log(worker, name, has_new_log):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    worker.remove_tail_digests()
+    worker.append_bytes("log.csv", b"0,2")
+    (worker.path / "log.csv").rename(worker.path / name)
+    if has_new_log:
+        worker.append_bytes("log.csv", HEADER)
+    assert worker.restart_shard() == list(range(20))
+    assert worker.read_rows(scan_count=3) == worker.restart_shard() == list(range(20))
+
+
+def test_first_start_after_an_upgrade_ignores_an_unrelated_invalid_file(worker):
+    worker.append_bytes("part-1.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    worker.remove_tail_digests()
+    (worker.path / "part-1.csv").unlink()
+    worker.append_bytes("part-100.csv", HEADER + format_rows(50, 70) + b"1\n")
+    assert worker.restart_shard() == list(range(10))
+
+
+@pytest.mark.parametrize("name", ["2027-01-08.csv", "2027-01-08.csv.gz"])
+def test_truncated_log_that_is_copied_to_another_stem_keeps_its_rows(worker, name):
+    worker.append_bytes("log.csv", content := HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    worker.append_bytes(name, content + b"0")
+    (worker.path / "log.csv").write_bytes(HEADER)
+    assert [worker.read_rows(scan_count=1) for _ in range(4)] == [list(range(20))] * 4
+
+
+def test_new_log_that_outgrew_the_rotated_one_is_not_its_continuation(worker):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    worker.append_bytes("log.csv", b"0")
+    (worker.path / "log.csv").rename(worker.path / "log-1.csv")
+    worker.append_bytes("log.csv", HEADER + format_rows(30, 50))
+    worker.append_bytes("new.csv", HEADER + format_rows(20, 30))
+    worker.read_rows(scan_count=1)
+    worker.append_bytes("log.csv", format_rows(50, 51))
+    assert worker.read_rows(scan_count=1) == list(range(51))

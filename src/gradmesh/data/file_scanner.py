@@ -1,6 +1,7 @@
 """Decides which files of a directory shard are complete and valid."""
 
 import os
+import re
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import CancelledError
@@ -29,6 +30,8 @@ from gradmesh.errors import InputError, ReadError
 
 _TAIL_BYTES = 4096
 _BLOCK_BYTES = 1 << 20
+# A file that is rewritten with other first rows delays other changes for this many scans.
+_MAX_REWRITE_SCAN_COUNT = 10
 _DELAY_CONSEQUENCE = (
     "other changes to the shard take effect once it is valid and unchanged, or deleted"
 )
@@ -39,6 +42,7 @@ class _Identity(NamedTuple):
 
     inode: int
     tail_digest: int
+    head_digest: int = 0
 
 
 class FileScanner:
@@ -70,6 +74,8 @@ class FileScanner:
         self._is_delayed = False
         self._verdicts: dict[FileVersion, InputError | None] = {}
         self._identities: dict[FileVersion, _Identity] = {}
+        # By file name: the number of consecutive scans that found a rewrite still changing.
+        self._rewrite_scan_counts: dict[str, int] = {}
 
     def list_files(self, accepted_files: FileSet = frozenset()) -> FileListing:
         """Return the current files, valid or not."""
@@ -101,6 +107,12 @@ class FileScanner:
             if not (version.table_digest or version in previous_files)
             or not self._is_valid(version, files[version], accepted.get(version.name))
         }
+        self._rewrite_scan_counts = {
+            version.name: self._rewrite_scan_counts.get(version.name, 0) + 1
+            for version in skipped_files - previous_files
+            if (old := accepted.get(version.name))
+            and _is_csv_with_other_head(files[version], old.size, identities[old])
+        }
         if any(version.table_digest for version in skipped_files):
             return None
         if new_files == skipped_files and accepted.keys() <= {file.name for file in files}:
@@ -119,9 +131,12 @@ class FileScanner:
         for version, file in skipped.items():
             if (old := accepted.get(version.name)) is None:
                 continue
-            if self._has_valid_prefix(file, version.size, old.size):
+            is_appended = _begins_with(file, old.size, identities[old])
+            if is_appended and self._has_valid_prefix(file, version.size, old.size):
                 files[old] = replace(file, byte_count=old.size)
-            elif any(_begins_with(other, old.size, identities[old]) for other in added):
+            elif self._rewrite_scan_counts.get(version.name, 0) > _MAX_REWRITE_SCAN_COUNT or any(
+                _begins_with(other, old.size, identities[old]) for other in added
+            ):
                 # The new log may never have the same size in two scans.
                 with suppress(InputError):
                     self._check_file(file, None)
@@ -181,11 +196,13 @@ class FileScanner:
                 if not isinstance(error, ReadError):
                     rejections[version] = error
                 problem = error
-        missing = {
-            old: _Identity(0, tail_digests.get(old, 0)) for old in accepted_files - restored.keys()
-        }
         valid_files = [file for version, file in new_files.items() if version in restored]
         skipped = {version: new_files[version] for version in rejections}
+        candidates = [*valid_files, *skipped.values()] if skipped else []
+        missing = {
+            old: _Identity(0, tail_digests.get(old) or self._infer_tail_digest(old, candidates))
+            for old in accepted_files - restored.keys()
+        }
         for _, version in self._keep_rotated_rows(restored, missing, valid_files, skipped):
             raise rejections[version]
         added = {
@@ -223,6 +240,20 @@ class FileScanner:
                 restored[old] = replace(file, byte_count=old.size)
         return restored
 
+    def _infer_tail_digest(self, old: FileVersion, candidates: list[DataFile]) -> int:
+        """Return the digest that releases before 0.5.0 did not store, or 0 if `old` was deleted.
+
+        A rotation extends the stem of `old.name` or creates that name again, and the rotated file
+        begins with `old.size` bytes of valid rows.
+        """
+        is_recreated = any(file.name == old.name for file in candidates)
+        pattern = re.escape(Path(old.name).name.partition(".")[0]) + r"[\W_]"
+        for file in candidates:
+            has_rotated_name = is_recreated or re.match(pattern, file.path.name)
+            if has_rotated_name and self._has_valid_prefix(file, file.byte_count or 0, old.size):
+                return _read_identity(file.path, old.size).tail_digest
+        return 0
+
     def _keep_rotated_rows(
         self,
         files: FileListing,
@@ -232,18 +263,14 @@ class FileScanner:
     ) -> list[tuple[FileVersion, FileVersion]]:
         """Add to `files` each `missing` version that is a prefix of only a `skipped` file.
 
-        After a restart, the inode of a `missing` version is 0, and only its digest is compared.
-
         Returns:
             The pairs of a missing and a skipped version whose prefix is compressed, so unusable.
         """
-        identities = defaultdict(lambda: _Identity(0, 0), self._identities)
         compressed = []
         for old, identity in sorted(missing.items(), key=lambda item: -item[0].size):
             for version, file in skipped.items():
                 if (
-                    (identity.inode in (0, identities[version].inode) or _has_stem(file, old))
-                    and all(version.name != other.name for other in files)
+                    all(version.name != other.name for other in files)
                     and _begins_with(file, old.size, identity)
                     and not any(_begins_with(other, old.size, identity) for other in added)
                 ):
@@ -316,9 +343,10 @@ def _has_line_break(file: DataFile, start: int, stop: int) -> bool:
     return b"\n" in content or b"\r" in content
 
 
-def _has_stem(file: DataFile, version: FileVersion) -> bool:
-    """A rotation of log.csv has a name such as log.csv.1.gz or log-2.csv."""
-    return Path(file.name).name.startswith(Path(version.name).name.partition(".")[0])
+def _is_csv_with_other_head(file: DataFile, size: int, identity: _Identity) -> bool:
+    """A repeated export begins with the bytes of `identity` again, and a truncated log does not."""
+    has_other_head = _read_identity(file.path, size).head_digest != identity.head_digest
+    return has_other_head and not (get_codec(file) or is_parquet(file.path))
 
 
 def _begins_with(file: DataFile, size: int, identity: _Identity) -> bool:
@@ -334,8 +362,8 @@ def _begins_with(file: DataFile, size: int, identity: _Identity) -> bool:
 def _read_identity(path: Path, size: int) -> _Identity:
     with suppress(OSError), path.open("rb") as stream:
         count = min(size, _TAIL_BYTES)
-        tail = os.pread(stream.fileno(), count, size - count)
-        return _Identity(os.fstat(stream.fileno()).st_ino, xxhash.xxh3_64_intdigest(tail))
+        blocks = (os.pread(stream.fileno(), count, offset) for offset in (size - count, 0))
+        return _Identity(os.fstat(stream.fileno()).st_ino, *map(xxhash.xxh3_64_intdigest, blocks))
     return _Identity(0, 0)
 
 
