@@ -185,10 +185,70 @@ def test_bursts_of_identical_positives_are_trained_on(tmp_path):
         assert read_values(source, range(10)) >= set(burst_values)
 
 
-@pytest.mark.xfail(strict=True, reason="they look like bursts, which stay in training")
 def test_partly_oversampled_positives_are_not_both_trained_on_and_validated(tmp_path):
     repeated_values = np.arange(1, 81, 2).repeat(20)
     write_values(tmp_path, "a.parquet", np.append(np.arange(100, 4100), repeated_values))
     with open_shard(tmp_path, 1000) as shard:
         source, validation_rows = split_shard(shard, 0.2, None)
         assert not read_values(source, range(10)) & set(validation_rows.numeric[:, 0].tolist())
+
+
+@pytest.mark.parametrize("row_count", [1000, 8000])
+@pytest.mark.parametrize("oversampled_fraction", [0.1, 0.4])
+def test_partly_oversampled_positives_have_equal_weights_and_keep_their_share(
+    tmp_path, row_count, oversampled_fraction
+):
+    positives, negatives = 2 * np.arange(row_count // 10) + 1, 2 * np.arange(row_count)
+    copies = positives[: int(oversampled_fraction * len(positives))].repeat(19)
+    write_values(tmp_path, "a.parquet", values := np.concatenate([positives, negatives, copies]))
+    with open_shard(tmp_path, 1000) as shard:
+        source, validation = split_shard(shard, 0.3, None)
+        assert read_values(source, range(20)) == set(values) - set(list_values(validation))
+    copy_counts = np.unique(validation.numeric[validation.labels == 1], return_counts=True)[1]
+    assert np.ptp(copy_counts) <= 1
+    assert validation.labels.mean() == pytest.approx((values % 2).mean(), abs=0.08)
+
+
+def split_key_shard(write_file, keys, labels):
+    """Return the sets of key combinations in training and in validation."""
+    columns = {f"key{index}": column for index, column in enumerate(keys.T)}
+    features = tuple(CategoricalFeature(name=name, bucket_count=2**24) for name in columns)
+    encoding = replace(ENCODING, numeric_features=(), categorical_features=features)
+    path = write_file("a.parquet", columns | {"label": labels})
+    source, validation = split_shard(ShardSampler(path, encoding, len(keys), 0), 0.1, None)
+    return [set(map(tuple, rows.categorical)) for rows in (source.read_batch(0), validation)]
+
+
+@pytest.mark.parametrize("copy_counts", [(2, 2), (1, 20)], ids=["all-rows", "oversampled"])
+def test_duplicates_that_only_keys_distinguish_are_withheld(write_file, copy_counts):
+    combinations = np.random.default_rng(0).choice(200 * 50 * 30, 2000, replace=False)
+    keys = np.transpose(np.unravel_index(combinations, (200, 50, 30)))
+    rows = np.arange(2000).repeat(copy_counts * 1000)
+    training, validation = split_key_shard(write_file, keys[rows], rows % 2)
+    assert len(validation) == pytest.approx(200, rel=0.2)
+    assert len(training & validation) <= 0.01 * len(validation)
+
+
+def test_keys_that_determine_the_other_columns_are_trained_on(write_file):
+    keys = np.arange(2000).repeat(10)
+    training, _ = split_key_shard(write_file, np.c_[keys, keys + 1, keys % 50], keys % 2)
+    assert len(training) == 2000
+
+
+def test_adjacent_duplicates_in_a_shard_of_one_batch_are_validated(tmp_path):
+    write_values(tmp_path, "a.parquet", np.arange(200).repeat(2))
+    with open_shard(tmp_path, 512) as shard:
+        source, validation = split_shard(shard, 0.1, None)
+        assert read_values(source, range(2)).isdisjoint(list_values(validation))
+    assert len(validation.labels) == 40
+
+
+def test_validation_has_its_fraction_of_the_positives(tmp_path):
+    positive_counts = []
+    for start in range(0, 80, 2):
+        values = start + np.append(2 * np.arange(950), 2 * np.arange(50) + 1)
+        write_values(tmp_path, "a.parquet", values)
+        shard = ShardSampler(tmp_path / "shard" / "a.parquet", ENCODING, 100, start)
+        positive_counts.append(split_shard(shard, 0.05, None)[1].labels.sum())
+    assert set(positive_counts) == {2, 3}
+    assert np.mean(positive_counts) == pytest.approx(2.5, abs=0.25)

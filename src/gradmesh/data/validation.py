@@ -5,6 +5,7 @@ them by content, so they stay excluded when files are added, rewritten or reorde
 """
 
 import math
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -30,8 +31,13 @@ _COMPACTION_COPY_FACTOR = 2
 _MIN_IDENTIFIED_FRACTION = 0.9
 # A row with a larger share of the sample is a frequent value, and not one duplicated record.
 _MAX_RECORD_FRACTION = 0.01
-# So is a row with more copies than this multiple of the median among its label's distinct rows.
+# So is a row with more copies than this multiple of the typical count of its label's distinct rows.
 _MAX_RECORD_COPY_RATIO = 5
+# A copy count is typical if it is the median, or if this fraction and number of rows reach it.
+_MIN_OVERSAMPLED_FRACTION = 0.05
+_MIN_OVERSAMPLED_ROW_COUNT = 10
+# A combination of keys identifies a record if independent columns would give it fewer copies.
+_MAX_CHANCE_COPY_COUNT = 0.1
 
 
 class CountedSource(BatchSource, Protocol):
@@ -149,52 +155,103 @@ def _select_rows(shard: CountedSource, fraction: float, sample_row_count: int) -
     """Select by position: a selection by content would withhold all copies of a frequent row."""
     batch_size, numeric_count = (first_batch := shard.read_batch(0)).numeric.shape
     sample_size = min(shard.known_row_count, sample_row_count)
-    is_selected = np.diff(np.floor(fraction * np.arange(sample_size + 1))) > 0
+
+    def read_sample() -> Iterator[tuple[slice, Rows]]:
+        for step_index, start in enumerate(range(0, sample_size, max(batch_size, 1))):
+            rows = pack_rows(shard.read_batch(step_index))[: sample_size - start]
+            yield slice(start, start + batch_size), rows
+
     parts, hashes = [pack_rows(first_batch)[:0]], np.empty(sample_size, np.uint64)
     numeric_hashes, labels = np.empty(sample_size, np.uint64), np.empty(sample_size, np.bool_)
+    keys = np.empty((sample_size, first_batch.categorical.shape[1]), np.int32)
     multipliers = generate_integers(0, parts[0].shape[1])
-    for step_index, start in enumerate(range(0, sample_size, max(batch_size, 1))):
-        rows = pack_rows(shard.read_batch(step_index))[: sample_size - start]
-        hashes[start : start + batch_size] = _hash_rows(rows, multipliers)
-        numeric_hashes[start : start + batch_size] = _hash_rows(
-            rows[:, :numeric_count], multipliers[:numeric_count]
-        )
-        labels[start : start + batch_size] = rows[:, -1]
-        parts.append(rows[is_selected[start : start + batch_size]])
+    for positions, rows in read_sample():
+        hashes[positions] = _hash_rows(rows, multipliers)
+        numeric_hashes[positions] = _hash_rows(rows[:, :numeric_count], multipliers[:numeric_count])
+        keys[positions], labels[positions] = rows[:, numeric_count:-1], rows[:, -1]
     _, first, inverse, counts = np.unique(hashes, True, True, True)
-    is_record = _find_records(numeric_hashes[first], labels[first], counts)
+    labels, numeric_hashes = labels[first], numeric_hashes[first]
+    is_identified = _find_identified_rows(numeric_hashes, labels)
+    if sample_size and not is_identified.any():
+        keys = keys[first]
+        independent_row_count = len(first) * shard.known_row_count / sample_size
+        is_rare = _find_rare_combinations([numeric_hashes, *keys.T], counts, independent_row_count)
+        input_hashes = numeric_hashes + _hash_rows(keys, multipliers[numeric_count:-1])
+        is_identified[is_rare] = _find_identified_rows(input_hashes[is_rare], labels[is_rare])
+    is_record = is_identified.copy()
+    for has_label in (labels == label for label in np.unique(labels)):
+        is_record[has_label] &= counts[has_label] <= _limit_copies(counts[has_label], sample_size)
     # A record's first copy decides for all, so that duplicates do not raise the withheld fraction.
-    selected = inverse[is_selected]
-    repeat_counts = np.where(
-        is_record[selected], counts[selected] * (first[selected] == np.flatnonzero(is_selected)), 1
-    )
-    record_hashes = hashes[first[is_record & is_selected[first]]]
+    is_later_copy = is_record[inverse] & (first[inverse] != np.arange(sample_size))
+    strata = 2 * is_later_copy + labels[inverse]
+    is_selected = _sample_strata(strata, fraction, int(hashes.sum())) & ~is_later_copy
+    # An identified row that stays in training would reward memorization, so it is not validated.
+    repeat_counts = np.where(is_identified[inverse], 0, is_selected)
+    for records in (is_record & (labels == label) for label in np.unique(labels[is_record])):
+        # With equal weights no record dominates the loss, and the label keeps its share.
+        indexes = first[records & is_selected[first]]
+        repeat_counts[indexes] = _round_cumulatively(counts[records].mean(), len(indexes))
+    parts += [rows.repeat(repeat_counts[positions], axis=0) for positions, rows in read_sample()]
+    record_hashes = hashes[is_selected & is_record[inverse]]
     return _Selection(
-        np.concatenate(parts).repeat(repeat_counts, axis=0),
+        np.concatenate(parts),
         np.array(numeric_count),
-        np.union1d(np.setdiff1d(hashes[is_selected], hashes[~is_selected]), record_hashes),
+        np.union1d(np.setdiff1d(hashes[repeat_counts > 0], hashes[~is_selected]), record_hashes),
         np.array(shard.known_row_count),
         record_hashes,
     )
 
 
-def _find_records(
-    numeric_hashes: NDArray[np.uint64], labels: NDArray[np.bool_], counts: NDArray[np.intp]
+def _sample_strata(strata: NDArray[np.integer], fraction: float, seed: int) -> NDArray[np.bool_]:
+    """Select `fraction` of each stratum. `seed` sets the rounding, so small shards have no bias."""
+    is_selected = _round_cumulatively(fraction, len(strata)) > 0
+    offset = np.random.default_rng(seed).integers(len(strata) or 1)
+    is_selected[np.argsort(strata, kind="stable")] = np.roll(is_selected, offset)
+    return is_selected
+
+
+def _round_cumulatively(value: float, count: int) -> NDArray[np.intp]:
+    """Return `count` integers whose running mean approaches `value`."""
+    return np.asarray(np.diff(np.floor(value * np.arange(count + 1))), np.intp)
+
+
+def _find_identified_rows(
+    input_hashes: NDArray[np.uint64], labels: NDArray[np.bool_]
 ) -> NDArray[np.bool_]:
     """Return which of the sample's distinct rows no independent row would equal.
 
     Independent rows that are equal by chance also occur with other keys or the other label.
     """
-    _, inverse, row_counts = np.unique(numeric_hashes, return_inverse=True, return_counts=True)
+    _, inverse, row_counts = np.unique(input_hashes, return_inverse=True, return_counts=True)
     is_unique = row_counts[inverse] == 1
-    is_continuous = all(
+    is_identifying = _MAX_RECORD_FRACTION * len(labels) >= 1 and all(
         is_unique[labels == label].mean() >= _MIN_IDENTIFIED_FRACTION for label in np.unique(labels)
     )
-    is_rare = counts <= _MAX_RECORD_FRACTION * counts.sum()
-    for label in np.unique(labels):
-        max_count = _MAX_RECORD_COPY_RATIO * np.median(counts[labels == label])
-        is_rare &= (labels != label) | (counts <= max_count)
-    return np.asarray(is_unique & is_rare & is_continuous)
+    return np.asarray(is_unique & is_identifying)
+
+
+def _find_rare_combinations(
+    columns: list[NDArray[np.integer]], counts: NDArray[np.intp], independent_row_count: float
+) -> NDArray[np.bool_]:
+    """Return the distinct rows that chance would not repeat, and whose values other rows have."""
+    chance_counts = np.full(len(counts), independent_row_count)
+    has_shared_values = np.ones(len(counts), np.bool_)
+    for column in columns:
+        _, inverse, row_counts = np.unique(column, return_inverse=True, return_counts=True)
+        chance_counts *= np.bincount(inverse, counts)[inverse] / counts.sum()
+        # Columns that determine each other give a value two distinct rows, one for each label.
+        has_shared_values &= row_counts[inverse] > 2
+    return has_shared_values & (chance_counts < _MAX_CHANCE_COPY_COUNT)
+
+
+def _limit_copies(counts: NDArray[np.intp], sample_size: int) -> float:
+    """Return the most copies of a record, given the `counts` of its label's distinct rows."""
+    rank = max(_MIN_OVERSAMPLED_ROW_COUNT, int(_MIN_OVERSAMPLED_FRACTION * len(counts)))
+    oversampled_count = int(np.sort(counts)[-rank]) if rank <= len(counts) else 1
+    return min(
+        _MAX_RECORD_COPY_RATIO * max(float(np.median(counts)), oversampled_count),
+        max(_MAX_RECORD_FRACTION * sample_size, oversampled_count),
+    )
 
 
 def _load_selection(path: Path) -> _Selection | None:
