@@ -12,4 +12,5 @@ commit that replaced its file group. This does not depend on the library's listi
 
 **A failed Iceberg commit: open.** A writer stores the metadata file first, and then updates the catalog. The directory is the same whether that update
 succeeds or not, so no reader without the catalog can tell. Refusing would refuse every table of a catalog. The next commit repeats the version number, which is
-refused, and the one after it is read correctly. `tests/data/test_known_issues.py` has the expected failure.
+refused, and the one after it is read correctly. `tests/data/test_known_issues.py` has the expected failure,
+and a test that a successful update of the catalog changes no byte and no timestamp of the table's files.

@@ -21,3 +21,18 @@ def test_copy_of_a_members_shard_in_another_format_is_refused(
     path.write_bytes(gzip.compress(run.find_shard(1).read_bytes()))
     with pytest.raises(InputError, match="same rows as the shard of worker 1"):
         add_member(run.path, data_path=path)
+
+
+@pytest.mark.parametrize("key", ["1.2", "1.10"])
+def test_job_of_an_earlier_release_with_merged_keys_accepts_a_member(tmp_path, monkeypatch, key):
+    for offset, (name, other_key) in enumerate([("shard.csv", "1.10"), ("new.csv", key)]):
+        rows = (f"{['1.1', other_key][i % 2]},{offset + i / 7},{i % 3 % 2}\n" for i in range(40))
+        (tmp_path / name).write_text("version,x,label\n" + "".join(rows))
+    job_path, run = tmp_path / "job.toml", RunDirectory(tmp_path / "run")
+    job_path.write_text('[data]\nshards = "shard.csv"\ncategorical = ["version"]')
+    with monkeypatch.context() as patch:
+        patch.setattr("gradmesh.provisioning.preflight.compute_row_digest", lambda _: "")
+        patch.setattr("gradmesh.data.key_spellings.SpellingChecker.add_keys", lambda *_: None)
+        with open_run(job_path, run):
+            pass
+    assert add_member(run.path, data_path=tmp_path / "new.csv")[0] == 1

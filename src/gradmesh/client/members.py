@@ -330,7 +330,7 @@ def _describe_shard(
         if cluster.run is not None:
             _check_shard_is_new(cluster, cluster.run, data_path)
         if sum(len(batch.labels) for batch in iterate_batches(data_path, manifest.encoding)):
-            return compute_statistics(data_path, manifest.job.data)
+            return _compute_shard_statistics(cluster, data_path)
     elif cluster.run is not None:
         raise InputError("--data is missing; a run needs the path of the new worker's shard")
     elif statistics_path is not None:
@@ -346,6 +346,14 @@ def _describe_shard(
     elif manifest.job.data.weighting == "rows":
         raise InputError('data.weighting = "rows" needs a row count; pass --statistics or --data')
     return _UNKNOWN_SHARD
+
+
+def _compute_shard_statistics(cluster: Cluster, path: Path) -> ShardStatistics:
+    """A manifest without `row_digests` is from a release that accepted merged keys."""
+    manifest = cluster.kit.manifest
+    return compute_statistics(
+        path, manifest.job.data, allows_merged_keys=not any(manifest.row_digests)
+    )
 
 
 def _check_shard_is_new(cluster: Cluster, run: RunDirectory, data_path: Path) -> None:
@@ -368,7 +376,7 @@ def _check_rows_are_new(cluster: Cluster, shard: ShardStatistics) -> None:
         if not digest and cluster.run and cluster.kit.get_row_count(index) == shard.row_count:
             path = cluster.run.find_shard(index)
             if path.exists():
-                digest = compute_row_digest(compute_statistics(path, cluster.kit.manifest.job.data))
+                digest = compute_row_digest(_compute_shard_statistics(cluster, path))
         if digest == new_digest:
             raise InputError(
                 f"{shard.path} has the same rows as the shard of worker {index}; name another "

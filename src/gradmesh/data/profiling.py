@@ -98,7 +98,9 @@ class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
 class ColumnProfiler:
     """Accumulates the chunks of one column. `role` is its key in the job, if it is declared."""
 
-    def __init__(self, role: str | None, spelling: str) -> None:
+    def __init__(
+        self, role: str | None, spelling: str, *, allows_merged_keys: bool = False
+    ) -> None:
         self._has_key_name = is_key_name(spelling)
         self._smallest_hashes = np.empty(0, np.uint64)
         self._role = role
@@ -110,7 +112,7 @@ class ColumnProfiler:
         self._key_sketch: tuple[int, ...] = ()
         self._chunk_key_count = 0
         self._key_counter = KeyCounter()
-        self._spelling_checker = SpellingChecker()
+        self._spelling_checker = None if allows_merged_keys else SpellingChecker()
         self._has_all_keys = True
         self._key_error: InputError | None = None
         self._long_repeat_count = 0
@@ -240,9 +242,8 @@ class ColumnProfiler:
             self._key_error = self._key_error or error
             return len(column.values)
         hashes = keys.hash_keys(text)
-        self._key_error = self._key_error or self._spelling_checker.add_keys(
-            column, hashes, key_indices
-        )
+        if self._spelling_checker and not self._key_error:
+            self._key_error = self._spelling_checker.add_keys(column, hashes, key_indices)
         self._key_counter.add_keys(hashes, np.bincount(key_indices, minlength=len(hashes)))
         self._smallest_hashes = np.union1d(self._smallest_hashes, hashes)[: keys.SKETCH_SIZE]
         digests = keys.compute_digests(hashes)

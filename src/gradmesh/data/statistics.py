@@ -58,8 +58,14 @@ class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
     fingerprint: ShardFingerprint = ()
 
 
-def compute_statistics(path: Path, config: DataConfig) -> ShardStatistics:
-    """Validate and summarize the shard at `path` in one streaming pass."""
+def compute_statistics(
+    path: Path, config: DataConfig, *, allows_merged_keys: bool = False
+) -> ShardStatistics:
+    """Validate and summarize the shard at `path` in one streaming pass.
+
+    Args:
+        allows_merged_keys: Accept keys such as 1.1 and 1.10 in one file, which encode as one key.
+    """
     roles = config.get_roles()
     selection = ColumnSelection(
         required=[name for name, role in roles.items() if role != "ignore"],
@@ -74,7 +80,11 @@ def compute_statistics(path: Path, config: DataConfig) -> ShardStatistics:
             if row_count == 0:
                 first_file = file
                 profilers = {
-                    name: ColumnProfiler(roles.get(name), selection.spellings.get(name, name))
+                    name: ColumnProfiler(
+                        roles.get(name),
+                        selection.spellings.get(name, name),
+                        allows_merged_keys=allows_merged_keys,
+                    )
                     for name in chunk
                 }
             if differing_names := chunk.keys() ^ profilers.keys():
