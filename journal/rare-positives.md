@@ -35,8 +35,7 @@ reached half of their positives. `beta2` now averages over a tenth of the job, u
 
 A floor of `0.35 / B` was still too high for tables. With 20,000 keys and a strong effect of each, it cost 4.7% in 300 rounds. With merchants of
 six positive rows and `l2 = 1e-7`, it cost 27% in 2,000 rounds and 48% in 300. A floor of 0.15 times that, with ten times the memory,
-gives -0.3%, 1.7% and 14%, and the ten keys above get 0.83 of their positives. The merchants remain a cost. The lower floor also underweights
-a key's first positives, the third and fourth by 9%, which is far below their sampling error.
+gives -0.3%, 1.7% and 14%, and the ten keys above get 0.83 of their positives. The merchants remain a cost.
 
 ## The fix
 
@@ -64,6 +63,9 @@ Each is one run, against scikit-learn's Newton solver. No flag had the opposite 
 
 **Open.** Short jobs underweight the flags. A likely cause is the clip in the last 20 rounds, which the weight test needs.
 
-**Open.** A table divides its positive `k` by the root of `k` squares, and the negatives around it by that of `k - 0.5`. When the table's floor was lowered,
-the test of that bias moved to later rounds. Its first window is back as an expected failure, and another test holds each positive to this formula within the same 2%.
-Spreading a square over the momentum's rounds would remove the bias, but needs a third array for the largest tensors. It was not built.
+## A key's first positives
+
+A table divided its positive `k` by the root of `k` squares, and the negatives around it by that of `k - 0.5`, so the third weighed 9% too little.
+It now divides each gradient before the momentum, with half of that gradient's square in the divisor. That needs no third array.
+In 20 lockstep simulations with 300 to 20,000 keys and 64 to 2,000 rounds, the held-out loss changed by -0.56% to +0.35%.
+The test is `test_each_early_positive_of_a_key_cancels_its_negatives`. It has positives at equal intervals; random ones leave a part of the bias.

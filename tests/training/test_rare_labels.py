@@ -74,14 +74,7 @@ def compute_rare_gradient_steps(shape, value, round_count):
         ((1,), 10, 1000),
         ((4, 4), 1, 1000),
         ((1, 1), 1, 5000),
-        pytest.param(
-            (1, 1),
-            1,
-            1000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a key's first positives weigh less"
-            ),
-        ),
+        ((1, 1), 1, 1000),
     ],
 )
 def test_rare_gradients_cancel_frequent_ones_of_the_same_sum(shape, value, start):
@@ -90,10 +83,8 @@ def test_rare_gradients_cancel_frequent_ones_of_the_same_sum(shape, value, start
 
 
 @pytest.mark.parametrize("positive_count", range(3, 9))
-def test_a_table_underweights_a_positive_only_by_its_share_of_the_second_moment(positive_count):
-    """The divisor has `k` squares at positive `k`, and on average `k - 0.5` at its negatives."""
+def test_each_early_positive_of_a_key_cancels_its_negatives(positive_count):
     steps = compute_rare_gradient_steps((1, 1), 1, 500 * positive_count)[-500:]
-    steps[steps < 0] *= np.sqrt(positive_count / (positive_count - 0.5))
     assert abs(steps.sum()) < 0.02 * np.abs(steps).sum()
 
 
@@ -120,3 +111,21 @@ def test_default_local_steps(positive_rate, row_counts, weighting, given_keys, e
 def test_manifest_stores_the_local_steps_for_its_positive_rate(tmp_path):
     write_job(tmp_path, True, "")
     assert check_job(tmp_path / "job.toml").manifest.job.training.local_steps == 4
+
+
+@pytest.mark.parametrize(
+    ("positive_count", "setting", "expected"),
+    [
+        (60, "", 0.1),
+        (940, "", 0.1),
+        (250, "", 0.08),
+        (500, "", 0.05),
+        (60, "training.validation_fraction = 0.05", 0.05),
+        (60, "training.rounds = 100", 0),
+    ],
+)
+def test_default_validation_fraction(tmp_path, positive_count, setting, expected):
+    columns = {"x": np.sin(np.arange(1000)), "label": np.arange(1000) < positive_count}
+    pq.write_table(pa.table(columns), tmp_path / "shard.parquet")
+    (tmp_path / "job.toml").write_text(f'data.shards = "shard.parquet"\n{setting}')
+    assert check_job(tmp_path / "job.toml").manifest.job.training.validation_fraction == expected

@@ -104,6 +104,23 @@ class Adam:
         np.maximum(second, floor.clip(low * low, high * high, out=floor), out=second)
 
 
+class TableAdam(Adam):
+    """Adam that divides each gradient before the momentum, at the least floor.
+
+    The divisor has half of the gradient's own square. So a key's positive `k` is divided by the
+    root of `k - 0.5` squares, as its negatives before and after it are on average.
+    """
+
+    def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
+        (first, second), weight = self.arrays, 1 - settings.second_decay
+        change, (floor, _) = gradient * gradient - second, settings.floor_range
+        divisor = np.sqrt(np.maximum(second + weight / (2 - weight) * change, floor * floor))
+        np.maximum(second + weight * change, floor * floor, out=second)
+        step, direction = np.zeros_like(gradient), gradient / (divisor + settings.epsilon)
+        apply_momentum(step, first, direction, settings.first_decay, -settings.rate)
+        return step
+
+
 class ClippedAdam(Adam):
     """Adam whose steps without momentum, which end a job, are at most the rate.
 

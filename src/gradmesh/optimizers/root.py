@@ -23,6 +23,7 @@ from gradmesh.optimizers.moments import (
     ClippedAdam,
     Momentum,
     StepSettings,
+    TableAdam,
     UpdateRule,
     compute_power,
     compute_unbiased_decay,
@@ -261,7 +262,9 @@ class _Optimizer:
                     yield _Part(tile, self._matrix_rule, factor, index)
             else:
                 # The rare rows of a table need their large steps.
-                rule_type = Adam if is_table and optimizer == "soap" else _VECTOR_RULES[optimizer]
+                rule_type = (
+                    TableAdam if is_table and optimizer == "soap" else _VECTOR_RULES[optimizer]
+                )
                 for start in range(0, tensor.size, _CHUNK_SIZE):
                     chunk = tensor.reshape(-1)[start : start + _CHUNK_SIZE]
                     yield _Part(chunk, rule_type, factor, index)

@@ -35,7 +35,7 @@ from gradmesh.provisioning.topology import (
 )
 from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout
 from gradmesh.training.config import ModelConfig
-from gradmesh.training.defaults import resolve_local_steps
+from gradmesh.training.defaults import resolve_local_steps, resolve_validation_fraction
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_trainer
 from gradmesh.training.learner import check_optimizer_state
 from gradmesh.training.regularization import resolve_l2
@@ -100,6 +100,9 @@ def check_job(
     row_counts, given_keys = tuple(s.row_count for s in shards), document.get("training", {})
     training = resolve_local_steps(
         job.training, given_keys, encoding.positive_rate, row_counts, job.data.weighting
+    )
+    training = resolve_validation_fraction(
+        training, given_keys, encoding.positive_rate, sum(row_counts)
     )
     model = resolve_l2(job.model, training, trainer, encoding, len(paths))
     job = replace(job, model=model, training=training)

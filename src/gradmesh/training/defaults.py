@@ -22,6 +22,9 @@ _MAX_LOCAL_STEPS = 64
 # largest standardized input, as a rare flag does.
 _FLOOR_ROW_COUNT = 25
 _MAX_INPUT = 10
+# A job should validate on this many rows of the rarer label, within the limit below.
+_RARE_LABEL_VALIDATION_ROW_COUNT = 20
+_MAX_VALIDATION_FRACTION = 0.1
 
 
 def resolve_training_defaults(
@@ -69,6 +72,17 @@ def resolve_local_steps(
         _MAX_LOCAL_STEPS,
     )
     return replace(config, local_steps=max(config.min_local_steps, math.ceil(local_steps)))
+
+
+def resolve_validation_fraction(
+    config: TrainingConfig, given_keys: Collection[str], positive_rate: float, row_count: int
+) -> TrainingConfig:
+    """Raise the default `validation_fraction` if the job has few rows of one label."""
+    if "validation_fraction" in given_keys or not config.early_stopping:
+        return config
+    rare_row_count = min(positive_rate, 1 - positive_rate) * row_count
+    fraction = min(_RARE_LABEL_VALIDATION_ROW_COUNT / rare_row_count, _MAX_VALIDATION_FRACTION)
+    return replace(config, validation_fraction=max(config.validation_fraction, round(fraction, 2)))
 
 
 def resolve_gradient_floor(
