@@ -98,6 +98,15 @@ def test_onnx_graph_with_a_constant_row_count_is_refused():
         trace_module(module, create_encoding())
 
 
+def test_onnx_graph_with_a_bounded_row_count_is_refused():
+    pytest.importorskip("onnxscript")
+    from gradmesh.training.pytorch.onnx_export import trace_module
+
+    module = Linear(finish_output=lambda logits: torch.cat(logits[:, 0].split(128)))
+    with pytest.raises(InputError, match="at most 127 rows"):
+        trace_module(module, create_encoding())
+
+
 def create_aliased_module():
     module = nn.Sequential(nn.Linear(2, 3), nn.Linear(3, 2))
     module[1].weight = nn.Parameter(module[0].weight.T)

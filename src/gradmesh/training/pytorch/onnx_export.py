@@ -10,6 +10,8 @@ from gradmesh.errors import GradmeshError, InputError
 # The exporter takes a dimension of size 0 or 1 for a constant.
 _EXAMPLE_ROW_COUNT = 3
 _MIN_TORCH_VERSION = "2.9"
+# Higher limits come from the index types of kernels, and do not change the scores.
+_MIN_ROW_COUNT_LIMIT = 1 << 24
 
 
 class _ScoringModule(nn.Module):
@@ -63,6 +65,17 @@ def trace_module(module: nn.Module, encoding: FeatureEncoding) -> ModelProto:
             f"the ONNX graph of {type(module).__name__} would accept only {_EXAMPLE_ROW_COUNT} "
             "rows; in its forward method, write tensor.shape[0] instead of len(tensor), and do not "
             "loop over rows"
+        )
+    # The graph has as many chunks of a split as the example, and omits the rows after them.
+    exported = program.exported_program
+    assert exported is not None
+    (numeric,) = exported.graph.find_nodes(op="placeholder", target="numeric")
+    max_row_count = exported.range_constraints[numeric.meta["val"].shape[0].node.expr].upper
+    if max_row_count < _MIN_ROW_COUNT_LIMIT:
+        raise InputError(
+            f"the ONNX graph of {type(module).__name__} would score at most {max_row_count} rows; "
+            "in its forward method, do not split the rows or branch on their number unless "
+            "self.training is set"
         )
     if any(
         item.type.tensor_type.elem_type == TensorProto.BFLOAT16 for item in model.graph.value_info
