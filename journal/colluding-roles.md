@@ -1,6 +1,6 @@
 # Attackers that hold several roles at once
 
-A review of the journal listed three gaps. Two remain, and `tests/protocol/test_collusion.py` has them as expected failures.
+A review of the journal listed three gaps. `tests/protocol/test_collusion.py` has what remains of them as expected failures.
 
 ## A leader and an aggregator
 
@@ -18,9 +18,23 @@ None of these was built:
 
 ## Two final models
 
-Two sets of 5 of the 7 roots share 3, so a leader and two co-signers can sign two chains. Requiring 6 signatures for a proposal would take
-a fourth attacker, but stored final certificates have 5, and the loss of one site could then block the end. Only a lock with a view change
-closes the gap: see [co-signing.md](co-signing.md).
+**Symptom.** In a simulation, a leader withheld its final certificate, and the workers got a second signed version of that term. They
+finished with the second model, and the certificate of the first stayed valid.
+
+**Cause.** Two sets of 5 of the 7 roots share 3, so a leader and two co-signers can sign two chains. An honest worker took any version with a
+greater identifier, and so acknowledged both. After a handover, co-signers also only sampled the votes for the inherited version.
+
+**Fix.** A worker that holds a proposal takes no other model of that term, also after a restart. Two quorums share an honest worker, so once a
+quorum has acknowledged a proposal, no other version of that term gets a quorum's votes. The roots verify every vote in a term's first round.
+A version of a later term, a final certificate or an amendment ends the lock.
+
+Requiring 6 signatures for a proposal would take a fourth attacker, but stored final certificates have 5, and the loss of one site could then block the end.
+
+**Cost.** Each root verifies one more signature for each worker and term. The three roots can still sign two chains, and give each to half of the
+workers. The job then waits, the holders of the lower version log the leader's index, and its revocation lets the job end. Ending that wait
+without the operator needs a further round of votes before the proposal, and a header field that marks it. Stored signatures leave no room for one.
+
+**Test.** `tests/protocol/test_conflicting_proposals.py`. No built-in attack signs two chains, so it has not run on real processes.
 
 ## Altered sums do not fail the audit at 900 workers
 

@@ -30,11 +30,35 @@ Holding every sum of most workers would be exact. But its sender would upload up
 A site with about half of the workers or more has an additional check in each calibration round whose gradients are twice as long, and
 the round waits for it. An honest aggregator whose check is open when a term fails has its next 64 sums at that parent held.
 
+## Under changing leaders, and without any sum
+
+**Symptom.** Each parent learns by itself, so the only dialable worker of a site forged sums under every new leader. If it withheld the sum of most
+workers, no version showed its children that they were omitted, and the job stopped.
+
+**Cause.** A child's suspicion ended with the term, and a term without versions raised none.
+
+**Fix.** `ParentHistory` outlasts the terms. A parent that a worker has left gets a penalty of 20 terms, and is bypassed while it has more than one.
+So is an ancestor in two terms that timed out. If that bypass times out too, half of the later terms retry it, and all workers choose the same ones.
+A hint from the leader would be faster, but it reaches the children through the attacker.
+
+These are simulated weight tests of 27 workers, 200 rounds and terms of 20, one run each. The first layout takes 11.6 s without an attack.
+
+| The only dialable worker | Before | After |
+|---|---|---|
+| Of 25 workers withholds its sums | At round 20 after 60 s | 17.5 s |
+| Of 25 workers withholds versions | At round 22 after 60 s | 19.1 s |
+| Of 10 workers drops its children's vectors | A weight 84% off, unnamed | All within 0.01% |
+
+In a job of 64 rounds, the children of a withholding relay found the leader by themselves after one timeout. That is no bypass, and the job took 14 s.
+
+**Cost.** Each bypassing worker sends its own vector between the sites. An honest aggregator can be bypassed for one term after a long wait, and for up to 20
+if it was too slow for its children twice.
+
 ## Left open
 
-- Each parent learns by itself. If many workers take turns as the leader, a site's only dialable worker can forge up to 18 sums in each term.
-- If that worker withholds the sum of most workers, no version shows its children that they are omitted, and the job stops.
+- Children that can dial no higher ancestor cannot bypass.
+- A forgery that no check selects, as in the last rounds of a term, causes no penalty.
 
 ## Tests
 
-`tests/protocol/test_held_sums.py`. It has the stop as an expected failure.
+`tests/protocol/test_held_sums.py`.

@@ -68,5 +68,5 @@ round stays just under the limit, and costs 10.9 s. Two silent site heads make t
 - A leader can omit up to `f` workers for its term. If one complainer sufficed, attackers could end every honest term.
 - A silent attacker spends the end's budget, as a hung worker does. Its floor made a job of 4.9 s take 26 s. In a long job the budget and the slack multiply, to more than twice the time.
 - A lying pull parent can name its subtree as awaited, and so send it to the leader one level at a time, while a round is overdue.
-- Suspicion ends with the term, so an omitting aggregator costs its children three rounds whenever it has a turn.
+- An omitting aggregator costs its children three rounds in each turn in which they do not [bypass](forged-sums-in-every-term.md) it.
 - Floods of messages are not limited.

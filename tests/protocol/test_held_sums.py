@@ -12,11 +12,12 @@ from gradmesh.protocol.exchange.spot_checks import (
     InputRequest,
 )
 from gradmesh.protocol.exchange.transcripts import sign_push
+from gradmesh.protocol.membership.parent_history import ParentHistory
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
-from tests.protocol.cluster import create_settings, run_until
+from tests.protocol.cluster import create_settings, run_to_position, run_until
 from tests.protocol.parents import LEADER, LIAR, OTHERS, Parent, create_push
 from tests.protocol.test_spot_checks import CheckedAggregator, hide_child, sum_inputs
 from tests.simulation.attacked_jobs import run_attack
@@ -78,8 +79,42 @@ def test_the_only_dialable_worker_of_most_workers_cannot_forge_in_every_term():
     np.testing.assert_allclose(weights / weights.mean(), 1, atol=0.02)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no version shows the omission")
 def test_the_only_dialable_worker_of_most_workers_cannot_stop_the_job():
     topology = create_topology([2, 25], {0: [0], 1: [0, 1]}, outbound_only=range(2, 26))
     attack = "withheld_message field=push"
     assert run_attack(topology, attack, "", (26,), 12, is_defended=True).is_finished
+
+
+def test_the_only_dialable_worker_of_a_site_cannot_forge_under_each_new_leader():
+    topology = create_topology([17, 10], {0: [0], 1: [0, 1]}, outbound_only=range(17, 26))
+    plan = FaultPlan(faults=parse_faults("swallowed_share concealment=rounding", (26,)))
+    settings = create_settings(100, reroute_rounds=25)
+    simulator = Simulator(create_weight_test(settings, topology, faults=plan))
+    run_to_position(simulator, 76)
+
+    def check_parents():
+        assert 26 not in simulator.workers[0].core.relay.version.state.tally["parent"]
+
+    simulator.run_until_finished(check_parents)
+    weights = simulator.get_final_models()[0][:26]
+    np.testing.assert_allclose(weights / weights.mean(), 1, atol=0.02)
+
+
+def test_a_parent_that_always_omits_its_children_gets_one_term_in_20():
+    history, is_used = ParentHistory(), []
+    for _ in range(102):
+        is_used.append(not history.avoided_peers)
+        history.record_progress({LIAR})
+    assert is_used[:3] == [True, True, False]
+    assert sum(is_used[2:]) == 5
+
+
+def test_workers_with_different_stall_counts_bypass_in_the_same_terms():
+    first, second, bypass_counts = ParentHistory(), ParentHistory(), set()
+    for history in (first, first, first, second, second):
+        history.record_stall({LIAR}, 0)
+    for term in range(2, 40, 2):
+        for history in (first, second):
+            history.record_stall({LIAR}, term)
+        bypass_counts.add(len(first.avoided_peers) + len(second.avoided_peers))
+    assert bypass_counts == {0, 2}

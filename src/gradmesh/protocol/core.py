@@ -108,6 +108,7 @@ class WorkerCore:
         self._is_stopping = self._is_releasing_state = False
         self._departure: Departure | None = None
         self._reported_term: int | None = None
+        self._conflict_term: int | None = None
         self._start_roles(now)
         self.handle_amendments((), now)
         if not self._departure:
@@ -412,7 +413,22 @@ class WorkerCore:
         if not is_root and self.relay.is_needed(encoded.header, link.peer):
             if not self._accepts_import(encoded.header):
                 self._verifier.verify_header(encoded.header)
-            link.needs_answer |= not self.relay.receive_version(encoded, link.peer)
+            if not self._conflicts_with_proposal(encoded.header):
+                link.needs_answer |= not self.relay.receive_version(encoded, link.peer)
+
+    def _conflicts_with_proposal(self, header: Header) -> bool:
+        held, roster = self.relay.version.header, self.control.election.roster
+        is_same_result = self.control.completion.final or header.digest == held.digest
+        if (header.is_proposal and is_same_result) or not held.excludes_version(header.id, roster):
+            return False
+        if self._conflict_term != held.term:
+            self._conflict_term = held.term
+            message = (
+                f"the leader of term {format_term(held.term)} has signed a version that conflicts "
+                f"with its proposal; if the job waits, revoke worker {roster.get_leader(held.term)}"
+            )
+            self._add_action(Log("conflicting_version", message, is_warning=True))
+        return True
 
     def _receive_final(self, final: FinalCertificate, now: float) -> None:
         """Workers that have lost their amendments can be a quorum of a superseded membership."""

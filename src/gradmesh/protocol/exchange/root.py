@@ -179,7 +179,8 @@ class Root:
         """
         if self.has_stepped:
             return True
-        newer_count = sum(entry.version.supersedes(version.id) for entry in entries.values())
+        newer_ids = (e.version for e in entries.values() if e.version.supersedes(version.id))
+        newer_count = sum(not version.header.excludes_version(i, self._roster) for i in newer_ids)
         return newer_count <= self._tolerated_count
 
     def _has_trusted_quorum(

@@ -38,7 +38,7 @@ from gradmesh.protocol.exchange.tally import (
     retain_absences,
 )
 from gradmesh.protocol.membership.members import MAX_WORKER_COUNT, Mask, WorkerIndex
-from gradmesh.protocol.membership.roster import TERMS_PER_VERSION, decode_mask
+from gradmesh.protocol.membership.roster import TERMS_PER_VERSION, Roster, decode_mask
 from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
 from gradmesh.protocol.signatures import compute_digest
 
@@ -160,6 +160,16 @@ class Header(Struct, frozen=True, array_like=True):
     def model_number(self) -> int:
         """The number of this version, or of its latest ancestor that is not idle."""
         return self.number - self.progress.idle_count
+
+    def excludes_version(self, other: VersionId, roster: Roster) -> bool:
+        """Return whether a holder of this version must not leave it for `other`.
+
+        Colluding roots can sign two chains in a term, and withhold the certificate of a proposal.
+        Two quorums share an honest worker, so its refusal leaves the other chain without one. An
+        amendment supersedes such a certificate.
+        """
+        is_current = self.term > 0 and self.membership_version == roster.membership.version
+        return self.is_proposal and other.term == self.term and is_current and roster.is_defended
 
     def has_model_of(self, number: int) -> bool:
         return self.model_number <= number <= self.number

@@ -91,10 +91,8 @@ class Votes:
         return fresh_mask | create_mask(list_waived_workers(first_version)) & ~roster.mask
 
     def _select_authentic(self, version: Version, entries: list[Entry]) -> list[Entry]:
-        """Verify them all if a term may lie between: forged ones could hide its final version."""
-        header = version.header
-        is_direct = self.term == header.term or self.term == header.term + 1 == header.next_term
-        if is_direct or not self.roster.is_defended:
+        """Verify them all in a term's first round: forged ones could hide a final version."""
+        if self.term == version.header.term or not self.roster.is_defended:
             return entries
         return list(filter(self._is_authentic, entries))
 

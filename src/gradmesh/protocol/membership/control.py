@@ -23,6 +23,7 @@ from gradmesh.protocol.membership.handover import Handover
 from gradmesh.protocol.membership.leader_timer import LeaderTimer
 from gradmesh.protocol.membership.links import Link, LinkTable
 from gradmesh.protocol.membership.omissions import OmissionCounter
+from gradmesh.protocol.membership.parent_history import ParentHistory
 from gradmesh.protocol.membership.reachability import (
     compute_reachable_masks,
     compute_recovering_mask,
@@ -79,6 +80,7 @@ class ControlPlane:
             index, verifier, state.certificate, settings.network.link_timeout_seconds
         )
         self.router = Router(index, self.links)
+        self._parent_history = ParentHistory()
         self._backoffs = BackoffTable(self._timeout_seconds)
         self.delays = DelayMonitor(index, self.links, self.router, self._backoffs)
         self.stragglers = StragglerMonitor(self._timeout_seconds, now)
@@ -128,10 +130,14 @@ class ControlPlane:
         if election.certificate.complaints and self.delays.has_transfer:
             seconds = self.leader_timer.stalled_seconds
             self._backoffs.add_failed_wait(1 << self._leader, seconds, now, has_transfer=True)
+        if election.roster.is_defended and self._leader_site_mask:
+            self._record_parents()
         self._leader = election.leader
         leader_site = election.roster.members[election.leader].site
         self._leader_site_mask = create_mask(election.roster.site_orders[leader_site])
         self.router.start_term(election.term, election.roster, self._present_mask)
+        for route in (self.router.push, self.router.pull):
+            route.avoid_peers(self._parent_history.avoided_peers)
         self.handover.start_term(now)
         self.leader_timer.start_term(now, is_defended=election.roster.is_defended)
         self.deliveries.start_term(now, is_defended=election.roster.is_defended)
@@ -346,6 +352,15 @@ class ControlPlane:
             return self._leader_site_mask
         # The leader was reachable from here. Unless it was slow, an unknown parent has failed.
         return 0 if self.leader_timer.is_late else ~0
+
+    def _record_parents(self) -> None:
+        """Record the outcome of the previous term. One with an absent leader shows nothing."""
+        push, pull = self.router.push, self.router.pull
+        if self.election.certificate.complaints and self.leader_timer.is_late:
+            ancestors = {*(push.path or ()), *(pull.path or ())}
+            self._parent_history.record_stall(ancestors - {self._leader}, self.election.term)
+        elif self._relay.version.id != self._inherited_id:
+            self._parent_history.record_progress(push.suspects | pull.suspects)
 
     def _update_delays(self, now: float) -> None:
         delays = self.delays

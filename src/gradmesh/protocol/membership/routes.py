@@ -43,7 +43,7 @@ class Route:
         self._is_pull = is_pull
         self._lost_at = -math.inf
         self._leader = roster.get_leader(term)
-        self._suspects: set[int] = set()
+        self.suspects: set[int] = set()
         self._omission_count = self.reroute_count = 0
         ancestors = TreePlan(roster, term, present_mask, is_pull=is_pull).list_ancestors(index)
         self._planned_path = ancestors
@@ -53,7 +53,7 @@ class Route:
 
     @property
     def is_settled(self) -> bool:
-        return self.parent is not None and self.parent.peer not in self._suspects
+        return self.parent is not None and self.parent.peer not in self.suspects
 
     def update_parent(self, now: float) -> None:
         """A suspected parent is kept until there is another."""
@@ -63,6 +63,10 @@ class Route:
             other = self._find_planned_parent(now) or self._find_other_parent(now)
             self.parent = other or self.parent
         self.path = self._get_path(self.parent, now) if self.parent else None
+
+    def avoid_peers(self, peers: set[int]) -> None:
+        """Suspect those that this worker can bypass by dialing a higher ancestor."""
+        self.suspects |= peers.intersection(self.ancestors[:-1])
 
     def adopt_parent(self, link: Link, now: float) -> None:
         if self._offers_path(link, now):
@@ -84,7 +88,7 @@ class Route:
             ancestors = self._planned_path
             depth = len(ancestors) - (ancestors.index(peer) if peer in ancestors else 0)
             if self._omission_count >= _OMISSIONS_PER_LEVEL * (depth - 1):
-                self._suspects.add(peer)
+                self.suspects.add(peer)
                 self._omission_count = 0
 
     def _offers_path(self, link: Link, now: float) -> bool:
@@ -104,14 +108,14 @@ class Route:
     def _find_planned_parent(self, now: float) -> Link | None:
         """An ancestor that answers has tried those above it, so their timeouts do not add up."""
         for peer in self.ancestors:
-            if peer not in self._suspects and self._links.is_responsive(peer, now):
+            if peer not in self.suspects and self._links.is_responsive(peer, now):
                 link = self._links.get_link(peer)
                 return link if self._get_path(link, now) else None
         return None
 
     def _find_other_parent(self, now: float) -> Link | None:
         """A path that was announced before the own one broke has probably broken with it."""
-        site, suspects = self._members[self._index].site, self._suspects
+        site, suspects = self._members[self._index].site, self.suspects
         ranks = {
             link: (
                 len(suspects.intersection(path)),
