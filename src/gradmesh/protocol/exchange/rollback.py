@@ -1,7 +1,7 @@
 """Which earlier model a job retains, and when it rolls back to it.
 
 A worker has a deficit if the expected steps cannot bring its fraction of wrong steps within the
-tolerance. Steps from then on are provisional: they count only if the worker never returns.
+tolerance. Its whole absence is then provisional: those steps count only if it never returns.
 Discarding them assumes nothing about the model: journal/undertrained-returned-worker.md.
 """
 
@@ -59,29 +59,40 @@ def find_rollback(closed: ClosedRound, budget: Budget, *, can_restart: bool) -> 
     count = max(1, min(position, step_count))
     if can_restart and (is_selected := is_late & ~is_covered & (affordable_counts >= count)).any():
         return Rollback(None, count, is_selected, is_complete=False)
-    if savepoint:
-        step_count -= int(savepoint.state.tally["total_count"].max())
+    if not savepoint:
+        return None
+    saved_tally = resize_tally(savepoint.state.tally, closed.row_count)
+    # No savepoint has the initial model, so it is later than an absence from the first step.
+    if can_restart and (is_late & is_covered & (saved_tally["reported_rate"] == 0)).any():
+        savepoint = None
+    else:
+        step_count -= int(saved_tally["total_count"].max())
         count = max(1, min(position - savepoint.position, step_count))
-        if (is_selected := is_late & is_covered & (affordable_counts >= count)).any():
-            is_absent = ~find_repairable_rows(closed) & ~budget.tally["is_empty"]
-            return Rollback(savepoint, count, is_selected, not (is_absent & is_covered).any())
+    if (is_selected := is_late & is_covered & (affordable_counts >= count)).any():
+        is_absent = ~find_repairable_rows(closed) & ~budget.tally["is_empty"]
+        return Rollback(savepoint, count, is_selected, not (is_absent & is_covered).any())
     return None
 
 
 def plan_savepoint(closed: ClosedRound, rates: StepRates, *, keeps_parent: bool) -> SavepointAction:
-    """Retain the version before a step that causes a deficit, for as long as it repairs one."""
+    """Retain the version before an absence, until that ends or no deficit needs the version."""
     parent, progress = closed.parent, closed.parent.header.progress
     tally, savepoint = parent.state.tally, parent.savepoint
-    has_deficit = _find_deficits(closed, add_rate(tally, closed.find_present_rows(), rates))
+    next_tally = add_rate(tally, closed.find_present_rows(), rates)
+    has_deficit = _find_deficits(closed, next_tally)
+    is_tolerated = ~(find_repairable_rows(closed) | next_tally["is_empty"] | has_deficit)
+    is_saved = _find_saved_absences(closed, next_tally)
     # Without rates in its tally, the parent cannot show that it has no deficit.
-    is_new = rates.prior_rate is None and (has_deficit & ~_find_deficits(closed, tally)).any()
+    can_save = rates.prior_rate is None
+    is_new = can_save and (has_deficit & ~_find_deficits(closed, tally) & ~is_saved).any()
     best = parent.state if keeps_parent else parent.best if progress.best_position else None
     if best:
         has_deficit |= _find_deficits(closed, best.tally)
-    if not has_deficit.any():
-        return SavepointAction.RELEASE
     if not (savepoint and (has_deficit & _find_covered_rows(closed)).any()):
-        return SavepointAction.SAVE_PARENT if is_new else SavepointAction.RELEASE
+        if not is_new and (is_tolerated & is_saved).any():
+            return SavepointAction.KEEP
+        needs_savepoint = is_new or (can_save and is_tolerated.any())
+        return SavepointAction.SAVE_PARENT if needs_savepoint else SavepointAction.RELEASE
     # The initial model can replace the old savepoint, which then costs less than the new one saves.
     if is_new and savepoint.position < progress.position - savepoint.position:
         return SavepointAction.SAVE_PARENT
@@ -100,3 +111,12 @@ def _find_covered_rows(closed: ClosedRound) -> NDArray[np.bool_]:
     if savepoint := closed.parent.savepoint:
         return ~_find_deficits(closed, savepoint.state.tally)
     return np.zeros(closed.row_count, bool)
+
+
+def _find_saved_absences(closed: ClosedRound, tally: Tally) -> NDArray[np.bool_]:
+    """Select the rows of `tally` that have not reported since the savepoint."""
+    is_saved = np.zeros(closed.row_count, bool)
+    if savepoint := closed.parent.savepoint:
+        saved_tally = resize_tally(savepoint.state.tally, closed.row_count)
+        is_saved |= saved_tally["reported_rate"] == tally["reported_rate"]
+    return is_saved
