@@ -30,9 +30,11 @@ from gradmesh.protocol.exchange.blocks import (
 )
 from gradmesh.protocol.exchange.rebasing import BufferGradient, Rebaser
 from gradmesh.protocol.exchange.stopping import is_validation_due
+from gradmesh.protocol.exchange.tally import get_listed_mask
 from gradmesh.protocol.exchange.totals import EncodedTotal, Total
 from gradmesh.protocol.exchange.validation_offset import measure_validation_offset
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, Version, VersionId
+from gradmesh.protocol.exchange.waiting import compute_max_late_seconds
 from gradmesh.protocol.learning import BlockShapes, Gradient, GradientSource, GradientTask
 from gradmesh.protocol.settings import ProtocolSettings
 
@@ -78,6 +80,7 @@ class Contributor:
         self._block_shapes = block_shapes
         self._latest_version_id = INITIAL_VERSION_ID
         self._task_version_id: VersionId | None = None
+        self._current_number = self._age_origin_number = 0
         self._step_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._is_slow = self._is_validating = False
         self._task_deadline = 0.0
@@ -116,6 +119,8 @@ class Contributor:
         if is_validation_due(self._settings, progress.position):
             # An older total lacks this validation loss. The leader waits for the next one instead.
             max_age = progress.idle_count
+        if max_age > progress.idle_count:
+            max_age += self._age_origin_number - total.version_number
         is_recent = self._latest_version_id == version.id or 0 < age <= max_age
         if not (is_recent and total.is_adjacent_to(step_index)):
             return None
@@ -139,7 +144,7 @@ class Contributor:
         self, version: Version, round_seconds: float, round_start: float, now: float
     ) -> Compute[ComputedTotals] | None:
         """A late total gets its turn before its rows are read again, unless the round stalls."""
-        position = version.header.progress.position
+        position, self._current_number = version.header.progress.position, version.id.number
         needs_validation = is_validation_due(self._settings, position)
         self._is_validating &= self.is_computing_at(version)
         if needs_validation and not version.header.is_proposal and not self._select_total(version):
@@ -160,7 +165,10 @@ class Contributor:
         step_seconds = statistics.median_low(self._step_durations or [0.0])
         self._task_deadline = now + _MAX_SLOWDOWN * step_seconds
         run = partial(self._compute_totals, task, version, self._is_calibrating(version))
-        finish = partial(self._finish_gradient, version.id, step_count, now)
+        is_absent = self._is_slow and not get_listed_mask(version.state.tally) >> self._index & 1
+        max_seconds = compute_max_late_seconds(self._settings, version.header.compute_seconds)
+        return_deadline = now + max_seconds * is_absent
+        finish = partial(self._finish_gradient, version.id, step_count, now, return_deadline)
         return Compute("gradients", run, finish)
 
     def _needs_gradient(self, version: Version) -> bool:
@@ -183,9 +191,17 @@ class Contributor:
         version_id: VersionId,
         step_count: int,
         started_at: float,
+        return_deadline: float,
         result: ComputedTotals,
         now: float,
     ) -> None:
+        """Before `return_deadline`, the age of the total counts from the current version.
+
+        Only a total ends a backoff, in which a slow worker's totals would all expire unfinished.
+        """
+        self._age_origin_number = (
+            self._current_number if now < return_deadline else version_id.number
+        )
         self._step_durations.append((now - started_at) / step_count)
         seconds = statistics.median_low(self._step_durations) * self._settings.local_steps
         total = msgspec.structs.replace(result.gradient.total, seconds=seconds)

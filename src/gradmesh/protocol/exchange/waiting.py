@@ -69,8 +69,7 @@ class RoundTimer:
         self._max_late_end = (
             ready_at
             + settings.network.start_timeout_seconds
-            + _MAX_LATE_TIMEOUTS * settings.network.liveness_timeout_seconds
-            + _MAX_LATE_ROUNDS * (ready_at - inbox.started_at)
+            + compute_max_late_seconds(settings, ready_at - inbox.started_at)
         )
         self.is_extended = False
         self.awaited_mask = self.overdue_mask = self.missing_mask = 0
@@ -125,6 +124,12 @@ class RoundTimer:
         overtime_seconds = min(max(0.0, now - self._grace_end), max_overtime)
         seconds = min(now - inbox.started_at, inbox.pacer.grace_seconds + overtime_seconds)
         return RoundTimes(seconds, overtime_seconds, encode_mask(self.awaited_mask))
+
+
+def compute_max_late_seconds(settings: ProtocolSettings, quorum_seconds: float) -> float:
+    """Return the longest wait for a late worker, without the start timeout."""
+    timeout_seconds = settings.network.liveness_timeout_seconds
+    return _MAX_LATE_TIMEOUTS * timeout_seconds + _MAX_LATE_ROUNDS * quorum_seconds
 
 
 def has_fresh_totals(version: Version, entries: list[Entry], expected_mask: int) -> bool:
