@@ -93,6 +93,16 @@ def test_a_worker_whose_uplink_recovers_to_a_slow_rate_is_awaited_again():
     assert_equal_weights(simulator)
 
 
+def test_queued_pushes_do_not_exclude_a_worker_whose_uplink_partly_recovers():
+    simulator = start_job(outbound_only=[FAULTY_INDEX])
+    assert measure_stall_seconds(simulator, 50.0, 60)
+    simulator.vector_seconds = 6.0
+    simulator.omitted_masks.clear()
+    # The two transfers in progress keep their 50 s each.
+    simulator.queue.run_for(150)
+    assert list(simulator.omitted_masks.values())[-2:] == [0, 0]
+
+
 def test_a_job_whose_uplinks_all_degrade_continues_after_a_few_elections():
     simulator = start_job()
     simulator.distant_indexes, position = range(5), simulator.workers[0].get_position()

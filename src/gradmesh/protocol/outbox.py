@@ -169,7 +169,8 @@ class Outbox:
         if message.state.subtree and (push := self.push) and push.sequence != link.push_receipt:
             entry = push.entries[0]
             is_current = (entry.term, entry.parent) == (self._election.term, link.peer)
-            if is_current and link.start_transfer("push", push.sequence):
+            may_send = is_current and self._links.may_send_push()
+            if may_send and link.start_transfer("push", push.sequence):
                 message.push = push
                 self._archive.add_sum(push, self._inputs)
         if link.state.is_pulling and not link.route:

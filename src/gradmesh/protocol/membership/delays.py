@@ -98,6 +98,8 @@ class DelayMonitor:
     def update_delays(self, listed_mask: int, now: float, *, is_leading: bool) -> None:
         links, parent = self._links, self._router.push.parent
         self._backoffs.update_masks(now)
+        transfer_mask = self._backoffs.mask & self._backoffs.leader_mask
+        links.has_transfer_backoff = bool(transfer_mask >> self._index & 1)
         children = [
             k for k in links.recent_links if not k.is_dialed and k.peer in self._router.children
         ]

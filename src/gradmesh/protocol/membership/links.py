@@ -105,6 +105,7 @@ class LinkTable:
         open_links: As of the last `update_open_links`.
         due_links: The links that may have something to send.
         receiving_links: Those on which a part of a message has arrived recently, with the time.
+        has_transfer_backoff: Whether this worker is not awaited, because a transfer timed out.
     """
 
     def __init__(self, timeout_seconds: float) -> None:
@@ -116,6 +117,7 @@ class LinkTable:
         self.open_links: dict[Link, None] = {}
         self.due_links: dict[Link, None] = {}
         self.receiving_links: dict[Link, float] = {}
+        self.has_transfer_backoff = False
 
     def get_link(self, peer: int, *, is_dialed: bool = True) -> Link:
         if (link := self._links.get((peer, is_dialed))) is None:
@@ -137,6 +139,12 @@ class LinkTable:
         """Return whether `peer` answers this worker's dials, or has not been tried."""
         link = self._links.get((peer, True))
         return link is None or now < link.asked_at + self.timeout_seconds
+
+    def may_send_push(self) -> bool:
+        """Only a recent push ends a backoff, so it must not share the uplink with earlier ones."""
+        return not self.has_transfer_backoff or not any(
+            link.find_transfer("push") for link in self.recent_links
+        )
 
     def request_probe(self, link: Link) -> None:
         link.needs_probe = True
