@@ -16,14 +16,19 @@ On five real processes, an uplink of 400 kbit/s for 1.5 million parameters pause
 
 An independent test of that fix found that a worker with a slow gradient was exempt from its backoff. With 250 s for a minibatch, every round then
 waited 6 s in vain. The backoff now applies to every late worker, and the same job on real processes kept its 10 rounds a second.
-A further test showed its cost. After one hang, a worker that is 6 to 10 times slower offers no recent total that could end its backoff. The job discarded
-440 rounds instead of 59. That is bounded and repaired, so the rule stays. The case is open, and has no test.
+That caused a regression, which backoff-of-a-slow-worker.md describes.
+
+A worker that was left out queued up to four vectors for each new parent. They shared its uplink, so none arrived soon enough to end the backoff.
+It now sends one push at a time during that backoff. On five real processes with 300,000 parameters, an uplink rose from 96 to 600 kbit/s.
+The worker was back after 101 s. Before, it was still out after 180 s.
 
 **Tried.** Denying the handover after every failed wait excluded workers under blocked dials, which only a handover reconnects.
 Retrying a replaced leader after a few seconds stalled the job twice, and did not readmit it.
 
 **Cost,** in simulations. If all five uplinks fall to 15 s for a vector, the job holds two elections before it continues, and four at 60 s.
-A worker that was left out queues vectors for each new parent. So one whose link needs 15 s for a vector, and that was replaced as a leader,
-stayed out for the remaining 590 s. As a follower from the start, it was in every sum.
+
+**Open.** The first wait still pauses the others. A shorter limit would omit healthy workers on slow links again (distant-workers-omitted.md).
+Vectors that are already queued must drain first. A link that needs over 10 liveness timeouts for one push does not end its backoff early:
+in simulations, a worker returned at 15 s for a vector, and not within 250 s at 25 s.
 
 **Test.** `tests/protocol/test_degraded_uplinks.py`.

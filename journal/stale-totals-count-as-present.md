@@ -23,4 +23,18 @@ A slow worker still reads fewer rows, so its gradient is noisier. That shows whe
 
 **Cost.** In simulations of 12 and 30 workers, two at a third of the speed lengthen the job by at most 3%. At a twentieth, it takes twice as long as before.
 
+**No age is both fast and right.** A very slow worker sets the job's pace, so other ages were simulated on that constant-rate job, with three workers, 1,000 rounds and one seed.
+Cells are the rise of the slow worker's own loss, and the job's time as a multiple of the fault-free time. No run named the worker.
+
+| Speed | Age 1 | 2 | 4 | 16 | 64 | 256 |
+|---|---|---|---|---|---|---|
+| 1/10 | 0.9%, 5.0 | 1.3%, 4.2 | 3.4%, 3.2 | 8.3%, 1.3 | 8.0%, 1.3 | 8.0%, 1.3 |
+| 1/100 | 0.7%, 68 | 1.6%, 46 | 4.6%, 29 | 18%, 11 | 52%, 6.0 | 62%, 4.5 |
+
+No other use of the late gradients can replace the wait. At 1/100 and age 256, the worker supplies 66 minibatches instead of 1,000. The best estimator
+from that many rows, the posterior mean under the true prior, has 3.1% more loss than from all.
+
+A lower age slows ordinary jobs. With one of ten workers at a third of the speed and one minibatch a round, ages 4, 2 and 1 took 165, 197 and 249 simulated seconds,
+against 152 without a slow worker. So the age stays 4, and the added noise stays open.
+
 **Test.** `tests/protocol/test_stale_totals.py`.
