@@ -12,6 +12,7 @@ from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import ConnectionModel, Timing
 from gradmesh.simulation.weight_test import create_weight_test
+from gradmesh.training.config import TrainingConfig
 from gradmesh.verification.fuzz.cases import FuzzCase, create_case
 from gradmesh.verification.fuzz.checks import check_trial
 from gradmesh.verification.fuzz.injection import TriggeredFault
@@ -35,6 +36,7 @@ class StoredCase(msgspec.Struct):
     connections: ConnectionModel
     amendments: list[tuple[float, Amendment]]
     triggered_faults: tuple[TriggeredFault, ...]
+    training: TrainingConfig | None = None
 
 
 def list_case_names():
@@ -46,7 +48,8 @@ def check_stored_case(name):
     arguments = msgspec.structs.asdict(stored)
     triggered_faults = arguments.pop("triggered_faults")
     scenario = create_weight_test(**arguments)
-    return check_trial(Trial(FuzzCase(scenario, triggered_faults, stored.empty_workers)))
+    case = FuzzCase(scenario, triggered_faults, stored.empty_workers, stored.training)
+    return check_trial(Trial(case))
 
 
 def store_case(seed: int, recovery: bool = False):
@@ -64,6 +67,7 @@ def store_case(seed: int, recovery: bool = False):
         scenario.connections,
         scenario.amendments,
         case.triggered_faults,
+        case.training,
     )
     name = f"recovery-{seed}" if recovery else seed
     (CASE_DIRECTORY / f"{name}.json").write_bytes(msgspec.json.encode(stored) + b"\n")

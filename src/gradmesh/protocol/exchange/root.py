@@ -98,12 +98,10 @@ class Root:
     def is_duplicate(self) -> bool:
         """Whether an earlier process of this worker has signed a version of the same term.
 
-        An attacker could claim that of every leader, so a defended job lets the term time out.
+        An attacker could claim that of every leader, so a defended job needs the version itself.
         """
-        return (
-            not (self.has_stepped or self._roster.is_defended)
-            and self._inbox.newest_id.term == self._term
-        )
+        known_id = self._inbox.version.id if self._roster.is_defended else self._inbox.newest_id
+        return not self.has_stepped and known_id.term == self._term
 
     def poll(
         self,
@@ -127,7 +125,7 @@ class Root:
         self._needs_computing_workers = not (
             has_quorum or self._roster.is_quorum(~limits.computing_mask)
         )
-        if not has_quorum:
+        if not has_quorum or self.is_duplicate:
             return []
         entries = {entry.index: entry for push in pushes for entry in push.entries}
         current = self._votes.list_votes(version, entries)

@@ -6,6 +6,7 @@ from typing import Any, get_args
 
 from msgspec.structs import replace
 
+from gradmesh.optimizers.config import OptimizerName, ScheduleName, TrainingConfig
 from gradmesh.protocol import (
     Amendment,
     Member,
@@ -17,9 +18,12 @@ from gradmesh.protocol import (
 from gradmesh.simulation import faults
 from gradmesh.simulation.scenario import ConnectionModel, Scenario, Timing
 from gradmesh.simulation.weight_test import create_weight_test
+from gradmesh.training.defaults import resolve_training_defaults
 from gradmesh.verification.fuzz.injection import Role, Trigger, TriggeredFault
 from gradmesh.verification.fuzz.topologies import is_connected, sample_topology
 
+# Lower seeds have the default optimizer and schedule.
+FIRST_VARIED_SEED = 1_000_000
 _FAULT_WEIGHTS: dict[type[faults.Fault], int] = {
     faults.Kill: 4,
     faults.PowerLoss: 3,
@@ -44,6 +48,7 @@ class FuzzCase:
     scenario: Scenario
     triggered_faults: tuple[TriggeredFault, ...] = ()
     empty_workers: frozenset[int] = frozenset()
+    training: TrainingConfig | None = None
 
 
 def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)) -> FuzzCase:
@@ -54,9 +59,11 @@ def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)
         rng, rng.choice(amendment_counts), sites, members, empty_workers
     )
     planned = [_sample_planned_fault(rng, members) for _ in range(rng.choice((0, 0, 1, 2, 5)))]
+    training = _sample_training(seed, settings.rounds) if seed >= FIRST_VARIED_SEED else None
     scenario = create_weight_test(
         settings,
         (sites, members),
+        training,
         empty_workers=empty_workers,
         added_worker_count=sum(amendment.action == "add" for _, amendment in amendments),
         best_position=rng.randint(1, 2 * settings.rounds),
@@ -76,7 +83,18 @@ def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)
     triggered = [_sample_triggered_fault(rng, len(members), settings) for _ in range(count)]
     if rng.random() < 0.35:
         triggered += _sample_lasting_faults(rng, members)
-    return FuzzCase(scenario, tuple(triggered), frozenset(empty_workers))
+    return FuzzCase(scenario, tuple(triggered), frozenset(empty_workers), training)
+
+
+def _sample_training(seed: int, rounds: int) -> TrainingConfig:
+    """With a low learning rate, the model does not converge, and so retains every missed step."""
+    rng = random.Random(f"training/{seed}")
+    optimizer, schedule = rng.choice(get_args(OptimizerName)), rng.choice(get_args(ScheduleName))
+    values = {"rounds": rounds, "optimizer": optimizer, "schedule": schedule}
+    if rng.random() < 0.6:
+        # An adaptive step has the length of the rate, and the optimum is 1 / 45 or more.
+        values["learning_rate"] = (1.0 if optimizer in ("sgd", "momentum") else 0.01) / rounds
+    return resolve_training_defaults(TrainingConfig(**values), values)
 
 
 def _sample_settings(rng: random.Random, seed: int) -> ProtocolSettings:

@@ -10,9 +10,8 @@ from gradmesh.arrays import FloatVector
 from gradmesh.protocol import list_term_members
 from gradmesh.simulation.cluster import SimulationError
 from gradmesh.simulation.event_queue import EventLimitError
-from gradmesh.simulation.faults import DiskRollback, FaultPlan
+from gradmesh.simulation.faults import FaultPlan
 from gradmesh.verification.fuzz.cases import FuzzCase, create_case
-from gradmesh.verification.fuzz.reachability import count_tolerated_restores, is_quorum
 from gradmesh.verification.fuzz.trial import SignedVersion, Trial
 from gradmesh.verification.history import Finding, HistoryReport, check_history
 from gradmesh.worker.publication import TrainedModel, describe_version
@@ -37,7 +36,7 @@ def check_trial(trial: Trial) -> HistoryReport:
     report = check_history(
         trial.history,
         damaged_disks=trial.list_damaged_disks(),
-        may_lose_rounds=_may_lose_rounds(trial),
+        may_lose_rounds=trial.may_lose_rounds,
     )
     report.violations += trial.findings
     audit = trial.simulator.audit()
@@ -53,22 +52,6 @@ def check_trial(trial: Trial) -> HistoryReport:
         _check_weights(trial, result[0], report)
         _check_named_workers(trial, *result, report)
     return report
-
-
-def _may_lose_rounds(trial: Trial) -> bool:
-    """Return whether the faults exceed what a job tolerates, or the operator has accepted a loss.
-
-    journal/vote-after-disk-loss.md has the reasons for these limits.
-    """
-    scenario, membership = trial.simulator.scenario, trial.simulator.membership
-    damaged, restored = trial.list_damaged_disks(), trial.list_damaged_disks(DiskRollback)
-    lost = damaged.union(membership.former_members if restored else ())
-    has_timeout = bool(trial.list_log_messages("start_timeout"))
-    return bool(membership.list_waived_workers(0)) or any(
-        is_quorum(lost, earlier.members)
-        or (has_timeout and len(restored) > count_tolerated_restores(earlier.members))
-        for earlier in map(scenario.create_membership, range(len(scenario.amendments) + 1))
-    )
 
 
 def _find_result(trial: Trial) -> tuple[TrainedModel, SignedVersion] | None:
@@ -95,7 +78,8 @@ def _measure_weights(trial: Trial, result: TrainedModel) -> FloatVector:
 
 
 def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) -> None:
-    if (error := np.abs(_measure_weights(trial, result) - 1).max(initial=0)) <= _WEIGHT_TOLERANCE:
+    weights = _measure_weights(trial, result)
+    if (error := np.abs(weights - 1).max(initial=0)) <= _WEIGHT_TOLERANCE:
         report.counts["results within 2%"] += 1
         return
     scenario = trial.case.scenario
@@ -105,16 +89,27 @@ def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) ->
     control.run_until_finished()
     control_result = _find_result(control)
     assert control_result is not None
-    weights = _measure_weights(control, control_result[0])
-    control_error = np.abs(weights - 1).max()
-    # Without faults, even a job that is too short to converge treats all workers alike, unless its
-    # result is an early version with stale totals.
-    is_symmetric = np.ptp(weights) <= _WEIGHT_TOLERANCE or scenario.settings.validation_rounds
-    if control_error > _WEIGHT_TOLERANCE and is_symmetric:
+    control_weights = _measure_weights(control, control_result[0])
+    control_error = np.abs(control_weights - 1).max()
+    spread, control_spread = map(_measure_spread, (weights, control_weights))
+    # A job that does not converge even without faults must still treat its workers alike.
+    if (
+        control_error > _WEIGHT_TOLERANCE
+        and error <= control_error + _WEIGHT_TOLERANCE
+        and spread <= control_spread + _WEIGHT_TOLERANCE
+        and (control_spread <= _WEIGHT_TOLERANCE)
+    ):
         report.counts["results that do not converge even without faults"] += 1
     else:
-        message = f"an unnamed worker is {error:.1%} off, against {control_error:.1%}"
-        report.add_finding("weights", f"{message} without faults")
+        message = (
+            f"an unnamed worker is {error:.1%} off the optimum and {spread:.1%} off the mean, "
+            f"against {control_error:.1%} and {control_spread:.1%} without faults"
+        )
+        report.add_finding("weights", message)
+
+
+def _measure_spread(weights: FloatVector) -> float:
+    return float(np.abs(weights - weights.mean()).max() / max(abs(weights.mean()), 1e-9))
 
 
 def _check_named_workers(
@@ -133,8 +128,4 @@ def _check_named_workers(
             break
     if unexplained:
         message = f"the result names workers {sorted(unexplained)}, which could contribute"
-        # Once stalled workers have used up the budget, the job repairs no other fault.
-        has_no_budget = proposal.header.max_age > 0
-        message += f" at {proposal.time:.2f} s" + ", without a budget" * has_no_budget
-        is_exempt = has_no_budget and trial.delayed_seconds > trial.min_budget_seconds / 2
-        report.add_finding("named_without_cause", message, is_exempt=is_exempt)
+        report.add_finding("named_without_cause", f"{message} at {proposal.time:.2f} s")

@@ -52,6 +52,17 @@ def has_connected_quorum(
     return False
 
 
+def can_spread_final_model(simulator: Simulator, finished_workers: set[int]) -> bool:
+    """Return whether a dial connects a holder of the final model and an unfinished member."""
+    running = {index for index in simulator.membership.members if _is_running(simulator, index)}
+    return any(
+        _can_connect(simulator, holder, index) or _can_connect(simulator, index, holder)
+        for holder in running
+        if simulator.workers[holder].has_final_model()
+        for index in running - finished_workers
+    )
+
+
 def _has_cosigners(simulator: Simulator, roster: Roster, leader: int, connected: set[int]) -> bool:
     """Return whether enough co-signers of one of its terms are in `connected`, and can step."""
     available = {i for i in connected if not simulator.schedule.is_stalled(i, "optimizer")}

@@ -40,4 +40,4 @@ def create_recovery_case(seed: int) -> FuzzCase:
         settings=replace(scenario.settings, network=network),
         faults=replace(scenario.faults, faults=()),
     )
-    return FuzzCase(scenario, tuple(triggered), case.empty_workers)
+    return dataclasses.replace(case, scenario=scenario, triggered_faults=tuple(triggered))

@@ -7,13 +7,19 @@ from typing import NamedTuple
 
 from gradmesh.protocol import Amendment
 from gradmesh.simulation.cluster import SimulationError
-from gradmesh.simulation.faults import ClockSkew, DiskFault, Slow, Stall, WorkerFault
+from gradmesh.simulation.faults import ClockSkew, DiskFault, DiskRollback
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.injection import FaultInjector
-from gradmesh.verification.fuzz.reachability import find_connected_workers, has_connected_quorum
+from gradmesh.verification.fuzz.reachability import (
+    can_spread_final_model,
+    count_tolerated_restores,
+    find_connected_workers,
+    has_connected_quorum,
+    is_quorum,
+)
 from gradmesh.verification.history import Finding, History
-from gradmesh.verification.history.events import CompletionSent, Event, Start, Write
+from gradmesh.verification.history.events import CompletionSent, Event, RoundPublished, Start, Write
 from gradmesh.verification.history.formats import Header, VersionId
 from gradmesh.verification.history.recorder import Recorder
 from gradmesh.worker.observer import Observer
@@ -23,7 +29,6 @@ _BACKUP_PROBABILITY = 0.1
 # In liveness timeouts.
 _MAX_STALL_WITH_QUORUM = 20
 _STALL_WITHOUT_QUORUM = 5
-_BUDGET_START_TIMEOUTS = 6
 _ASSISTANCE_START_TIMEOUTS = 3
 # After this many versions, a process that still counts itself as restarted excuses no stall.
 _MAX_CATCH_UP_VERSIONS = 12
@@ -44,14 +49,15 @@ class Trial:
     """What the checks need from a run, beside its history.
 
     Attributes:
-        delayed_seconds: The time for which some worker was stalled, or more than ten times slower.
         finished_workers: The workers that have had the final model, even if they lost it later.
+        may_lose_rounds: Whether a version was signed while the faults exceeded the job's tolerance.
     """
 
     def __init__(self, case: FuzzCase) -> None:
         self.case = case
         self.history = History()
         self._version_counts: dict[int, int] = {}
+        self._recovering_workers: set[int] = set()
         self._amendments = list(case.scenario.amendments)
         scenario = dataclasses.replace(
             case.scenario, create_observer=self._create_observer, amendments=self._amendments
@@ -59,7 +65,8 @@ class Trial:
         self.simulator = Simulator(scenario)
         self.simulator.queue.max_event_count = _MAX_EVENT_COUNT
         self.injector = FaultInjector(self.simulator, case.triggered_faults)
-        self.delayed_seconds = 0.0
+        self.may_lose_rounds = False
+        self._start_timeout_count = 0
         self.findings: list[Finding] = []
         self.finished_workers: set[int] = set()
         self.versions: list[SignedVersion] = []
@@ -77,8 +84,6 @@ class Trial:
             self.finished_workers.update(
                 index for index, worker in simulator.workers.items() if worker.has_final_model()
             )
-            if any(map(_is_long_delay, simulator.schedule.list_active_faults())):
-                self.delayed_seconds += simulator.scenario.timing.round_seconds
             if len(self.versions) > version_count:
                 self._inspect_cluster()
             if self._has_transient_faults:
@@ -88,11 +93,6 @@ class Trial:
                 self._assisted_at = simulator.queue.now
             else:
                 self._assist_if_stalled()
-
-    @property
-    def min_budget_seconds(self) -> float:
-        """The time that a job must be willing to spend on late workers."""
-        return _BUDGET_START_TIMEOUTS * self.case.scenario.settings.network.start_timeout_seconds
 
     def list_damaged_disks(self, fault_type: type[DiskFault] = DiskFault) -> set[int]:
         planned = {index for _, index in self.simulator.schedule.iterate_targets(fault_type)}
@@ -120,7 +120,11 @@ class Trial:
         self.history.events.setdefault(index, []).append(event)
         if isinstance(event, CompletionSent):
             self.finished_workers.add(index)
+        elif isinstance(event, RoundPublished):
+            self._recovering_workers.discard(index)
         elif isinstance(event, Start):
+            if index in self._version_counts:
+                self._recovering_workers.add(index)
             self._version_counts[index] = 0
         elif isinstance(event, Write):
             self._version_counts[index] += event.version is not None
@@ -135,6 +139,27 @@ class Trial:
         unavailable = simulator.workers.keys() - working
         self.versions.append(SignedVersion(simulator.queue.now, leader, header, unavailable))
         self._version_ids.add(header.id)
+        timeout_count = len(self.list_log_messages("start_timeout"))
+        has_timeout = timeout_count > self._start_timeout_count
+        self._start_timeout_count = timeout_count
+        self.may_lose_rounds |= self._exceeds_tolerance(has_timeout=has_timeout)
+
+    def _exceeds_tolerance(self, *, has_timeout: bool) -> bool:
+        """A disk counts as damaged only until its worker has published a round again.
+
+        journal/vote-after-disk-loss.md shows why no protocol can prevent a loss in these cases.
+        """
+        scenario, membership = self.simulator.scenario, self.simulator.membership
+        if membership.list_waived_workers(0):
+            return True
+        damaged = self.list_damaged_disks() & self._recovering_workers
+        restored = self.list_damaged_disks(DiskRollback) & damaged
+        lost = damaged.union(membership.former_members if restored else ())
+        return bool(lost) and any(
+            is_quorum(lost, earlier.members)
+            or (has_timeout and len(restored) > count_tolerated_restores(earlier.members))
+            for earlier in map(scenario.create_membership, range(membership.version + 1))
+        )
 
     def _inspect_cluster(self) -> None:
         simulator, rng = self.simulator, self._rng
@@ -147,13 +172,10 @@ class Trial:
             raise SimulationError(f"the job has not ended after {len(self.versions)} versions")
 
     def _compute_max_wait(self) -> float:
-        """A job waits for an absent worker to start, and at its end much longer for a live one."""
+        """A job waits for an absent worker to start, by the slowest clock."""
         faults = self.simulator.schedule.list_active_faults()
         clock_rate = min([1.0, *(fault.rate for fault in faults if isinstance(fault, ClockSkew))])
-        seconds = self.case.scenario.settings.network.start_timeout_seconds / clock_rate
-        if any(isinstance(fault, Stall) for fault in self.simulator.schedule.injected_faults):
-            return seconds + max(self.min_budget_seconds, self._changed_at)
-        return seconds
+        return self.case.scenario.settings.network.start_timeout_seconds / clock_rate
 
     def _heal_if_stalled(self) -> None:
         simulator, network = self.simulator, self.case.scenario.settings.network
@@ -163,12 +185,16 @@ class Trial:
         caught_up = {
             i for i, count in self._version_counts.items() if count > _MAX_CATCH_UP_VERSIONS
         }
-        if not self.finished_workers and has_connected_quorum(
-            simulator, self.case.empty_workers, caught_up
-        ):
+        if self.finished_workers:
+            can_progress = can_spread_final_model(simulator, self.finished_workers)
+            problem = "a connected member got no final model"
+        else:
+            can_progress = has_connected_quorum(simulator, self.case.empty_workers, caught_up)
+            problem = "a connected quorum made no version"
+        if can_progress:
             if seconds < _MAX_STALL_WITH_QUORUM * timeout + self._compute_max_wait():
                 return
-            message = f"a connected quorum made no version for {seconds:.0f} s"
+            message = f"{problem} for {seconds:.0f} s"
             self.findings.append(
                 Finding("availability", f"{message} from {self._changed_at:.2f} s")
             )
@@ -196,7 +222,3 @@ class Trial:
             if worker.last_status and (worker.index in required or worker.last_status.final_digest):
                 worker.kill(is_power_loss=False)
         self._awaited_workers |= required
-
-
-def _is_long_delay(fault: WorkerFault) -> bool:
-    return isinstance(fault, Stall) or (isinstance(fault, Slow) and fault.speed < 0.1)

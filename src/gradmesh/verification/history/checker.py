@@ -52,6 +52,6 @@ def check_history(
         )
         checker.check_events(events[index])
     check_conservation(evidence, report)
-    check_versions(evidence, damaged, report)
+    check_versions(evidence, damaged, report, may_lose_rounds=may_lose_rounds)
     check_result(evidence, report, expect_final=expect_final, may_repeat=may_lose_rounds)
     return report

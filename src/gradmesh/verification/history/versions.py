@@ -12,7 +12,11 @@ _INITIAL_POSITION = {0: 0}
 
 
 def check_versions(
-    evidence: Evidence, damaged_disks: frozenset[int], report: HistoryReport
+    evidence: Evidence,
+    damaged_disks: frozenset[int],
+    report: HistoryReport,
+    *,
+    may_lose_rounds: bool,
 ) -> None:
     report.counts["versions"] = len(evidence.versions)
     report.counts["terms"] = len({term for term, _, _ in evidence.versions})
@@ -30,7 +34,10 @@ def check_versions(
             report.add_finding("version_identity", message)
         if first_ids.setdefault((term, number), version_id) != version_id:
             message = f"worker {author} signed two versions {number} in term {term}"
-            report.add_finding("version_identity", message, is_exempt=author in damaged_disks)
+            # Only the leader's disk shows a term's first version until a quorum has synced it.
+            is_first = all(header.parent[0] < term for header in headers)
+            is_exempt = author in damaged_disks and (is_first or may_lose_rounds)
+            report.add_finding("version_identity", message, is_exempt=is_exempt)
         if steps and version_id not in evidence.root_inputs:
             report.add_finding("conservation", f"the step of {version_id} has no logged input")
         if indexes := evidence.unsynced_versions.get(version_id, set()) - evidence.attackers:
