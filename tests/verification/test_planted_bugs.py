@@ -98,7 +98,7 @@ def test_worker_that_is_dropped_with_its_entry(monkeypatch):
 
 def test_biased_step(monkeypatch):
     def add_bias(original, *arguments):
-        return original(*arguments) + np.eye(5, dtype=np.float32)[0] / 10
+        return original(*arguments) + np.eye(5, dtype=np.float32)[0] / 40
 
     wrap_function(monkeypatch, summing, "convert_balance", add_bias)
     assert "weights" in run_trial()[0]
