@@ -61,6 +61,7 @@ def assert_resumed(progresses, *, rewinds_data=False):
         progress = state.version.header.progress
         if rewinds_data:
             # The rollback to the initial model rewinds the data positions to 0.
+            assert progress.repeated_rounds > 0
             assert progress.position <= after.step_index < before["step_index"] + total_count
         else:
             assert after.step_index >= before["step_index"] + total_count - progress.repeated_rounds

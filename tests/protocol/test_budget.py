@@ -91,7 +91,7 @@ def test_a_flapping_worker_does_not_double_the_time(position, may_be_missing):
 def test_a_worker_that_flaps_through_every_repair_is_named_within_the_budget():
     simulator, index, time_ratio = run_with_flapping_worker(100)
     assert 1.3 < time_ratio < 2.3
-    assert simulator.audit().missing_workers == (index,)
+    assert_equal_weights(simulator, missing=[index])
 
 
 @pytest.mark.parametrize(

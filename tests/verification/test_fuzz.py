@@ -16,7 +16,7 @@ FAILURE_REASONS = {
 }
 
 
-@pytest.mark.parametrize("seed", range(1, 5))
+@pytest.mark.parametrize("seed", [*range(1, 5), 1_000_025, 1_000_067, 1_000_169, 1_000_499])
 def test_seed_passes(seed):
     report = check_seed(seed)
     assert report.passed, f"{report}\nreplay: python -m gradmesh.verification.fuzz {seed} --trace"

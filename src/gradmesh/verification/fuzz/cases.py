@@ -87,11 +87,14 @@ def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)
 
 
 def _sample_training(seed: int, rounds: int) -> TrainingConfig:
-    """With a low learning rate, the model does not converge, and so retains every missed step."""
+    """With a low learning rate, the model does not converge, and so retains every missed step.
+
+    A constant rate is always low, because an adaptive optimizer oscillates at a high one.
+    """
     rng = random.Random(f"training/{seed}")
     optimizer, schedule = rng.choice(get_args(OptimizerName)), rng.choice(get_args(ScheduleName))
     values = {"rounds": rounds, "optimizer": optimizer, "schedule": schedule}
-    if rng.random() < 0.6:
+    if rng.random() < 0.6 or schedule == "constant":
         # An adaptive step has the length of the rate, and the optimum is 1 / 45 or more.
         values["learning_rate"] = (1.0 if optimizer in ("sgd", "momentum") else 0.01) / rounds
     return resolve_training_defaults(TrainingConfig(**values), values)

@@ -82,6 +82,10 @@ def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) ->
     if (error := np.abs(weights - 1).max(initial=0)) <= _WEIGHT_TOLERANCE:
         report.counts["results within 2%"] += 1
         return
+    # A model that has not converged must still treat its workers alike.
+    if np.abs(weights - weights.mean()).max() > _WEIGHT_TOLERANCE * abs(weights.mean()):
+        report.add_finding("weights", f"the unnamed workers have unequal weights: {weights}")
+        return
     scenario = trial.case.scenario
     amendments = [(0.0, amendment) for _, amendment in scenario.amendments]
     scenario = dataclasses.replace(scenario, faults=FaultPlan(), amendments=amendments)
@@ -89,27 +93,18 @@ def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) ->
     control.run_until_finished()
     control_result = _find_result(control)
     assert control_result is not None
-    control_weights = _measure_weights(control, control_result[0])
-    control_error = np.abs(control_weights - 1).max()
-    spread, control_spread = map(_measure_spread, (weights, control_weights))
-    # A job that does not converge even without faults must still treat its workers alike.
-    if (
-        control_error > _WEIGHT_TOLERANCE
-        and error <= control_error + _WEIGHT_TOLERANCE
-        and spread <= control_spread + _WEIGHT_TOLERANCE
-        and (control_spread <= _WEIGHT_TOLERANCE)
-    ):
+    control_error = np.abs(_measure_weights(control, control_result[0]) - 1).max()
+    if control_error > _WEIGHT_TOLERANCE and error <= control_error + _WEIGHT_TOLERANCE:
         report.counts["results that do not converge even without faults"] += 1
-    else:
-        message = (
-            f"an unnamed worker is {error:.1%} off the optimum and {spread:.1%} off the mean, "
-            f"against {control_error:.1%} and {control_spread:.1%} without faults"
-        )
-        report.add_finding("weights", message)
-
-
-def _measure_spread(weights: FloatVector) -> float:
-    return float(np.abs(weights - weights.mean()).max() / max(abs(weights.mean()), 1e-9))
+        return
+    # Only the default optimizer and schedule must recover from the loss of the optimizer's state.
+    training = trial.case.training
+    was_reset = any(version.header.progress.recovery_rounds for version in trial.versions)
+    is_exempt = was_reset and training is not None and training.optimizer != "sgd"
+    message = (
+        f"the model is {error:.1%} off the optimum, against {control_error:.1%} without faults"
+    )
+    report.add_finding("convergence", message, is_exempt=is_exempt)
 
 
 def _check_named_workers(
