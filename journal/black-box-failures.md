@@ -11,3 +11,7 @@ None of the other five had a wrong weight that the result did not name, but each
 | One of six workers is 100 times slower | Equal weights after 443 s, against a limit of 240 s | The job waits for it (stale-totals-count-as-present.md) |
 
 The cause of the third row is inferred from the quorum sizes, not traced. All are open.
+
+In the first scenario, the workers also hold elections for as long as they wait: 112 in 272 s, each logged by all six workers. A leader resigns if a
+required member runs outside its tree, because another leader may reach that member. The rate does not grow, and each state directory stayed
+within 100 kB, so this is unchanged. `status` shows `recovery`, which names the cause, in only a quarter of the samples, and otherwise `quorum`.

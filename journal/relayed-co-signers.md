@@ -15,6 +15,7 @@ A relay can withhold the messages, which ends the term if too few co-signers rem
 
 **Not fixed.** A job tries its leaders one at a time, in about one liveness timeout each. In seed 710576, a quorum can reach only 3 of 40 terms' leaders,
 and the job exceeds the bound of 20 liveness timeouts. A faster search needs every worker to know the working dials of all others.
+A worker's own paths do not suffice: a certificate starts the lowest term that any complaint accepts, so that attackers cannot skip to a colluder.
 
 **Tests.** `tests/protocol/test_tunnels.py`, and `test_a_defended_job_trains_through_a_single_allowed_dial`. Seed 710576 is an expected failure in
 `tests/verification/test_fuzz.py`.

@@ -236,11 +236,3 @@ def test_the_round_of_an_exported_model_does_not_fall_in_a_rollback():
     rounds = [describe_version(version, None, simulator.membership).round for version in versions]
     assert get_final_header(simulator).progress.repeated_rounds > 30
     assert rounds == sorted(rounds) and rounds[-1] == 100
-
-
-def test_an_absence_in_the_rollback_to_the_initial_model_lowers_no_weight():
-    amendments = [(0.02, Amendment(1, "remove", Member(3, "site-0")))]
-    simulator = run_job([create_kill(4, 0.01, 0.5)], 100, "adamw", amendments=amendments)
-    model = get_model(simulator)
-    np.testing.assert_allclose(model / model.max(), [1, 1, 1, 0, 1, 1], atol=0.02)
-    assert simulator.audit().missing_workers == ()

@@ -7,7 +7,9 @@ import pytest
 import typer
 
 from gradmesh.verification.fuzz.__main__ import check_seeds
-from gradmesh.verification.fuzz.checks import check_seed
+from gradmesh.verification.fuzz.cases import create_case, create_control_case
+from gradmesh.verification.fuzz.checks import check_seed, check_trial
+from gradmesh.verification.fuzz.trial import Trial
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
@@ -27,6 +29,20 @@ def test_stored_case_passes(request, name):
     if reason := FAILURE_REASONS.get(name):
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     report = check_stored_case(name)
+    assert report.passed, str(report)
+
+
+@pytest.mark.parametrize("seed", [1_000_169, 1_000_874])
+def test_a_worker_that_misses_only_the_rollback_to_the_initial_model_is_not_named(seed):
+    report = check_trial(Trial(create_control_case(create_case(seed))))
+    assert report.passed and report.counts["rollbacks"], str(report)
+    assert not report.counts["results that name a worker"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="momentum enlarges a missed step")
+@pytest.mark.parametrize("seed", [1_000_499, 1_001_143])
+def test_an_early_addition_has_its_share_of_an_unconverged_model(seed):
+    report = check_trial(Trial(create_control_case(create_case(seed))))
     assert report.passed, str(report)
 
 

@@ -43,7 +43,7 @@ def measure_run_weights(path: Path) -> AppliedWeights:
 
 
 def _measure_tally(manifest_directory: Path, state: DurableState | None) -> AppliedWeights:
-    if state is None or not state.version.id.term:
+    if not (state and state.version.id.term and state.version.state.tally["weight"].any()):
         raise GradmeshError("no weights are durable yet; retry once the job is training")
     manifest, version = read_manifest(manifest_directory), state.version
     members = read_membership(manifest_directory, state.amendments).members

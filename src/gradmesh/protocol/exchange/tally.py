@@ -109,9 +109,6 @@ def add_rate(tally: Tally, has_reported: NDArray[np.bool_], rates: StepRates) ->
         tally["settled_rate"] = rates.prior_rate * (weights >= 1 - WEIGHT_TOLERANCE)
         tally["present_rate"] = 0
     total_rate = tally["reported_rate"].max() + rates.rate
-    if not total_rate:
-        # This is a rollback to the initial model, in which no worker has a weight or an absence.
-        return restore_weights(tally, tally[:0])
     tally["reported_rate"][has_reported] = total_rate
     tally["present_rate"][has_reported] += rates.rate
     tally["expected_rate"] = rates.expected_rate

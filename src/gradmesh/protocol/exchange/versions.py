@@ -360,7 +360,9 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
             tally = add_rate(tally, rows["presence"] >= Presence.EMPTY.value, delta.rates)
         state = replace(state, tally=tally)
     if delta.rewinds_data:
-        state = replace(state, tally=restore_step_indexes(state.tally, earlier_tally))
+        # The step to the initial model must give no weight to the workers that were in its round.
+        tally = restore_weights(state.tally, earlier_tally)
+        state = replace(state, tally=restore_step_indexes(tally, earlier_tally))
     if delta.step is not None:
         check_share(delta.step, len(state.model), (16, 64))
         model = subtract_share(state.model, delta.step)

@@ -1,5 +1,6 @@
 """The job and the faults of a seed."""
 
+import dataclasses
 import random
 from dataclasses import dataclass
 from typing import Any, get_args
@@ -84,6 +85,13 @@ def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)
     if rng.random() < 0.35:
         triggered += _sample_lasting_faults(rng, members)
     return FuzzCase(scenario, tuple(triggered), frozenset(empty_workers), training)
+
+
+def create_control_case(case: FuzzCase) -> FuzzCase:
+    """Return the same job without faults, and with all amendments in its first rounds."""
+    amendments = [(0.0, amendment) for _, amendment in case.scenario.amendments]
+    scenario = dataclasses.replace(case.scenario, faults=faults.FaultPlan(), amendments=amendments)
+    return dataclasses.replace(case, scenario=scenario, triggered_faults=())
 
 
 def _sample_training(seed: int, rounds: int) -> TrainingConfig:

@@ -1,6 +1,5 @@
 """What a case must satisfy."""
 
-import dataclasses
 import traceback
 from collections.abc import Callable
 
@@ -10,8 +9,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.protocol import list_term_members
 from gradmesh.simulation.cluster import SimulationError
 from gradmesh.simulation.event_queue import EventLimitError
-from gradmesh.simulation.faults import FaultPlan
-from gradmesh.verification.fuzz.cases import FuzzCase, create_case
+from gradmesh.verification.fuzz.cases import FuzzCase, create_case, create_control_case
 from gradmesh.verification.fuzz.trial import SignedVersion, Trial
 from gradmesh.verification.history import Finding, HistoryReport, check_history
 from gradmesh.worker.publication import TrainedModel, describe_version
@@ -86,10 +84,7 @@ def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) ->
     if np.abs(weights - weights.mean()).max() > _WEIGHT_TOLERANCE * abs(weights.mean()):
         report.add_finding("weights", f"the unnamed workers have unequal weights: {weights}")
         return
-    scenario = trial.case.scenario
-    amendments = [(0.0, amendment) for _, amendment in scenario.amendments]
-    scenario = dataclasses.replace(scenario, faults=FaultPlan(), amendments=amendments)
-    control = Trial(FuzzCase(scenario, (), trial.case.empty_workers))
+    control = Trial(create_control_case(trial.case))
     control.run_until_finished()
     control_result = _find_result(control)
     assert control_result is not None
