@@ -7,13 +7,16 @@ A review of the journal listed three gaps. `tests/protocol/test_collusion.py` ha
 Only the parent checks a sum. In a simulated weight test in which the two attackers have those roles in every term, 19 of 40 workers ended
 at weight 0. Nobody was named. The audit was `incomplete`, but only because the last step had a forged sum too.
 
-None of these was built:
+The offline audit now lists the workers in an altered sum as missing, so it names all 19 in that run. It replays only the latest step, so attackers
+that stop at 95% of the rounds still go unnamed. That case is the expected failure. None of these was built:
 
 | Option | Why not |
 |---|---|
 | Workers leave an aggregator whose sum is clipped | In that run, no sum was clipped |
 | Each co-signer checks one sum in 8 | Three of six must refuse. That is 7 times the traffic of checks, and the aggregator could depose any honest leader |
 | Each checks one in 48 | Three of them need most of a term |
+| Co-signers select a sum, and the leader fetches its inputs | An aggregator releases its inputs once the leader has a later sum, and a co-signer may lag by 32 rounds. Keeping 8 sums of 24 inputs takes 7.7 GB at 40M parameters and 8 bits |
+| Workers sign a fixed projection of their totals | It is public, so the aggregator can correct its forged sum in as many values as the projection has |
 | The aggregator's children check it, within their site | The most promising. A version would have to name its input's pushes, and children would need an honest path to it |
 
 ## Two final models

@@ -7,12 +7,16 @@ from gradmesh.protocol import Membership, Roster
 from gradmesh.simulation.weight_test import create_topology
 from tests.simulation.attacked_jobs import run_attack
 
+HONEST_LAST_STEP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the parent checks an earlier sum"
+)
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the parent checks a sum")
-def test_a_leader_and_an_aggregator_cannot_drop_a_site_unnamed():
+
+@pytest.mark.parametrize("end_key", ["", pytest.param("end=0.95", marks=HONEST_LAST_STEP)])
+def test_a_leader_and_an_aggregator_cannot_drop_a_site_unnamed(end_key):
     # Worker 0 leads every term, and worker 39 aggregates the second site.
     topology = create_topology([20, 20], {0: [0], 1: [0, 1]}, outbound_only=range(1, 39))
-    attack = "swallowed_share concealment=rounding"
+    attack = f"swallowed_share concealment=rounding {end_key}"
     simulator = run_attack(topology, attack, attackers=(0, 39), is_defended=True)
     weights, audit = simulator.get_final_models()[1], simulator.audit()
     is_off = np.abs(weights / weights.max() - 1) > 0.02

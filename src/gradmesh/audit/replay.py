@@ -72,7 +72,10 @@ def audit_durable_states(
     logged = (state.root_input for state in states.values() if state.root_input)
     if inputs := [root_input for root_input in logged if root_input.compute_digest() in digests]:
         root_input = max(inputs, key=lambda root_input: root_input.parent)
-        relative_error, altered_sums = _replay_input(root_input, states)
+        relative_error, altered_pushes = _replay_input(root_input, states)
+        altered_sums = tuple(push.entries[0].index for push in altered_pushes)
+        # The tally lists these workers, but the vector that was applied is not theirs.
+        missing.update(entry.index for push in altered_pushes for entry in push.entries[1:])
         may_be_attack = 0 < len(altered_sums) <= count_attackers(len(member_indexes))
         is_wrong = (relative_error or altered_sums) and not may_be_attack
         if is_wrong or not is_conserved(root_input, root_input.sketch.checksum):
@@ -105,8 +108,8 @@ def _describe_version_faults(states: Mapping[int, DurableState]) -> list[str]:
 
 def _replay_input(
     root_input: RootInput, states: Mapping[int, DurableState]
-) -> tuple[float | None, tuple[int, ...]]:
-    """Return the relative error, and the senders whose pushes differ from their subtrees' logs.
+) -> tuple[float | None, tuple[Push, ...]]:
+    """Return the relative error, and the replayed pushes that differ from the leader's input.
 
     The error is None if a log no longer has a total that the step used.
     """
@@ -139,7 +142,7 @@ def _replay_input(
 
     inputs, numerators = collect_pushes(entries[0])
     pairs = zip(inputs, root_input.push_checksums, strict=False)
-    altered = tuple(push.entries[0].index for push, c in pairs if not is_unaltered(push, c))
+    altered = tuple(push for push, c in pairs if not is_unaltered(push, c))
     replayed = compute_sketch(sum_shares(inputs, numerators, parameter_count).values)
     if replayed == root_input.sketch:
         return 0.0, altered
