@@ -427,6 +427,17 @@ def test_cosigner_does_not_record_a_value_far_from_its_own(edits):
     assert cosigner.root.export_summary() != leader.root.export_summary()
 
 
+def test_repeat_before_an_edit_of_a_parameter_list_needs_a_restart():
+    def append_parameter(loop, position):
+        if position >= 9 and len(parameters := loop.sgd.param_groups[0]["params"]) == 1:
+            parameters.append(loop.module[1])
+
+    for processes in (ROLLBACK, [range(17), [17, 4]]):
+        with pytest.raises(GradmeshError, match="'params' list in round 9; restart"):
+            run_only_worker(append_parameter, processes)
+    run_only_worker(append_parameter, [range(17), [17, *range(9, 20)], range(4, 30)])
+
+
 def test_restarted_loop_repeats_a_staged_freeze():
     def stage_flag(loop, position):
         for milestone, flag in [(5, False), (14, True)][loop.edit_count :]:

@@ -19,6 +19,8 @@ class OptimizerWrapper:
         self.restore_summary = optimizer.restore_summary
         self.propose_settings = optimizer.propose_settings
         self.load_settings = optimizer.load_settings
+        if hasattr(optimizer, "min_share_bits"):
+            self.min_share_bits = optimizer.min_share_bits
         if hasattr(optimizer, "has_unscheduled_rates"):
             self.has_unscheduled_rates = optimizer.has_unscheduled_rates
         if hasattr(optimizer, "compute_rate_ratio"):

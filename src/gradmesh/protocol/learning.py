@@ -8,9 +8,11 @@ from dataclasses import dataclass
 from typing import Protocol, runtime_checkable
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.protocol.settings import ProtocolSettings
 
 # The number and the size of the blocks that an optimizer skips without a gradient, for each tensor.
 BlockShapes = tuple[tuple[int, int], ...]
@@ -133,6 +135,12 @@ def get_exact_indexes(optimizer: RootOptimizer) -> NDArray[np.intp]:
 
 def get_block_shapes(optimizer: RootOptimizer) -> BlockShapes:
     return getattr(optimizer, "block_shapes", ())
+
+
+def apply_min_share_bits(settings: ProtocolSettings, optimizer: RootOptimizer) -> ProtocolSettings:
+    """Raise `tracking.share_bits` to the optional `min_share_bits`, which all workers share."""
+    bits = max(settings.tracking.share_bits, getattr(optimizer, "min_share_bits", 0))
+    return replace(settings, tracking=replace(settings.tracking, share_bits=bits))
 
 
 def has_unscheduled_rates(optimizer: RootOptimizer) -> bool:

@@ -10,7 +10,7 @@ from array import array
 from collections.abc import Mapping
 from typing import Any, NoReturn
 
-from gradmesh.errors import InputError
+from gradmesh.errors import GradmeshError, InputError
 from gradmesh.pytorch.loop_schedule import (
     ADDITION,
     GRADIENT_FLAG,
@@ -49,6 +49,7 @@ class EditRecorder:
         self._catch_up_run_count = self._verification_run_count = 0
         self._ambiguous_changes: dict[ItemKey, Any] = {}
         self._round_offset = 1
+        self._parameter_list_round = 0
         # The items whose edits by the job a restarted loop may still catch up with.
         self._inherited_keys: set[ItemKey] = set()
         self._is_restart = self._has_jumped = self._is_verified = False
@@ -61,6 +62,12 @@ class EditRecorder:
     def start_round(
         self, position: int, job_origins: Mapping[ItemKey, Origin], steps: range
     ) -> None:
+        if position < self._parameter_list_round:
+            raise GradmeshError(
+                f"the job repeats round {position}, and cannot undo the loop's edit of a group's "
+                f"'params' list in round {self._parameter_list_round}; restart this worker, and "
+                "prefer add_param_group or requires_grad_"
+            )
         schedule, previous_round = self._schedule, self._schedule.round
         schedule.set_round(position)
         self._round_offset = position - (previous_round if self._input_hashes else -1)
@@ -91,7 +98,16 @@ class EditRecorder:
                 self._schedule.add_edits(key, {0: value})
             if key[2] != "params":
                 self._changes[key] = value
+            elif (*key[:2], ADDITION) not in added_rounds:
+                self._record_parameter_list(key)
         return set(changes)
+
+    def _record_parameter_list(self, key: ItemKey) -> None:
+        edit_round, origin = self._schedule.round, self._job_origins.get(key)
+        if origin and (self._is_restart or self._round_offset > edit_round - origin.round):
+            edit_round = max(origin.select_values(0, edit_round + 1, -1), default=edit_round)
+        self._parameter_list_round = max(self._parameter_list_round, edit_round)
+        self.origins[key] = Origin(edit_round, None)
 
     def get_pending_values(self) -> dict[ItemKey, Any]:
         """Return this round's edits that the loop has not made in this run."""

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from gradmesh.protocol.actions import Compute
 from gradmesh.protocol.exchange.exclusions import Exclusions
 from gradmesh.protocol.exchange.pacing import Pacer
+from gradmesh.protocol.exchange.schedule import has_rolled_back
 from gradmesh.protocol.exchange.summing import compute_sum
 from gradmesh.protocol.exchange.totals import Entry, Push, Total
 from gradmesh.protocol.exchange.versions import NO_VERSION_ID, Version, VersionId
@@ -68,6 +69,7 @@ class Inbox:
         self.pacer = pacer
         self.exclusions = Exclusions()
         self._held: dict[int, _HeldPush] = {}
+        self._rollback_number = 0
 
     @property
     def started_at(self) -> float:
@@ -79,6 +81,8 @@ class Inbox:
         self.pacer.grace_seconds *= _FIRST_GRACE_FACTOR
 
     def start_round(self, version: Version) -> None:
+        if has_rolled_back(self.version.header.progress, version.header.progress):
+            self._rollback_number = version.header.model_number
         self.version = version
         previous, self._held = self._held, {}
         for sender, held in previous.items():
@@ -183,6 +187,8 @@ class Inbox:
     def _is_reusable(self, entry: Entry, total: Total) -> bool:
         """A total must not be superseded, be an earlier calibration, or lack a due validation."""
         header = self.version.header
+        if total.weight and total.version_number < self._rollback_number:
+            return False
         if self.needs_validation and total.weight and not header.has_model_of(total.version_number):
             return False
         is_outdated = total.is_calibration and not header.has_model_of(entry.version.number)

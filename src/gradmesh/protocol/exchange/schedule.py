@@ -57,6 +57,10 @@ def requires_all_totals(settings: ProtocolSettings, progress: Progress) -> bool:
     return is_repeated or is_last_part(settings, progress.position)
 
 
+def has_rolled_back(previous: Progress, current: Progress) -> bool:
+    return current.repeated_rounds != previous.repeated_rounds and not current.is_repeating
+
+
 def compute_discount(settings: ProtocolSettings, rate_factor: float) -> float:
     """Return the fraction of the tally's weights that one step at `rate_factor` replaces."""
     min_rounds, max_rounds = (fraction * settings.rounds for fraction in _MEMORY_FRACTIONS)

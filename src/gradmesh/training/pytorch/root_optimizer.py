@@ -35,6 +35,8 @@ from gradmesh.training.pytorch.schedule import ClockSchedule
 
 # The first moments of the optimizers in torch.optim.
 _MOMENTUM_NAMES = ("momentum_buffer", "exp_avg")
+# A share of 64 bits then has at most 512 kB.
+_MAX_SMALL_MODULE_SIZE = 2**16
 
 
 class BufferAveragingOptimizer(OptimizerWrapper):
@@ -47,6 +49,9 @@ class BufferAveragingOptimizer(OptimizerWrapper):
         self.exact_indexes = np.flatnonzero(np.repeat(is_buffer, flat_module.sizes))
         self._optimizer = optimizer
         super().__init__(optimizer)
+        # With fewer bits, a large gradient rounds away the smaller values of its block.
+        if self._buffer_names or sum(flat_module.sizes) <= _MAX_SMALL_MODULE_SIZE:
+            self.min_share_bits = 64
 
     # `optimizer` may compute NaN for an infinite buffer.
     @np.errstate(invalid="ignore")
