@@ -49,7 +49,10 @@ These are simulated weight tests of 27 workers, 200 rounds and terms of 20, one 
 | Of 25 workers withholds versions | At round 22 after 60 s | 19.1 s |
 | Of 10 workers drops its children's vectors | A weight 84% off, unnamed | All within 0.01% |
 
-In a job of 64 rounds, the children of a withholding relay found the leader by themselves after one timeout. That is no bypass, and the job took 14 s.
+On 30 real processes with default timeouts and a busy host, the job with withheld sums was still running after 150 s. It now ends after 56 s, against 11 s
+without the attack, with the same loss, and names only the attacker.
+
+In a simulated job of 64 rounds, the children of a withholding relay found the leader by themselves after one timeout. That is no bypass, and the job took 14 s.
 
 **Cost.** Each bypassing worker sends its own vector between the sites. An honest aggregator can be bypassed for one term after a long wait, and for up to 20
 if it was too slow for its children twice.

@@ -15,4 +15,7 @@ The table for 20 workers in `docs/guarantees.md` now comes from 5f0145c. So do t
 
 No run named an honest worker, and each named its attackers, except the stale ones.
 
-The informed attacks on 100 and 900 simulated workers were not repeated. No attack has been measured on a user's loop or optimizer.
+The table for 100 and 900 simulated workers comes from a96a3f3. One run of 900 takes 18 minutes of CPU, so several of its cells are empty. The informed
+bias cost 28% there, where the one attack that ran on 0.4.0 cost 21%. Not repeated are logistic regression at 100 workers (11% and 25% on 0.4.0), and the long task at 900 (13%).
+
+A user's optimizer now has figures for `torch.optim.Adam` in a `TorchTrainer`, relative to the defended job without faults. No attack has been measured on a user's loop.

@@ -30,3 +30,14 @@ Ignoring older totals only in the leader's wait would leave a hung worker in tha
 is left out. In a simulation with validations of 60 s, the audit named the worker. Raise `network.start_timeout_seconds` for such a job.
 
 **Test.** `tests/protocol/test_stopping_waits.py`.
+
+## A feigned validation
+
+A review asked whether a faulty worker can stall a job with long validations. In a simulation of 20 workers and 100 rounds, which takes 2.1 s, it could
+only slow the job, within the allowance for a feigned slow link. The leader announced it as slow in each case.
+
+| The worker reports a validation | The job takes | The audit names it |
+|---|---|---|
+| That never ends | 63 s | Yes |
+| Of 15 s, in every 20th round | 77 s | No, it has its weight |
+| Of 15 s, with every gradient | 29 s | Yes |
