@@ -321,6 +321,30 @@ def test_two_restored_disks_of_five_complete_no_quorum():
     assert not list_events(simulator, "start_timeout")
 
 
+@pytest.mark.xfail(strict=True, reason="the added worker looks like one on a replaced machine")
+def test_a_worker_that_is_added_beside_a_dead_one_completes_the_quorum():
+    simulator = start_job(3)
+    stop_workers(simulator, [0])
+    run_to_position(simulator, 30)
+
+    amend_job(simulator, "add", 3, receivers=(1, 2, 3))
+
+    assert_resumes(simulator, [1, 2, 3], 29)
+
+
+@pytest.mark.parametrize("action", ["remove", "waive"])
+def test_the_operator_ends_the_wait_after_an_addition_beside_a_dead_worker(action):
+    simulator = start_job(3)
+    stop_workers(simulator, [0])
+    run_to_position(simulator, 30)
+    amend_job(simulator, "add", 3, receivers=(1, 2, 3))
+    assert_waits_for(simulator, 1, (0,))
+
+    amend_job(simulator, action, 0, (0,) * (action == "waive"), receivers=(1, 2, 3))
+
+    assert_resumes(simulator, [1, 2, 3], 29)
+
+
 @pytest.mark.xfail(strict=True, reason="it cannot be told from the first start of the job")
 def test_the_only_provisioned_worker_waits_without_its_disk_and_its_amendments():
     simulator = start_job(1)
