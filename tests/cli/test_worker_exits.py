@@ -70,6 +70,22 @@ def test_a_worker_can_restart_as_soon_as_stop_has_returned(workspace):
     workspace.finish(worker)
 
 
+def test_a_stop_signal_during_interpreter_finalization_keeps_the_exit_code():
+    program = """
+import os, signal
+from gradmesh.worker.stop_signals import exit_on_stop_signals
+
+class SignalSender:
+    def __del__(self, kill=os.kill, pid=os.getpid(), number=int(signal.SIGTERM)):
+        kill(pid, number)
+
+exit_on_stop_signals()
+sender = SignalSender()
+raise SystemExit(4)
+"""
+    assert subprocess.run([sys.executable, "-c", program], check=False).returncode == 4
+
+
 def test_check_with_an_old_kit_tests_the_present_members(workspace):
     workers = start_job(workspace, 2)
     shutil.copytree("kits/worker-0", "old")

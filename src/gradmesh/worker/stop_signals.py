@@ -1,5 +1,6 @@
 """The signals that ask a launcher or a worker to stop."""
 
+import atexit
 import os
 import signal
 import threading
@@ -24,6 +25,8 @@ def exit_on_stop_signals() -> None:
     os.register_at_fork(after_in_child=lambda: signal.set_wakeup_fd(-1))
     for number in (numbers := list_stop_signals()):
         signal.signal(number, lambda *_: os._exit(0))
+        # Interpreter finalization resets a Python handler to SIG_DFL, but keeps SIG_IGN.
+        atexit.register(signal.signal, number, signal.SIG_IGN)
 
     def wait_for_signal() -> None:
         while os.read(read_descriptor, 1)[0] not in numbers:
