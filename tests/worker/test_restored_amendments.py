@@ -226,3 +226,15 @@ def test_an_unwritable_copy_of_a_kit_does_not_delay_a_revocation(workspace):
     assert read_amendments(Path("operator/worker-1")) == read_amendments(Path("operator"))
     wait_until(lambda: read_amendments(Path("kits/worker-0")))
     stop_workers(workspace, workers)
+
+
+def test_an_expired_waiver_does_not_permit_a_removal_from_a_stopped_job(workspace):
+    workers = start_job(workspace, 2)
+    gradmesh.waive_workers("operator", [0])
+    wait_for_progress(workspace)
+    stop_workers(workspace, workers)
+
+    with pytest.raises(gradmesh.InputError, match="cannot remove worker 0"):
+        gradmesh.remove_member("operator", 0)
+
+    assert len(read_amendments(Path("operator"))) == 1

@@ -23,8 +23,9 @@ def plan_removal(cluster: Cluster, index: int, *, is_revocation: bool) -> tuple[
     if index in required and not (has_copy or is_revocation):
         raise InputError(
             f"cannot remove worker {index}: it may have published rounds, or a final model, that "
-            "no remaining member has. Start it and repeat this command. If its state is lost, "
-            f"first give up those rounds with `gradmesh members waive KITS {index}`"
+            "no remaining member has. Start it and the other members, and repeat this command. If "
+            "its state is lost, start the others and first give up those rounds with "
+            f"`gradmesh members waive KITS {index}`"
         )
     return tuple(sorted(required)) if has_copy else ()
 
@@ -50,8 +51,8 @@ def _inspect_deployment(
     own_answers = query_all_workers(cluster.kit, own_address, Query()).answers
     statuses = [a.status for a in cluster.query_members().answers if a.status.index != index]
     if (view := select_view(statuses, cluster)) is None:
-        required = _find_required_workers(membership, index, membership.version)
-        return required.difference(membership.list_waived_workers(0)), False
+        # No waiver counts, because only a member's version shows whether it has expired.
+        return _find_required_workers(membership, index, membership.version), False
     required = _find_required_workers(membership, index, view.model_membership_version)
     required |= {index}.intersection(view.term.required_workers)
     if is_revocation:
