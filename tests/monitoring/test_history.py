@@ -71,6 +71,22 @@ def test_participation_shows_a_slow_worker_that_stays_on_the_clock():
     assert meter.get_fractions() == pytest.approx({0: 1, 1: 1 / 3, 2: 1, 3: 1, 9: 0.5}, abs=0.01)
 
 
+@pytest.mark.parametrize("skipped_rounds", [0, 5000])
+def test_participation_counts_the_rounds_that_an_absent_worker_missed(skipped_rounds):
+    meter = ParticipationMeter({})
+    for step_count in range(0, 1501, 20):
+        round_number = step_count + skipped_rounds * (step_count > 1400)
+        last_round = min(step_count, 100)
+        state = "training" if step_count <= 100 else "unreachable"
+        meter.add_observation(
+            [
+                create_member(0, round=round_number, commit_index=step_count),
+                create_member(1, round=last_round, commit_index=last_round, state=state),
+            ]
+        )
+    assert meter.get_fractions() == pytest.approx({0: 1, 1: 0.03}, abs=0.01)
+
+
 def test_site_losses_ignore_outliers_and_absent_workers():
     members = [create_member(0, loss=loss) for loss in (0.1, 0.2, 6e4, math.nan, 0.0)]
     members.append(create_member(5, "west", state="unreachable"))

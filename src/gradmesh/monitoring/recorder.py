@@ -89,7 +89,7 @@ class _Counts:
 
 
 class ParticipationMeter:
-    """Compares each member's totals with its rounds. A slow worker repeats its previous total."""
+    """Compares each member's totals with the job's rounds. A slow or absent worker has fewer."""
 
     def __init__(self, stored_fractions: dict[int, float]) -> None:
         self._stored_fractions = stored_fractions
@@ -97,17 +97,21 @@ class ParticipationMeter:
         self._counts: dict[int, _Counts] = defaultdict(_Counts)
 
     def add_observation(self, members: Sequence[MemberStatus]) -> None:
+        round_count, commit_counts = 0, {}
         for member in members:
-            if member.state != "training":
+            if member.state == "finished":
                 continue
             current = (member.round, member.commit_index)
             previous_round, previous_commit_index = self._previous.get(member.index, current)
             self._previous[member.index] = current
-            if (round_count := member.round - previous_round) > 0:
-                counts = self._counts[member.index]
-                decay = math.exp(-round_count / _PARTICIPATION_HORIZON_ROUNDS)
-                # The commit index begins anew after the loss of a disk.
-                commit_count = max(0, member.commit_index - previous_commit_index)
+            round_count = max(round_count, member.round - previous_round)
+            # The commit index begins anew after the loss of a disk.
+            commit_counts[member.index] = max(0, member.commit_index - previous_commit_index)
+        # Early stopping skips rounds, which no member computes.
+        if round_count := min(round_count, max(commit_counts.values(), default=0)):
+            decay = math.exp(-round_count / _PARTICIPATION_HORIZON_ROUNDS)
+            for index, commit_count in commit_counts.items():
+                counts = self._counts[index]
                 counts.commit_count = decay * counts.commit_count + commit_count
                 counts.round_count = decay * counts.round_count + round_count
 
