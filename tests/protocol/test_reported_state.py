@@ -5,7 +5,7 @@ import pytest
 
 from gradmesh.monitoring.history import read_history
 from gradmesh.monitoring.recorder import HistoryRecorder
-from gradmesh.protocol import create_state, import_model, select_typical_state
+from gradmesh.protocol import create_state, create_status, import_model, select_typical_state
 from gradmesh.simulation.faults import DiskCorruption, DiskLoss, PowerLoss, Stall
 from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology
@@ -59,6 +59,30 @@ def test_every_waiting_worker_knows_the_recovering_ones(training_count):
 
     start_workers(simulator, range(4, 10))
     run_until(simulator, lambda: get_member_states(simulator) == {("training",) * 10})
+
+
+def test_a_recovering_worker_lists_the_committed_round_of_its_stored_version():
+    simulator = start_job(3)
+    run_to_position(simulator, 40)
+    worker = simulator.workers[2]
+    published_round = worker.core.reported_round
+    run_until(
+        simulator,
+        lambda: (
+            worker.core.committer.durable.version.header.progress.committed_round >= published_round
+        ),
+    )
+    stop_workers(simulator, range(3))
+    start_workers(simulator, [2])
+    simulator.queue.run_for(4)
+
+    status = create_status(worker.core)
+    assert (status.state, status.round) == ("recovering", None)
+    assert status.members[2].round >= published_round > 30
+
+    start_workers(simulator, [0, 1])
+    run_until(simulator, lambda: worker.core.reported_round is not None)
+    assert worker.core.reported_round >= status.members[2].round
 
 
 def test_a_restarted_finished_worker_shows_exited_ones_as_unreachable():

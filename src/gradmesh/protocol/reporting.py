@@ -83,6 +83,14 @@ def _get_own_state(core: WorkerCore) -> WorkerStateName:
     return "recovering" if core.reported_round is None else "training"
 
 
+def _get_own_round(core: WorkerCore) -> int:
+    """A recovering worker has a lower bound: the committed round of its stored version."""
+    if core.reported_round is not None:
+        return core.reported_round
+    durable = core.committer.durable
+    return durable.limit_round(durable.version.header.progress.committed_round)
+
+
 def _get_finite_loss(loss: float) -> float:
     return loss if math.isfinite(loss) else 0.0
 
@@ -98,7 +106,7 @@ def _list_members(core: WorkerCore) -> tuple[MemberStatus, ...]:
         round_number, loss, total_count = rows[index]
         state: WorkerStateName = "training" if connected_mask >> index & 1 else "unreachable"
         if index == core.index:
-            state, round_number = _get_own_state(core), core.reported_round or 0
+            state, round_number = _get_own_state(core), _get_own_round(core)
         elif control.completion.finished_mask >> index & 1:
             state, round_number = "finished", core.settings.rounds
         elif state == "training" and control.recovering_mask >> index & 1:
