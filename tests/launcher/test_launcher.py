@@ -42,6 +42,7 @@ def test_a_running_job_answers_status_audit_and_export(workspace):
     workspace.run("export", "run", "--worker", 2, "--output", "partial.safetensors")
     metadata = workspace.read_metadata("partial.safetensors")
     assert (metadata["is_final"], int(metadata["round"]) >= 60) == ("false", True)
+    assert 0 < int(metadata["position"]) <= int(metadata["round"])
 
     os.kill(workers[1].pid, signal.SIGSTOP)
     wait_until(lambda: workspace.get_workers()[1].state == "unreachable")

@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gradmesh.client.status import get_repeat_position
 from gradmesh.optimizers import create_root_optimizer
-from gradmesh.protocol import Amendment, Gradient, Member
+from gradmesh.protocol import Amendment, Gradient, Member, create_status
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
@@ -223,6 +224,21 @@ def test_the_model_has_each_minibatch_once_after_a_rollback(start):
         np.testing.assert_array_equal(counts > 0.01, is_applied)
 
 
+def test_status_has_a_position_only_while_the_job_repeats_rounds():
+    simulator = create_simulator("flat", 100, [create_kill(1, 0.2, 0.6)])
+    run_to_position(simulator, 10)
+    core, positions = simulator.workers[0].core, set()
+
+    def record_position():
+        position = get_repeat_position(create_status(core))
+        if core.is_finished or not core.relay.version.header.progress.repeated_rounds:
+            assert position is None
+        positions.add(position)
+
+    simulator.run_until_finished(record_position)
+    assert len(positions) > 30
+
+
 def test_the_round_of_an_exported_model_does_not_fall_in_a_rollback():
     simulator, versions = create_simulator("flat", 100, [create_kill(1, 0.2, 0.6)]), []
     run_to_position(simulator, 10)
@@ -236,3 +252,6 @@ def test_the_round_of_an_exported_model_does_not_fall_in_a_rollback():
     rounds = [describe_version(version, None, simulator.membership).round for version in versions]
     assert get_final_header(simulator).progress.repeated_rounds > 30
     assert rounds == sorted(rounds) and rounds[-1] == 100
+    models = [describe_version(version, None, simulator.membership) for version in versions]
+    assert max(model.round - model.position for model in models) > 30
+    assert models[-1].position == 100

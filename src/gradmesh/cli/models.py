@@ -44,6 +44,11 @@ def run_export_command(
     progress = export_model(path, output_path, worker_index)
     stage = "the final model" if progress.is_finished else f"the model of round {progress.round}"
     print(f"wrote {stage} to {output_path}")
+    if not progress.is_finished and progress.position < progress.round:
+        print(
+            f"the job is repeating rounds: this model is at position {progress.position} of the "
+            "schedule, so an earlier export can have a lower loss"
+        )
     output.print_missing_workers(progress.missing_workers)
 
 

@@ -84,7 +84,9 @@ def format_number(value: float | None) -> str | None:
 def describe_job(status: "JobStatus") -> str:
     audit = f"; online audit: {status.audit}" if status.audit else ""
     term = f"; term {status.term.name}, led by worker {status.term.leader}" if status.term else ""
-    return f"job {status.job_id}: {status.total_rounds} rounds{term}{audit}"
+    position = status.repeat_position
+    repeat = "" if position is None else f"; repeating rounds, at position {position}"
+    return f"job {status.job_id}: {status.total_rounds} rounds{repeat}{term}{audit}"
 
 
 def format_weight(weight: float | None) -> str | None:

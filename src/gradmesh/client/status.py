@@ -61,7 +61,8 @@ class WorkerSummary(Struct, kw_only=True):
 class JobStatus(Struct, frozen=True, kw_only=True):
     """`audit` and `term` are None if no worker answered.
 
-    `outdated_workers` have answered, and lack an amendment of the kit.
+    `outdated_workers` have answered, and lack an amendment of the kit. `repeat_position` is the
+    position in the schedule while the job repeats rounds, and None otherwise.
     """
 
     job_id: str
@@ -71,6 +72,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     quorum_size: int
     workers: list[WorkerSummary]
     outdated_workers: list[int] = []
+    repeat_position: int | None = None
 
 
 class _ReportedRounds(Struct, kw_only=True):
@@ -107,7 +109,12 @@ def get_job_status(path: Path) -> JobStatus:
         quorum_size=compute_quorum_size(len(workers)),
         workers=list(workers.values()),
         outdated_workers=list_outdated_workers(cluster, result.answers),
+        repeat_position=get_repeat_position(view) if view else None,
     )
+
+
+def get_repeat_position(view: WorkerStatus) -> int | None:
+    return view.clock if view.state == "training" and view.clock < (view.round or 0) else None
 
 
 def select_view(statuses: Sequence[WorkerStatus], cluster: Cluster) -> WorkerStatus | None:

@@ -16,6 +16,7 @@ def save_trained_model(path: Path, manifest: Manifest, trained: TrainedModel) ->
     """The metadata values other than `job_id` are JSON."""
     fields = {
         "round": trained.round,
+        "position": trained.position,
         "is_final": trained.is_finished,
         "missing_workers": trained.missing_workers,
         "applied_weights": {i: round(weight, 4) for i, weight in trained.applied_weights.items()},

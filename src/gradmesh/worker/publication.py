@@ -28,6 +28,8 @@ class TrainedModel(Struct, frozen=True):
     """A version as users get it. All workers have equal values for the final one.
 
     Attributes:
+        round: The job's round, which does not fall in a rollback.
+        position: The model's position in the schedule, which does.
         applied_weights: Each member's weight, as a fraction of what the objective gives it.
         missing_workers: The workers whose weight is wrong through absence or removal.
         clipped_workers: The fraction of its weight that each clipped member has retained.
@@ -35,6 +37,7 @@ class TrainedModel(Struct, frozen=True):
 
     model: FloatVector
     round: int
+    position: int
     is_finished: bool
     applied_weights: dict[int, float]
     missing_workers: tuple[int, ...]
@@ -49,6 +52,7 @@ def describe_version(
     return TrainedModel(
         version.state.model,
         header.progress.round,
+        header.progress.position,
         final is not None,
         *summarize_version(version, members),
     )
