@@ -231,6 +231,8 @@ class _Planner(NamedTuple):
         fraction = 0 if is_unknown else _EXPECTED_RATE_FRACTION
         prior_rate = None if self.budget.tally["reported_rate"].any() else 0
         rate = (before - after) * compute_rate_ratio(self.optimizer, position)
+        # An absent worker's relative error is 1, but that of the present ones can be larger.
+        rate *= max(1, self.closed.compute_excess_weight())
         # A ratio of NaN gives the least rate.
         rate = min(max(1, rate), _MAX_RATE_SUM // self.settings.rounds)
         return StepRates(int(rate), int(fraction * after), prior_rate)

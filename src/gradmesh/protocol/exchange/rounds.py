@@ -1,6 +1,7 @@
 """The input of the roots' computation."""
 
 import heapq
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -63,6 +64,18 @@ class ClosedRound:
         for i, total in self.totals.items():
             is_present[i] = total.weight or not (has_rows.get(i) or has_contributed[i])
         return is_present
+
+    def compute_excess_weight(self) -> float:
+        """Return the absent members' weight in the objective, divided by that of the totals."""
+        totals, membership = self.totals, self.roster.membership
+        is_empty = resize_tally(self.parent.state.tally, self.row_count)["is_empty"]
+        is_absent = ~(self.find_present_rows() | is_empty)
+        absent_weight = math.fsum(
+            membership.objective_weights.get(index, 1.0)
+            for index in np.flatnonzero(is_absent).tolist()
+            if index in self.roster.members
+        )
+        return absent_weight / (math.fsum(total.weight for total in totals.values()) or math.inf)
 
     def find_reached_round(self) -> int:
         """Return the highest round that an honest worker has synced."""

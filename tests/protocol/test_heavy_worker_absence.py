@@ -1,0 +1,46 @@
+"""The absence of a worker with most of the objective's weight overweights no other worker."""
+
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology
+from tests.protocol.cluster import create_simulator
+from tests.protocol.test_rollback import create_kill, create_training, get_model
+
+ROUND_COUNT, HEAVY_INDEX = 1200, 4
+
+
+def run_job(heavy_weight, faults):
+    weights = dict.fromkeys(range(5), 1.0) | {HEAVY_INDEX: heavy_weight}
+    topology, training = create_topology([5], None, [HEAVY_INDEX]), create_training(ROUND_COUNT)
+    scenario = create_simulator(topology, ROUND_COUNT, faults, training=training).scenario
+
+    def create_learner(index):
+        source, optimizer = scenario.create_learner(index)
+
+        def compute_gradient(task):
+            return replace(source.compute_gradient(task), weight=weights[index])
+
+        return SimpleNamespace(compute_gradient=compute_gradient), optimizer
+
+    changes = {"create_learner": create_learner, "objective_weights": weights}
+    simulator = Simulator(replace(scenario, **changes))
+    simulator.run_until_finished()
+    return simulator
+
+
+@pytest.mark.parametrize("heavy_weight", [36.0, 196.0])
+def test_a_short_absence_keeps_the_fault_free_model(heavy_weight):
+    simulator = run_job(heavy_weight, [create_kill(HEAVY_INDEX, 0.01, 0.014)])
+    expected_model = get_model(run_job(heavy_weight, []))
+    np.testing.assert_allclose(get_model(simulator), expected_model, rtol=0.02)
+    assert simulator.audit().verdict == "passed"
+
+
+def test_a_permanent_absence_is_named():
+    simulator = run_job(196.0, [create_kill(HEAVY_INDEX, 0.5)])
+    assert simulator.audit().missing_workers == (HEAVY_INDEX,)
