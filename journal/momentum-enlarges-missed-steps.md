@@ -10,4 +10,5 @@ early gradient in later steps, and an adaptive one scales a parameter's later st
 
 **Open.** No fix was tried. A lower tolerance would roll back far more absences in jobs that converge.
 
-**Test.** `test_an_early_addition_has_its_share_of_an_unconverged_model` in `tests/verification/test_fuzz.py` is an expected failure.
+**Test.** `test_an_early_addition_has_its_share_of_an_unconverged_model` in `tests/verification/test_fuzz.py` is an expected failure for seed 1001143.
+Seed 1000499 has passed since other changes to the protocol.

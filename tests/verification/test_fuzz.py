@@ -40,8 +40,12 @@ def test_a_worker_that_misses_only_the_rollback_to_the_initial_model_is_not_name
     assert not report.counts["results that name a worker"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="momentum enlarges a missed step")
-@pytest.mark.parametrize("seed", [1_000_499, 1_001_143])
+MOMENTUM_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="momentum enlarges a missed step"
+)
+
+
+@pytest.mark.parametrize("seed", [1_000_499, pytest.param(1_001_143, marks=MOMENTUM_FAILURE)])
 def test_an_early_addition_has_its_share_of_an_unconverged_model(seed):
     report = check_trial(Trial(create_control_case(create_case(seed))))
     assert report.passed, str(report)
