@@ -14,6 +14,7 @@ from tests.protocol.cluster import assert_equal_weights, create_simulator, run_s
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
 FAILURE_REASONS = {
+    "930010": "an aggregator without its log sends a second sum for the same entries",
     "1003424": "lost messages delay the convergence of a short job with Adam",
     "710576": "leaders are tried one at a time",
 }
