@@ -255,3 +255,11 @@ def test_the_round_of_an_exported_model_does_not_fall_in_a_rollback():
     models = [describe_version(version, None, simulator.membership) for version in versions]
     assert max(model.round - model.position for model in models) > 30
     assert models[-1].position == 100
+
+
+def test_an_absence_in_the_rollback_to_the_initial_model_lowers_no_weight():
+    amendments = [(0.02, Amendment(1, "remove", Member(3, "site-0")))]
+    simulator = run_job([create_kill(4, 0.01, 0.5)], 100, "adamw", amendments=amendments)
+    model = get_model(simulator)
+    np.testing.assert_allclose(model / model.max(), [1, 1, 1, 0, 1, 1], atol=0.02)
+    assert simulator.audit().missing_workers == ()
