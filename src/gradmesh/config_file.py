@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec import inspect
 
-from gradmesh.errors import InputError
+from gradmesh.errors import InputError, ReadError
 
 ConfigType = TypeVar("ConfigType")
 
@@ -18,7 +18,7 @@ def read_toml(path: Path) -> dict[str, Any]:
     try:
         return tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except OSError as error:
-        raise InputError(f"{path}: {error.strerror}; name a readable TOML file") from None
+        raise ReadError(f"{path}: {error.strerror}; name a readable TOML file", error) from None
     except UnicodeDecodeError:
         raise InputError(f"{path}: not UTF-8 text; name a TOML file saved as UTF-8") from None
     except tomllib.TOMLDecodeError as error:

@@ -1,6 +1,7 @@
 """Errors that the command line reports as a message and an exit code."""
 
 import errno
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -24,9 +25,9 @@ class InputError(GradmeshError):
 class ReadError(InputError):
     """A failure of the file system, which says nothing about the file's content."""
 
-    def __init__(self, message: str, cause: OSError | None = None) -> None:
+    def __init__(self, message: str, cause: Exception | None = None) -> None:
         super().__init__(message)
-        if cause is not None and not is_path_error(cause):
+        if isinstance(cause, OSError) and not is_path_error(cause):
             self.exit_code = GradmeshError.exit_code
 
 
@@ -38,6 +39,33 @@ class DivergenceError(GradmeshError):
 
 def is_path_error(error: OSError) -> bool:
     return errno.errorcode.get(error.errno or 0) in _PATH_ERRORS
+
+
+def find_os_error(error: BaseException) -> OSError | None:
+    """Return the failed system call that a library reports as `error`, if any."""
+    if not isinstance(error, OSError):
+        return None
+    # PyArrow drops the errno of fstat().
+    number = errno.EIO if "error stat()ing file" in str(error) else error.errno
+    # EINVAL comes from an offset in a corrupt file.
+    return OSError(number, os.strerror(number)) if number and number != errno.EINVAL else None
+
+
+def is_io_error(error: GradmeshError | None) -> bool:
+    """Return whether `error` is a `ReadError` that no missing path or permission explains."""
+    return isinstance(error, ReadError) and error.exit_code == GradmeshError.exit_code
+
+
+@contextmanager
+def translate_os_errors(path: Path) -> Iterator[None]:
+    """Turn an OSError into a `ReadError` that names its file, or else `path`."""
+    try:
+        yield
+    except OSError as error:
+        raise ReadError(
+            f"{error.filename or path}: {error.strerror}; check its permissions and file system",
+            error,
+        ) from None
 
 
 @contextmanager

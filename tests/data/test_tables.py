@@ -116,6 +116,7 @@ def test_missing_file_of_a_table_is_refused(root):
 
 def test_missing_library_names_the_extra(root, monkeypatch):
     monkeypatch.setitem(sys.modules, "deltalake", None)
+    monkeypatch.delitem(sys.modules, "gradmesh.data.tables.delta", raising=False)
     assert "pip install 'gradmesh[delta]'" in read_snapshot("delta", root)
 
 

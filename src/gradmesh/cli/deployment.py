@@ -83,9 +83,14 @@ def run_provision_command(
 
 @app.command("worker")
 def run_worker_command(
-    kit_directory: Annotated[Path, Argument(metavar="KIT", help="This worker's kit.")],
-    data_path: Annotated[Path, Option("--data", help="This worker's shard.")],
-    state_directory: Annotated[Path, Option(help="Its log and its result. Repeat it to resume.")],
+    # The check of `readable` would exit with 2 after an I/O error.
+    kit_directory: Annotated[
+        Path, Argument(metavar="KIT", readable=False, help="This worker's kit.")
+    ],
+    data_path: Annotated[Path, Option("--data", readable=False, help="This worker's shard.")],
+    state_directory: Annotated[
+        Path, Option(readable=False, help="Its log and its result. Repeat it to resume.")
+    ],
     listen: Annotated[
         str | None, Option(help="The HOST:PORT to bind. By default, the port in the manifest.")
     ] = None,

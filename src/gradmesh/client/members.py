@@ -31,6 +31,9 @@ from gradmesh.data.shard_fingerprint import (
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
+from gradmesh.paths import (
+    path_exists,
+)
 from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, Amendment, AmendmentAction, Member
 from gradmesh.provisioning.kit import (
     AUTHORITY_KEY_FILE_NAME,
@@ -163,7 +166,7 @@ def deliver_amendments(path: Path) -> list[int]:
     Raise GradmeshError after the delivery if it has not reached the model or a worker's kit.
     """
     cluster, failures = open_cluster(path), []
-    if (cluster.kit_directory / AUTHORITY_KEY_FILE_NAME).exists():
+    if path_exists(cluster.kit_directory / AUTHORITY_KEY_FILE_NAME):
         # Releases up to 0.4.0 did not update the workers' kits.
         with _open_authority(path) as (cluster, _):
             failures = _store_amendments(cluster, cluster.kit.signed_amendments)
@@ -240,7 +243,7 @@ def _store_amendments(cluster: Cluster, signed_amendments: tuple[bytes, ...]) ->
     for index in sorted(set(range(membership.index_count)) - membership.revoked_indexes):
         directory = get_worker_kit_directory(cluster.kit_directory, index)
         try:
-            if directory.exists():
+            if path_exists(directory):
                 update_amendments(directory, signed_amendments)
         except (OSError, GradmeshError) as error:
             failures.append(f"{directory}: {error}")
@@ -361,7 +364,7 @@ def _check_shard_is_new(cluster: Cluster, run: RunDirectory, data_path: Path) ->
         if run.find_shard(index).resolve() == data_path.resolve():
             raise InputError(f"--data: {data_path} is the shard of worker {index}; name a new one")
     holdout = cluster.kit.manifest.job.data.holdout
-    if holdout and (path := Path(run.read_record().job_directory, holdout)).exists():
+    if holdout and path_exists(path := Path(run.read_record().job_directory, holdout)):
         # A smaller file may have only the header, with which every shard begins.
         fingerprint = compute_shard_fingerprint(list_data_files(path))
         digests = sorted(fingerprint, key=lambda digest: digest.size)[-1:]
@@ -375,7 +378,7 @@ def _check_rows_are_new(cluster: Cluster, shard: ShardStatistics) -> None:
     for index, digest in cluster.kit.get_row_digests().items() if shard.row_count else ():
         if not digest and cluster.run and cluster.kit.get_row_count(index) == shard.row_count:
             path = cluster.run.find_shard(index)
-            if path.exists():
+            if path_exists(path):
                 digest = compute_row_digest(_compute_shard_statistics(cluster, path))
         if digest == new_digest:
             raise InputError(

@@ -9,7 +9,11 @@ import msgspec
 from msgspec import Struct
 
 from gradmesh.client.process_table import ProcessTable
-from gradmesh.errors import InputError
+from gradmesh.errors import InputError, translate_os_errors
+from gradmesh.paths import (
+    path_exists,
+    resolve_path,
+)
 from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
 from gradmesh.storage.files import create_directory, sync_directory
 from gradmesh.worker.model_output import MODEL_FILE_NAME
@@ -58,7 +62,7 @@ class RunDirectory:
 
     @property
     def is_set_up(self) -> bool:
-        return self.record_path.exists() and (self.kits_directory / MANIFEST_FILE_NAME).exists()
+        return all(map(path_exists, (self.record_path, self.kits_directory / MANIFEST_FILE_NAME)))
 
     @cached_property
     def process_table(self) -> ProcessTable:
@@ -73,8 +77,9 @@ class RunDirectory:
 
     def read_record(self) -> RunRecord:
         try:
-            return msgspec.json.decode(self.record_path.read_bytes(), type=RunRecord)
-        except (OSError, ValueError) as error:
+            with translate_os_errors(self.record_path):
+                return msgspec.json.decode(self.record_path.read_bytes(), type=RunRecord)
+        except ValueError as error:
             raise InputError(
                 f"{self.record_path}: {error}; use the gradmesh release that wrote the run or a "
                 "later one, or choose another output directory"
@@ -84,7 +89,7 @@ class RunDirectory:
         record = self.read_record()
         if index < len(record.shards):
             return Path(record.job_directory, record.shards[index])
-        return (self.added_shards_directory / str(index)).resolve()
+        return resolve_path(self.added_shards_directory / str(index))
 
     def link_shard(self, index: int, data_path: Path) -> None:
         """Record the shard of an added worker."""

@@ -12,6 +12,9 @@ from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import is_state_directory
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.paths import (
+    path_exists,
+)
 from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, load_kit
 from gradmesh.storage.lock import UNKNOWN_PID, find_directory_holder, is_directory_locked
 from gradmesh.worker.query_handler import Query
@@ -29,7 +32,7 @@ def stop_job(path: Path) -> int:
         The number of workers that were running.
     """
     run = RunDirectory(path)
-    if run.record_path.exists():
+    if path_exists(run.record_path):
         return _stop_run(run)
     if (path / CERTIFICATE_FILE_NAME).exists():
         return _stop_remote_workers(open_cluster(path))

@@ -1,11 +1,12 @@
 """Decides which files of a directory shard are complete and valid."""
 
+import copy
 import os
 import re
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
-from contextlib import suppress
+from contextlib import contextmanager
 from pathlib import Path
 from threading import Event
 from typing import NamedTuple
@@ -26,7 +27,10 @@ from gradmesh.data.file_history import (
 )
 from gradmesh.data.files import is_parquet, translate_read_errors
 from gradmesh.data.reader import encode_file
-from gradmesh.errors import InputError, ReadError
+from gradmesh.errors import InputError, ReadError, is_io_error, translate_os_errors
+from gradmesh.paths import (
+    suppress_absence,
+)
 
 _TAIL_BYTES = 4096
 _BLOCK_BYTES = 1 << 20
@@ -80,11 +84,17 @@ class FileScanner:
     def list_files(self, accepted_files: FileSet = frozenset()) -> FileListing:
         """Return the current files, valid or not."""
         files = list_file_versions(self._shard)
-        self._identities = {
-            version: self._identities.get(version)
-            or _read_identity(self._shard / version.name, version.size)
-            for version in accepted_files.union(files)
-        }
+        identities = {}
+        for version in accepted_files.union(files):
+            try:
+                identities[version] = self._identities.get(version) or _read_identity(
+                    self._shard / version.name, version.size
+                )
+            except ReadError:
+                # The validation of a new file reports the error, and the next scan retries.
+                if version in accepted_files:
+                    raise
+        self._identities = identities
         return files
 
     def scan_files(self, accepted_files: FileSet) -> FileListing | None:
@@ -120,7 +130,7 @@ class FileScanner:
         # A removal waits one scan for new names, which may hold its rows after a compaction.
         names, previous_names = ({file.name for file in scan} for scan in (files, previous_files))
         is_compaction = (
-            previous_names - names
+            (previous_names or accepted.keys()) - names
         ) & accepted.keys() and skipped_files - previous_files
         if is_compaction and not was_delayed:
             self._is_delayed = True
@@ -138,7 +148,7 @@ class FileScanner:
                 _begins_with(other, old.size, identities[old]) for other in added
             ):
                 # The new log may never have the same size in two scans.
-                with suppress(InputError):
+                with _suppress_content_errors():
                     self._check_file(file, None)
                     files[version] = file
             elif identities[old].inode != identities[version].inode:
@@ -150,6 +160,10 @@ class FileScanner:
                     f"{_DELAY_CONSEQUENCE}"
                 )
         missing = {old: identities[old] for old in accepted_files - files.keys()}
+        for error in map(self._verdicts.get, skipped) if missing else ():
+            # A compaction or rotation may have moved the missing rows into that file.
+            if is_io_error(error):
+                raise InputError(f"{error}; {_DELAY_CONSEQUENCE}")
         for old, version in self._keep_rotated_rows(files, missing, added, skipped):
             raise InputError(
                 f"{skipped[version]}: the file has the rows of {old.name}, and is invalid or "
@@ -189,6 +203,8 @@ class FileScanner:
                     self._check_file(file, accepted.get(version.name))
                 restored[version] = file
             except InputError as error:
+                if is_io_error(error):
+                    raise
                 if version.name in accepted:
                     if isinstance(error, ReadError):
                         raise
@@ -293,7 +309,7 @@ class FileScanner:
                 if str(error) != str(self._verdicts.get(version)):
                     self._report_rejection(f"{error}. {_describe_consequence(file, error)}.")
                 # The traceback would retain the file's rows.
-                self._verdicts[version] = type(error)(str(error))
+                self._verdicts[version] = copy.copy(error)
         return self._verdicts[version] is None and version == read_file_version(file)
 
     def _check_file(self, file: DataFile, accepted: FileVersion | None) -> None:
@@ -326,6 +342,15 @@ class FileScanner:
                 raise CancelledError
 
 
+@contextmanager
+def _suppress_content_errors() -> Iterator[None]:
+    try:
+        yield
+    except InputError as error:
+        if is_io_error(error):
+            raise
+
+
 def _describe_consequence(file: DataFile, error: InputError) -> str:
     if isinstance(error, ReadError):
         return "The file is read again in each scan"
@@ -351,7 +376,7 @@ def _is_csv_with_other_head(file: DataFile, size: int, identity: _Identity) -> b
 
 def _begins_with(file: DataFile, size: int, identity: _Identity) -> bool:
     """Return whether `file` has the `size` bytes of `identity` first, possibly compressed."""
-    with suppress(InputError):
+    with _suppress_content_errors():
         return bool(identity.tail_digest) and (
             _read_identity(file.path, size).tail_digest == identity.tail_digest
             or xxhash.xxh3_64_intdigest(_read_decompressed_tail(file, size)) == identity.tail_digest
@@ -360,7 +385,7 @@ def _begins_with(file: DataFile, size: int, identity: _Identity) -> bool:
 
 
 def _read_identity(path: Path, size: int) -> _Identity:
-    with suppress(OSError), path.open("rb") as stream:
+    with translate_os_errors(path), suppress_absence(), path.open("rb") as stream:
         count = min(size, _TAIL_BYTES)
         blocks = (os.pread(stream.fileno(), count, offset) for offset in (size - count, 0))
         return _Identity(os.fstat(stream.fileno()).st_ino, *map(xxhash.xxh3_64_intdigest, blocks))

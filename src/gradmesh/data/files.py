@@ -3,7 +3,6 @@
 PyArrow's messages quote row values, so they are replaced here and never chained.
 """
 
-import errno
 import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -19,7 +18,7 @@ from gradmesh.data.data_file import DataFile, parse_partition_values
 from gradmesh.data.parquet_files import read_parquet
 from gradmesh.data.physical_types import simplify_type
 from gradmesh.data.tables.records import decode_schema, decode_values
-from gradmesh.errors import InputError, ReadError
+from gradmesh.errors import InputError, ReadError, find_os_error
 
 
 @contextmanager
@@ -36,10 +35,8 @@ def translate_read_errors(file: Path) -> Iterator[None]:
     except MemoryError:
         raise
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
-        # EINVAL comes from an offset in a corrupt file.
-        if isinstance(error, OSError) and error.errno and error.errno != errno.EINVAL:
-            message = f"{file}: {os.strerror(error.errno)}; check its file system"
-            raise ReadError(message, error) from None
+        if cause := find_os_error(error):
+            raise ReadError(f"{file}: {cause.strerror}; check its file system", cause) from None
         raise InputError(
             f"{file}: the file is corrupt, truncated, or not a valid Parquet or CSV file; "
             "copy or export it again"

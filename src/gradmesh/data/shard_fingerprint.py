@@ -2,11 +2,16 @@
 
 import os
 from collections.abc import Collection, Sequence
+from contextlib import suppress
 
 import xxhash
 from msgspec import Struct
 
 from gradmesh.data.data_file import DataFile
+from gradmesh.errors import ReadError, translate_os_errors
+from gradmesh.paths import (
+    suppress_absence,
+)
 
 _SAMPLE_FILE_COUNT = 4
 _SAMPLE_BYTES = 1 << 16
@@ -30,7 +35,9 @@ def compute_shard_fingerprint(files: Sequence[DataFile]) -> ShardFingerprint:
         start, stop = (len(files) * bound // _SAMPLE_FILE_COUNT for bound in (part, part + 1))
         if start < stop:
             index = max(range(start, stop), key=sizes.__getitem__)
-            digests.append(_compute_digest(files[index], sizes[index]))
+            # The shard's reader reports an I/O error, if it needs the file.
+            with suppress(ReadError):
+                digests.append(_compute_digest(files[index], sizes[index]))
     return tuple(dict.fromkeys(filter(None, digests)))
 
 
@@ -45,18 +52,20 @@ def find_digests(files: Sequence[DataFile], digests: Collection[FileDigest]) -> 
 
 
 def _get_size(file: DataFile) -> int:
-    try:
+    with translate_os_errors(file.path), suppress_absence():
         return file.path.stat().st_size
-    except OSError:
-        return 0
+    return 0
 
 
 def _compute_digest(file: DataFile, size: int) -> FileDigest | None:
-    """Return None for an unreadable file. The shard's reader reports it, if it needs the file."""
+    """Return None if `file` is absent, or its permissions forbid reading it."""
     count = min(size, _SAMPLE_BYTES)
-    try:
-        with file.path.open("rb") as stream:
-            parts = [os.pread(stream.fileno(), count, offset) for offset in (0, size - count)]
-    except OSError:
-        return None
-    return FileDigest(size, xxhash.xxh3_64_hexdigest(b"".join(parts)))
+    with (
+        translate_os_errors(file.path),
+        suppress_absence(),
+        suppress(PermissionError),
+        file.path.open("rb") as stream,
+    ):
+        parts = [os.pread(stream.fileno(), count, offset) for offset in (0, size - count)]
+        return FileDigest(size, xxhash.xxh3_64_hexdigest(b"".join(parts)))
+    return None

@@ -1,17 +1,23 @@
 """Discovery of shards and of the files that they consist of."""
 
-import glob
 import os
 import re
 from collections.abc import Iterable
-from contextlib import suppress
 from fnmatch import fnmatch
 from pathlib import Path
 
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile, parse_partition_values
 from gradmesh.data.tables.snapshot import TableEntry, detect_format, find_table, load_entries
-from gradmesh.errors import InputError, ReadError
+from gradmesh.errors import InputError, translate_os_errors
+from gradmesh.paths import (
+    expand_glob,
+    is_directory,
+    is_regular_file,
+    path_exists,
+    resolve_path,
+    suppress_absence,
+)
 
 # Names of metadata, checksum and lock files from Spark, Hadoop, operating systems and Excel.
 _METADATA_PREFIXES = (".", "_", "~$")
@@ -28,9 +34,10 @@ def find_shards(config: DataConfig, base_directory: Path) -> list[Path]:
     patterns = [config.shards] if isinstance(config.shards, str) else config.shards
     if not patterns:
         raise InputError('data.shards is empty; set it to a pattern such as "shards/*"')
-    shards = [path for pattern in patterns for path in _expand_pattern(pattern, base_directory)]
     holdout = None if config.holdout is None else base_directory / config.holdout
-    _check_disjoint(shards, holdout, config.label)
+    with translate_os_errors(base_directory):
+        shards = [path for pattern in patterns for path in _expand_pattern(pattern, base_directory)]
+        _check_disjoint(shards, holdout, config.label)
     return shards
 
 
@@ -44,27 +51,28 @@ def list_data_files(shard: Path) -> list[DataFile]:
 
     Of a table in or around `shard`, these are the files of its current version.
     """
-    if not shard.exists():
-        raise _build_missing_error(shard)
-    links: list[str] = []
-    entries = _list_entries(shard, links)
-    if links:
-        entries = _drop_linked_duplicates(shard, entries)
-    entries = _drop_hard_links(shard, entries)
-    if not entries and shard.is_file():
-        raise InputError(
-            f"{shard}: the file is in a table's directory, but not in its current version; name "
-            "the table's directory, or move the file out of it"
-        )
+    with translate_os_errors(shard):
+        if not path_exists(shard):
+            raise _build_missing_error(shard)
+        links: list[str] = []
+        entries = _list_entries(shard, links)
+        if links:
+            entries = _drop_linked_duplicates(shard, entries)
+        entries = _drop_hard_links(shard, entries)
+        if not entries and is_regular_file(shard):
+            raise InputError(
+                f"{shard}: the file is in a table's directory, but not in its current version; "
+                "name the table's directory, or move the file out of it"
+            )
     return [DataFile(shard, name, entry) for name, entry in entries]
 
 
 def _drop_linked_duplicates(shard: Path, entries: _Entries) -> _Entries:
     """Keep one name of each file: its own, if that is in `shard`."""
-    names: dict[str, str] = {}
-    root = os.path.realpath(shard)
+    names: dict[Path, str] = {}
+    root = resolve_path(shard)
     for name, _ in entries:
-        real_path = os.path.realpath(path := os.path.join(root, name))
+        real_path = resolve_path(path := root / name)
         if real_path == path or real_path not in names:
             names[real_path] = name
     kept_names = set(names.values())
@@ -76,8 +84,8 @@ def _drop_hard_links(shard: Path, entries: _Entries) -> _Entries:
     unique_entries: dict[object, tuple[str, TableEntry | None]] = {}
     for name, entry in entries:
         key: object = name
-        # The reader reports a file that is missing or unreadable.
-        with suppress(OSError):
+        # The reader reports a file that is missing.
+        with suppress_absence():
             if name and not entry and (status := os.stat(f"{shard}/{name}")).st_nlink > 1:
                 key = status.st_dev, status.st_ino, *parse_partition_values(name).items()
         unique_entries.setdefault(key, (name, entry))
@@ -88,7 +96,7 @@ def _list_entries(path: Path, links: list[str]) -> _Entries:
     """Return names relative to `path`, and append the symbolic links among them to `links`."""
     if (entries := _list_table_entries(path)) is not None:
         return entries
-    return [("", None)] if path.is_file() else _scan_directory(path, links)
+    return [("", None)] if is_regular_file(path) else _scan_directory(path, links)
 
 
 def _list_table_entries(path: Path) -> _Entries | None:
@@ -96,12 +104,12 @@ def _list_table_entries(path: Path) -> _Entries | None:
     if (table := find_table(path)) is None:
         return None
     root, table_format = table
-    entries = load_entries(root.resolve(), table_format)
-    inner_path = path.resolve() if path.resolve().is_relative_to(root) else path
+    entries, real_path = load_entries(resolve_path(root), table_format), resolve_path(path)
+    inner_path = real_path if real_path.is_relative_to(root) else path
     if (prefix := os.path.relpath(inner_path, root)) in entries:
         return [("", entries[prefix])]
     prefix = "" if prefix == "." else f"{prefix}/"
-    if path.is_dir():
+    if is_directory(path):
         _check_partition_is_complete(path, prefix, entries)
     names = sorted((name for name in entries if name.startswith(prefix)), key=compute_sort_key)
     return [(name.removeprefix(prefix), entries[name]) for name in names]
@@ -121,27 +129,18 @@ def _check_partition_is_complete(path: Path, prefix: str, names: Iterable[str]) 
 
 
 def _scan_directory(directory: Path, links: list[str]) -> _Entries:
-    if not directory.is_dir():
+    if not is_directory(directory):
         raise _build_missing_error(directory)
-    try:
-        with os.scandir(directory) as iterator:
-            children = list(iterator)
-        is_file = {child.name: child.is_file() for child in children}
-        links += (
-            child.path for child in children if child.is_symlink() and _is_data_name(child.name)
-        )
-    except OSError as error:
-        raise ReadError(
-            f"{directory}: {error.strerror}; check its permissions and file system",
-            error,
-        ) from None
+    with os.scandir(directory) as iterator:
+        children = {child.name: child for child in iterator if _is_data_name(child.name)}
+    links += (child.path for child in children.values() if child.is_symlink())
     entries: _Entries = []
-    for name in sorted(filter(_is_data_name, is_file), key=compute_sort_key):
-        if is_file[name]:
+    for name in sorted(children, key=compute_sort_key):
+        if children[name].is_file():
             entries.append((name, None))
             continue
         path = directory / name
-        may_be_table = path.is_symlink() or detect_format(path)
+        may_be_table = children[name].is_symlink() or detect_format(path)
         nested = _list_entries(path, links) if may_be_table else _scan_directory(path, links)
         entries += ((f"{name}/{nested_name}", entry) for nested_name, entry in nested)
     return entries
@@ -152,17 +151,17 @@ def _build_missing_error(path: Path) -> InputError:
 
 
 def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
-    if (base_directory / pattern).exists():
+    if path_exists(base_directory / pattern):
         return [base_directory / pattern]
-    names = glob.glob(pattern, root_dir=base_directory, recursive=True)
+    base_part_count = 0 if os.path.isabs(pattern) else len(base_directory.parts)
     # A wildcard does not match a directory such as Spark's `_temporary`.
     explicit_parts = [part for part in Path(pattern).parts if not _is_data_name(part)]
     paths = (
-        base_directory / name
-        for name in names
+        path
+        for path in expand_glob(base_directory, pattern)
         if all(
             _is_data_name(part) or any(fnmatch(part, item) for item in explicit_parts)
-            for part in Path(name).parts
+            for part in path.parts[base_part_count:]
         )
     )
     # A part of a table that has no current file is not a shard.
@@ -192,15 +191,15 @@ def _check_disjoint(shards: list[Path], holdout: Path | None, label: str) -> Non
     paths, link_targets = [], set[Path]()
     for selected in shards + ([holdout] if holdout else []):
         links: list[str] = []
-        if selected.is_dir() and find_table(selected) is None:
+        if is_directory(selected) and find_table(selected) is None:
             _scan_directory(selected, links)
-        targets = {selected.resolve(), *(Path(link).resolve() for link in links)}
-        link_targets |= targets - {selected.resolve()}
+        targets = set(map(resolve_path, [selected, *map(Path, links)]))
+        link_targets |= targets - {resolve_path(selected)}
         paths += sorted(target for target in targets if targets.isdisjoint(target.parents))
     first_indices = {path: index for index, path in reversed(list(enumerate(paths)))}
     for index, path in enumerate(paths):
         if first_indices[path] != index or any(parent in first_indices for parent in path.parents):
-            if path in link_targets and path.is_file() and not _has_rows(path, label):
+            if path in link_targets and is_regular_file(path) and not _has_rows(path, label):
                 continue
             raise InputError(
                 f"{path} is selected more than once by data.shards and data.holdout; "

@@ -23,6 +23,12 @@ from gradmesh.data.tables.snapshot import find_table
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, drop_removed_keys, parse_job
 from gradmesh.launcher.job_changes import describe_job_changes
+from gradmesh.paths import (
+    is_regular_file,
+    list_children,
+    path_exists,
+    resolve_path,
+)
 from gradmesh.provisioning.kit import load_kit, read_manifest
 from gradmesh.provisioning.preflight import JobPlan, check_job
 from gradmesh.provisioning.provision import write_kits
@@ -64,10 +70,10 @@ def _create_run(
     job_path: Path, document: dict[str, Any], plan: JobPlan, run: RunDirectory, has_faults: bool
 ) -> None:
     paths = [run.workers_directory, run.model_path]
-    if not run.record_path.exists():
+    if not path_exists(run.record_path):
         paths.append(run.kits_directory)
     for path in paths:
-        if path.exists():
+        if path_exists(path):
             raise InputError(
                 f"{path} exists, but {run.path} is not a complete run; choose another output "
                 "directory"
@@ -122,12 +128,12 @@ def _locate_added_shards(
     """They can move with the job file or with `shards`. Their workers verify their content."""
     known_shards = {job_directory / name for name in previous.shards}
     paths, new_shards = {}, [shard for shard in shards if shard not in known_shards]
-    for link in run.added_shards_directory.glob("*"):
-        path = link.resolve()
+    for link in list_children(run.added_shards_directory):
+        path = resolve_path(link)
         candidates = [path, *_match_longest_suffix(path, new_shards)]
         if path.is_relative_to(previous.job_directory):
             candidates.insert(0, job_directory / path.relative_to(previous.job_directory))
-        paths[int(link.name)] = next(filter(Path.exists, candidates), path).resolve()
+        paths[int(link.name)] = next(filter(path_exists, candidates), path).resolve()
     return paths
 
 
@@ -204,7 +210,7 @@ def _create_record(
     files |= {
         name: _fingerprint_file(path, known_files[name])
         for name in known_files.keys() - files.keys()
-        if (path := directory / name).is_file() and not set(path.parents).isdisjoint(shards)
+        if is_regular_file(path := directory / name) and not set(path.parents).isdisjoint(shards)
     }
     names = [get_name(shard) for shard in shards]
     return RunRecord(

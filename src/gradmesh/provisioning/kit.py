@@ -12,6 +12,9 @@ from pathlib import Path
 
 from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.errors import InputError, ReadError
+from gradmesh.paths import (
+    path_exists,
+)
 from gradmesh.protocol import Amendment, Membership
 from gradmesh.provisioning.manifest import AmendmentRecord, Manifest, verify_document
 from gradmesh.storage.files import write_atomically
@@ -96,7 +99,7 @@ def update_amendments(directory: Path, signed_amendments: tuple[bytes, ...]) -> 
 
 def read_amendments(directory: Path) -> tuple[bytes, ...]:
     path = directory / AMENDMENTS_FILE_NAME
-    return tuple(read_kit_file(path).splitlines()) if path.exists() else ()
+    return tuple(read_kit_file(path).splitlines()) if path_exists(path) else ()
 
 
 def read_manifest(directory: Path) -> Manifest:

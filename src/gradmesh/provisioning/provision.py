@@ -6,6 +6,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gradmesh.errors import InputError
+from gradmesh.paths import (
+    is_regular_file,
+    list_children,
+)
 from gradmesh.provisioning.kit import (
     AUTHORITY_KEY_FILE_NAME,
     PRIVATE_MODE,
@@ -26,7 +30,7 @@ def provision_job(
     job_path: Path, output_directory: Path, statistics_directory: Path | None = None
 ) -> JobPlan:
     """Check the job, and write a kit for each worker under `output_directory`."""
-    if output_directory.is_file() or any(output_directory.glob("*")):
+    if is_regular_file(output_directory) or list_children(output_directory):
         raise InputError(
             f"{output_directory} is not an empty directory, and new kits would not work with "
             "existing ones; choose a new or empty directory"

@@ -8,7 +8,7 @@ from msgspec import Struct
 from gradmesh.data.config import DataConfig
 from gradmesh.data.shards import list_files
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
-from gradmesh.errors import InputError
+from gradmesh.errors import InputError, ReadError
 from gradmesh.job import load_job
 from gradmesh.training.output_file import open_output_file
 
@@ -44,8 +44,9 @@ def read_statistics(path: Path, config: DataConfig) -> ShardStatistics:
     try:
         content = msgspec.json.decode(path.read_bytes(), type=_StatisticsFile)
     except (OSError, ValueError) as error:
-        raise InputError(
-            f"{path}: cannot read the statistics: {error}; name a file from `gradmesh statistics`"
+        raise ReadError(
+            f"{path}: cannot read the statistics: {error}; name a file from `gradmesh statistics`",
+            error,
         ) from None
     if content.roles != config.get_roles():
         raise InputError(

@@ -11,6 +11,9 @@ from typing import Generic, TypeVar
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.paths import (
+    path_exists,
+)
 from gradmesh.provisioning.kit import Kit
 from gradmesh.storage.files import write_atomically
 
@@ -101,7 +104,7 @@ class BackgroundWorker(Generic[_Task, _Result]):
 def record_layout(state_directory: Path, kit: Kit) -> None:
     """Raise InputError if an earlier start recorded another model layout."""
     path, layout = state_directory / _LAYOUT_FILE_NAME, kit.manifest.model_layout
-    if not path.exists():
+    if not path_exists(path):
         write_atomically(path, layout.encode())
     # Release 0.4.0 and earlier ones recorded only the first part.
     elif not layout.startswith(recorded := path.read_text()):

@@ -6,6 +6,9 @@ from typing import Protocol
 
 from gradmesh.arrays import Buffer
 from gradmesh.buffers import allocate_bytes
+from gradmesh.paths import (
+    path_exists,
+)
 from gradmesh.storage.files import (
     create_directory,
     remove_temporary_files,
@@ -104,7 +107,7 @@ class DirectoryDisk(DirectoryReader):
 
     def rename(self, name: str, new_name: str) -> None:
         self._close_files()
-        if (self.path / name).exists():
+        if path_exists(self.path / name):
             os.replace(self.path / name, self.path / new_name)
             sync_directory(self.path)
 

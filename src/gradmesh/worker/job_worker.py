@@ -14,6 +14,9 @@ from gradmesh.data.batch import BatchSource
 from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.errors import InputError
+from gradmesh.paths import (
+    is_directory,
+)
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_partial_profiles
@@ -176,7 +179,7 @@ def _open_shard(
     event_log: EventLog,
 ) -> ShardSampler | GrowingShard:
     cache_directory = state_directory / _CACHE_DIRECTORY_NAME
-    if not path.is_dir():
+    if not is_directory(path):
         return create(cache_directory)
     return GrowingShard(
         path,

@@ -4,6 +4,9 @@ import logging
 from contextlib import suppress
 
 from gradmesh.errors import InputError
+from gradmesh.paths import (
+    path_exists,
+)
 from gradmesh.protocol import AmendmentConflictError, DurableState, Membership
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, Kit, update_amendments
 from gradmesh.storage.files import write_atomically
@@ -14,7 +17,7 @@ _TRAINED_FILE_NAME = "has-trained"
 
 def has_trained(kit: Kit) -> bool:
     """Return whether an empty log of this worker is a lost one."""
-    return kit.directory is not None and (kit.directory / _TRAINED_FILE_NAME).exists()
+    return kit.directory is not None and path_exists(kit.directory / _TRAINED_FILE_NAME)
 
 
 def apply_logged_amendments(membership: Membership, state: DurableState) -> None:

@@ -9,7 +9,10 @@ from typing import TypeVar
 
 import uvloop
 
-from gradmesh.errors import InputError
+from gradmesh.errors import InputError, is_io_error
+from gradmesh.paths import (
+    path_exists,
+)
 from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, MANIFEST_FILE_NAME, Kit, read_manifest
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.disk import DirectoryDisk
@@ -67,13 +70,15 @@ def run_driver(create_driver: Callable[[], Driver]) -> Driver:
 
 def _check_state_directory(directory: Path, manifest: Manifest) -> None:
     """Refuse before anything is written. `load_durable_state` checks the log itself."""
-    if (directory / CERTIFICATE_FILE_NAME).exists():
+    if path_exists(directory / CERTIFICATE_FILE_NAME):
         raise InputError(f"{directory} is a kit; give the state a directory of its own")
-    if not (directory / MANIFEST_FILE_NAME).exists():
+    if not path_exists(directory / MANIFEST_FILE_NAME):
         return
     try:
         job_id = read_manifest(directory).job_id
-    except InputError:
+    except InputError as error:
+        if is_io_error(error):
+            raise
         # A damaged copy is replaced.
         return
     if job_id != manifest.job_id:

@@ -1,5 +1,6 @@
 """Delta Lake, with partition values, column mapping and deletion vectors."""
 
+import errno
 import os
 from pathlib import Path
 from urllib.parse import unquote
@@ -9,6 +10,7 @@ from deltalake import DeltaTable
 
 from gradmesh.data.tables import records
 from gradmesh.data.tables.snapshot import Snapshot, TableEntry
+from gradmesh.paths import list_children
 
 
 def read_snapshot(root: Path) -> Snapshot:
@@ -16,7 +18,11 @@ def read_snapshot(root: Path) -> Snapshot:
         path = os.path.join(root, unquote(records.convert_to_local_path(uri)))
         return path.removeprefix(f"{root}/")
 
+    commits = list_children(root / "_delta_log", "[0-9]" * 20 + ".json")
     table = DeltaTable(root.as_uri())
+    # The library skips a commit whose `stat` fails.
+    if any(int(path.stem) > table.version() for path in commits):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
     actions = pa.table(table.get_add_actions())
     names = [get_name(uri) for uri in actions["path"].to_pylist()]
     masks = {

@@ -1,5 +1,6 @@
 """Hudi tables whose rows are all in base files: copy-on-write, or compacted merge-on-read."""
 
+import errno
 import os
 import re
 from pathlib import Path
@@ -9,18 +10,39 @@ from hudi import HudiTable
 from gradmesh.data.tables import records
 from gradmesh.data.tables.snapshot import Snapshot, TableEntry
 from gradmesh.errors import InputError
+from gradmesh.paths import (
+    expand_glob,
+    list_children,
+    path_exists,
+    walk_directory,
+)
 
 # Base files end in their instant, and Hudi reserves this one.
 _SKELETON_SUFFIX = "_00000000000001.parquet"
 # The file group's ID and an instant. Change data capture files hold no current rows.
 _LOG_NAME = re.compile(r"\.(.+)_([0-9]+)\.log\.(?!.*cdc$)")
 _LOG_PROBLEM = "some updates are only in merge-on-read log files; compact the table"
+_MAX_REPEAT_COUNT = 5
 
 # A directory's name relative to the root, and the names of its subdirectories and files.
 _Directory = tuple[str, list[str], list[str]]
 
 
 def read_snapshot(root: Path) -> Snapshot:
+    """The library skips a commit, partition or file whose `stat` fails, so two reads must agree.
+
+    An I/O error that lasts through both also fails the calls between them.
+    """
+    previous = _read_with_library(root)
+    for _ in range(_MAX_REPEAT_COUNT):
+        _stat_files(root)
+        if (snapshot := _read_with_library(root)) == previous:
+            return snapshot
+        previous = snapshot
+    raise OSError(errno.EAGAIN, os.strerror(errno.EAGAIN))
+
+
+def _read_with_library(root: Path) -> Snapshot:
     try:
         table = HudiTable(root.as_uri())
     except Exception as error:
@@ -37,7 +59,7 @@ def read_snapshot(root: Path) -> Snapshot:
     _check_logs_are_compacted(root, directories, instants)
     if not file_slices:
         return Snapshot({})
-    if any(root.glob(".hoodie/.schema/*.schemacommit")):
+    if any(list_children(root / ".hoodie/.schema", "*.schemacommit")):
         raise InputError(
             "its library cannot apply the column renames of hoodie.schema.on.read.enable; export "
             "the table to Parquet"
@@ -51,9 +73,15 @@ def read_snapshot(root: Path) -> Snapshot:
     return Snapshot(entries, records.encode_schema(columns))
 
 
+def _stat_files(root: Path) -> None:
+    for directory, _, names in walk_directory(root):
+        for name in names:
+            path_exists(Path(directory, name))
+
+
 def _list_directories(root: Path) -> list[_Directory]:
     directories = []
-    for directory, subdirectories, files in os.walk(root):
+    for directory, subdirectories, files in walk_directory(root):
         subdirectories[:] = [name for name in subdirectories if name != ".hoodie"]
         name = os.path.relpath(directory, root).removeprefix(".")
         directories.append((name, subdirectories, files))
@@ -79,7 +107,7 @@ def _check_logs_are_compacted(
             elif instant >= base_instants[name, file_id]:
                 raise InputError(_LOG_PROBLEM)
     for pattern in ("*.replacecommit", "timeline/*.replacecommit") if unlisted_ids else ():
-        for path in (root / ".hoodie").glob(pattern):
+        for path in expand_glob(root / ".hoodie", pattern):
             # A commit is JSON or uncompressed Avro.
             content = path.read_bytes()
             unlisted_ids = {file_id for file_id in unlisted_ids if file_id.encode() not in content}

@@ -21,6 +21,9 @@ from gradmesh.data.parquet_files import open_parquet, read_row_groups
 from gradmesh.data.tables import records
 from gradmesh.data.tables.snapshot import Snapshot, TableEntry
 from gradmesh.errors import InputError
+from gradmesh.paths import (
+    list_children,
+)
 
 _METADATA_VERSION = re.compile(r"v?([0-9]+)[-.]")
 
@@ -86,7 +89,7 @@ def read_snapshot(root: Path) -> Snapshot:
 def _read_current_metadata(root: Path) -> TableMetadata:
     """Return the highest version, unless another file could be the one that the catalog names."""
     versions = defaultdict(list)
-    for path in (root / "metadata").glob("*.metadata.json"):
+    for path in list_children(root / "metadata", "*.metadata.json"):
         if match := _METADATA_VERSION.match(path.name):
             versions[int(match[1])].append(path)
     # A dropped table leaves its versions beside those of a new one at the same location.

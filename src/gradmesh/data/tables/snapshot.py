@@ -14,7 +14,13 @@ import msgspec
 import xxhash
 from msgspec import Struct
 
-from gradmesh.errors import GradmeshError, InputError
+from gradmesh.errors import GradmeshError, InputError, ReadError
+from gradmesh.paths import (
+    is_directory,
+    list_children,
+    resolve_path,
+    suppress_absence,
+)
 
 
 class TableFormat(NamedTuple):
@@ -70,6 +76,9 @@ class Snapshot(Struct):
     derived_formats: tuple[str, ...] = ()
 
 
+# A message for an invalid table, or the errno of an I/O error.
+SnapshotResult = Snapshot | str | int
+
 _cached_entries: dict[Path, tuple[int, dict[str, TableEntry]]] = {}
 
 
@@ -80,9 +89,12 @@ def detect_format(directory: Path) -> TableFormat | None:
 
 def _has_log(directory: Path, table_format: TableFormat) -> bool:
     log_name, _, pattern = table_format.marker_pattern.partition("/")
-    return os.path.isdir(f"{directory}/{log_name}") and (
-        not pattern or any((directory / log_name).glob(pattern))
-    )
+    try:
+        has_log_directory = is_directory(directory / log_name)
+    except PermissionError:
+        # A mount or a working directory can have ancestors that this user may not search.
+        return False
+    return has_log_directory and (not pattern or any(list_children(directory / log_name, pattern)))
 
 
 def find_table(path: Path) -> tuple[Path, TableFormat] | None:
@@ -90,7 +102,7 @@ def find_table(path: Path) -> tuple[Path, TableFormat] | None:
 
     The root is resolved, unless `path` leads out of it through a symbolic link.
     """
-    real_path, absolute_path = Path(os.path.realpath(path)), Path(os.path.abspath(path))
+    real_path, absolute_path = resolve_path(path), Path(os.path.abspath(path))
     for root in (real_path, *real_path.parents, *absolute_path.parents):
         if table_format := detect_format(root):
             return root, table_format
@@ -135,12 +147,11 @@ def _check_logs_agree(root: Path, table_format: TableFormat, snapshot: Snapshot)
 def _hash_logs(root: Path) -> int:
     versions = set()
     for pattern in (pattern for item in _FORMATS for pattern in item.log_patterns):
-        for path in root.glob(pattern):
-            try:
+        directory_name, name_pattern = os.path.split(pattern)
+        for path in list_children(root / directory_name, name_pattern):
+            with suppress_absence():
                 status = path.stat()
-            except OSError:
-                continue
-            versions.add((path.name, status.st_size, status.st_mtime_ns))
+                versions.add((path.name, status.st_size, status.st_mtime_ns))
     return hash(frozenset(versions))
 
 
@@ -149,12 +160,15 @@ def _read_snapshot(root: Path, table_format: TableFormat) -> Snapshot:
     command = [sys.executable, "-P", "-m", __package__, table_format.module_name, str(root)]
     try:
         output = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True).stdout
-        result: Snapshot | str = msgspec.msgpack.decode(output, type=Snapshot | str)
+        result: SnapshotResult = msgspec.msgpack.decode(output, type=SnapshotResult)
     except (OSError, msgspec.DecodeError):
         raise GradmeshError(
             f"{prefix}: the process that reads its log failed; check the limits on memory and "
             "processes"
         ) from None
+    if isinstance(result, int):
+        cause = OSError(result, os.strerror(result))
+        raise ReadError(f"{prefix}: {cause.strerror}; check its file system", cause)
     if isinstance(result, str):
         raise InputError(f"{prefix}: {result}")
     return result

@@ -8,6 +8,9 @@ import msgspec
 
 from gradmesh.data.tables.snapshot import Snapshot, TableEntry
 from gradmesh.errors import InputError
+from gradmesh.paths import (
+    walk_directory,
+)
 
 _LOG_NAME = re.compile(r"[0-9]+(\.compact)?")
 
@@ -22,7 +25,11 @@ def read_snapshot(root: Path) -> Snapshot:
         if log.suffix == ".compact":
             break
     # The log has the writer's absolute paths. Base names contain a UUID, and survive a move.
-    paths = [path for path in root.rglob("*") if path.name in committed_names]
+    paths = [
+        Path(directory, name)
+        for directory, _, names in walk_directory(root)
+        for name in sorted(committed_names.intersection(names))
+    ]
     if missing_names := committed_names - {path.name for path in paths}:
         raise InputError(f"the file {min(missing_names)} is missing; copy the whole table again")
     return Snapshot({str(path.relative_to(root)): TableEntry() for path in paths})

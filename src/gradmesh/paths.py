@@ -1,0 +1,89 @@
+"""Queries of the file system that raise OSError unless they know the answer.
+
+`os.path`, `glob`, `os.walk` and, depending on Python's version, `pathlib` report a path as absent
+after an I/O error.
+"""
+
+import errno
+import fnmatch
+import os
+import stat
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+_ABSENCE_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP)
+
+
+@contextmanager
+def suppress_absence() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in _ABSENCE_ERRORS:
+            raise
+
+
+def path_exists(path: Path) -> bool:
+    return bool(_read_mode(path))
+
+
+def is_directory(path: Path) -> bool:
+    return stat.S_ISDIR(_read_mode(path))
+
+
+def is_regular_file(path: Path) -> bool:
+    return stat.S_ISREG(_read_mode(path))
+
+
+def resolve_path(path: Path) -> Path:
+    """As `Path.resolve`, so `path` need not exist."""
+    with suppress_absence(), suppress(PermissionError):
+        return Path(os.path.realpath(path, strict=True))
+    return Path(os.path.realpath(path))
+
+
+def list_children(directory: Path, name_pattern: str = "*") -> list[Path]:
+    """Return the matching entries, including hidden ones. An absent `directory` has none."""
+    with suppress_absence():
+        return [directory / name for name in fnmatch.filter(os.listdir(directory), name_pattern)]
+    return []
+
+
+def walk_directory(root: Path) -> Iterator[tuple[str, list[str], list[str]]]:
+    """As `os.walk`. A subdirectory may be removed meanwhile, or be private like `lost+found`."""
+
+    def check_error(error: OSError) -> None:
+        with suppress_absence(), suppress(PermissionError):
+            raise error
+
+    return os.walk(root, onerror=check_error)
+
+
+def expand_glob(directory: Path, pattern: str) -> list[Path]:
+    """As `glob.glob` with `root_dir` and `recursive`, which skips private directories."""
+    paths, parts = [directory], Path(pattern).parts
+    for part in parts:
+        paths = [match for path in paths for match in _match_part(path, part)]
+    paths = [path for path in paths if path != directory or os.path.isabs(pattern)]
+    return list(filter(is_directory, paths)) if pattern.endswith("/") else paths
+
+
+def _match_part(directory: Path, part: str) -> Iterator[Path]:
+    with suppress_absence(), suppress(PermissionError):
+        if part == "**":
+            yield directory
+            for child in _match_part(directory, "*"):
+                yield from _match_part(child, part)
+        elif set(part).isdisjoint("*?["):
+            (directory / part).lstat()
+            yield directory / part
+        else:
+            children = list_children(directory, part)
+            yield from (path for path in children if part[0] == "." or path.name[0] != ".")
+
+
+def _read_mode(path: Path) -> int:
+    with suppress_absence():
+        return os.stat(path).st_mode
+    return 0
