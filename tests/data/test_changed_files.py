@@ -31,7 +31,7 @@ class Worker:
 
     def __init__(self, directory):
         self.path, self.state = directory / "shard", directory / "state"
-        self.shard, self.events = None, []
+        self.shard, self.events, self.sampler_options = None, [], {}
         self.path.mkdir()
         self.append_bytes("archive.csv", HEADER + format_rows(0, 10))
 
@@ -40,7 +40,7 @@ class Worker:
             stream.write(gzip.compress(content) if name.endswith(".gz") else content)
 
     def restart_shard(self):
-        create = partial(ShardSampler, self.path, ENCODING, 1000, 0)
+        create = partial(ShardSampler, self.path, ENCODING, 1000, 0, **self.sampler_options)
         self.shard = GrowingShard(
             self.path,
             ENCODING,
@@ -269,6 +269,41 @@ def test_new_file_joins_after_a_log_is_copied_out_of_the_shard(worker):
         rows = worker.read_rows(scan_count=1)
     assert set(rows) >= set(range(20, 30))
     assert worker.read_rows(scan_count=2) == [*range(10), *range(20, 50)]
+
+
+@pytest.mark.parametrize("may_fork", [False, True])
+@pytest.mark.parametrize("last_line", [b"0", b"0,50\n1,x\n"])
+def test_slow_overwrite_that_fails_keeps_the_loaded_rows(worker, last_line, may_fork):
+    worker.sampler_options = {"may_fork": may_fork}
+    worker.append_bytes("export.csv", HEADER + format_rows(100, 500))
+    worker.restart_shard()
+    (worker.path / "export.csv").write_bytes(HEADER)
+    for row in range(30, 50):
+        if row in (30, 45):
+            worker.append_bytes(f"new-{row}.csv", HEADER + format_rows(row - 20, row - 19))
+        worker.append_bytes("export.csv", format_rows(row, row + 1))
+        assert set(worker.read_rows(scan_count=1)) >= set(range(100, 500))
+    worker.append_bytes("export.csv", last_line)
+    assert worker.read_rows(scan_count=3) == [*range(11), 25, *range(100, 500)]
+    (worker.path / "export.csv").write_bytes(HEADER + format_rows(30, 50))
+    assert worker.read_rows(scan_count=2) == [*range(11), 25, *range(30, 50)]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_slow_overwrite_keeps_the_rows_of_a_cached_shard(worker, is_restarted):
+    worker.sampler_options = {"memory_bytes": 8000}
+    worker.append_bytes("export.csv", HEADER + format_rows(10, 40_000))
+    worker.append_bytes("last.csv", HEADER + format_rows(40_000, 40_990))
+    for _ in range(1 + is_restarted):
+        worker.restart_shard()
+    (worker.path / "export.csv").write_bytes(HEADER)
+    worker.append_bytes("new.csv", HEADER + format_rows(40_990, 41_000))
+    for row in range(50_000, 50_012):
+        worker.append_bytes("export.csv", format_rows(row, row + 1))
+        worker.read_rows(scan_count=1)
+    rows = [row for step in range(41) for row in worker.shard.read_batch(step).numeric[:, 0]]
+    worker.shard.close()
+    assert sorted(rows) == list(range(41_000))
 
 
 def test_new_file_waits_for_a_slow_export_of_the_same_rows(worker):

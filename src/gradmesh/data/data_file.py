@@ -19,12 +19,14 @@ class DataFile(Struct, frozen=True, gc=False):
 
     Attributes:
         byte_count: The size at which the file was listed. CSV rows after it are not read.
+        is_overwritten: Whether only the previous sampler has the rows of this version.
     """
 
     shard: Path
     name: str = ""
     table_entry: TableEntry | None = None
     byte_count: int | None = None
+    is_overwritten: bool = False
 
     def __str__(self) -> str:
         return str(self.path)

@@ -144,13 +144,13 @@ class FileScanner:
             is_appended = _begins_with(file, old.size, identities[old])
             if is_appended and self._has_valid_prefix(file, version.size, old.size):
                 files[old] = replace(file, byte_count=old.size)
-            elif self._rewrite_scan_counts.get(version.name, 0) > _MAX_REWRITE_SCAN_COUNT or any(
-                _begins_with(other, old.size, identities[old]) for other in added
-            ):
+            elif any(_begins_with(other, old.size, identities[old]) for other in added):
                 # The new log may never have the same size in two scans.
                 with _suppress_content_errors():
                     self._check_file(file, None)
                     files[version] = file
+            elif self._rewrite_scan_counts.get(version.name, 0) > _MAX_REWRITE_SCAN_COUNT:
+                files[old] = replace(file, byte_count=old.size, is_overwritten=True)
             elif identities[old].inode != identities[version].inode:
                 self._check_file(file, old)
                 files[version] = file

@@ -48,8 +48,8 @@ class GrowingShard:
     """A `BatchSource` over the directory `path`. Call `read_batch` before any scan.
 
     Args:
-        create_sampler: `ShardSampler` with all arguments bound but `cache_directory`, `files` and
-            `cancellation`.
+        create_sampler: `ShardSampler` with all arguments bound but `cache_directory`, `files`,
+            `cancellation` and `previous`.
         state_directory: Holds the file history.
         cache_directory: A directory private to this object.
         replay_step_count: The number of steps from the first `read_batch` on that an earlier
@@ -212,11 +212,14 @@ class GrowingShard:
         files = [listing[version] for version in versions]
         identity = ascii(versions)
         cache_directory = self._cache_directory / xxhash.xxh3_64_hexdigest(identity.encode())
+        previous = self._latest_selection.sampler if self._latest_selection else None
         self._cancellation = cancellation = Event()
         if self._closed.is_set():
             raise CancelledError
         try:
-            sampler = self._create_sampler(cache_directory, files=files, cancellation=cancellation)
+            sampler = self._create_sampler(
+                cache_directory, files=files, cancellation=cancellation, previous=previous
+            )
             sampler.read_batch(self._step_index)
         except GradmeshError:
             shutil.rmtree(cache_directory, ignore_errors=True)

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
@@ -21,6 +22,7 @@ from gradmesh.kernels.steps import split_rows
 Rows = NDArray[np.int32]
 
 BLOCK_ROW_COUNT = 32
+_COPY_BLOCK_COUNT = 1024
 _CHECKSUM_BYTES = 8
 _FILE_PREFIX = "rows-v1-"
 
@@ -98,7 +100,30 @@ class CacheFile:
             )
         return rows
 
-    def _read_verified_blocks(self, block_indices: list[int]) -> Rows | None:
+    def iterate_rows(self, indexes: range) -> Iterator[Rows]:
+        """Yield the rows at `indexes`, without a rebuild, for which the source may be gone."""
+        start = indexes.start
+        while start < indexes.stop:
+            first, offset = divmod(start, BLOCK_ROW_COUNT)
+            stop = min(first + _COPY_BLOCK_COUNT, -(-indexes.stop // BLOCK_ROW_COUNT))
+            if (rows := self._read_verified_blocks(range(first, stop))) is None:
+                raise GradmeshError(f"{self._directory}: the shuffle cache is damaged")
+            yield rows[offset : offset + indexes.stop - start]
+            start = stop * BLOCK_ROW_COUNT
+
+    def save_source_row_counts(self, row_counts: list[int]) -> None:
+        with suppress(OSError):
+            (self._directory / f"{self._prefix}counts").write_bytes(msgspec.json.encode(row_counts))
+
+    def load_source_row_counts(self) -> list[int]:
+        """Return none if they are lost or damaged."""
+        with suppress(OSError, ValueError):
+            content = (self._directory / f"{self._prefix}counts").read_bytes()
+            if sum(row_counts := msgspec.json.decode(content, type=list[int])) == len(self):
+                return row_counts
+        return []
+
+    def _read_verified_blocks(self, block_indices: Iterable[int]) -> Rows | None:
         content = bytearray()
         try:
             with (self._directory / f"{self._prefix}{self._row_count}").open("rb") as stream:

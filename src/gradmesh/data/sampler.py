@@ -80,6 +80,7 @@ class ShardSampler:
         cancellation: Once it is set, decoding raises `CancelledError`. `close` sets it.
         may_fork: Decode a small shard in a child process, if this is the main thread. That saves
             5 MiB for each process, and suits only a process without threads of a user's program.
+        previous: The sampler that has the rows of each of `files` that `is_overwritten`.
     """
 
     def __init__(
@@ -94,6 +95,7 @@ class ShardSampler:
         files: Sequence[DataFile] | None = None,
         cancellation: Event | None = None,
         may_fork: bool = False,
+        previous: "ShardSampler | None" = None,
     ) -> None:
         self._path = path
         self._encoding = encoding
@@ -108,16 +110,26 @@ class ShardSampler:
         self._all_rows: Rows | CacheFile | None = None
         self._row_groups: list[RowGroup] = []
         self._segment_count = 1
+        self._file_names = [file.name for file in files]
+        # The row count of each file, if `_all_rows` has them.
+        self._file_row_counts: list[int] = []
+        self._retained_rows = {
+            file.name: previous._iterate_file_rows(file)
+            for file in files
+            if previous and file.is_overwritten
+        }
         if may_fork and current_thread() is main_thread():
             self._all_rows = self._load_rows_in_child(files)
         if self._all_rows is None:
             self._row_groups, self._segment_count = self._plan_segments(files)
         if self._segment_count == 1:
             if self._all_rows is None:
-                self._all_rows = self._load_rows([(file, None) for file in files])
+                sources = [(file, None) for file in files]
+                self._all_rows, self._file_row_counts = self._load_rows(sources)
             self.row_count = len(self._all_rows)
         else:
             self.row_count = sum(group.row_count for group in self._row_groups)
+        self._retained_rows.clear()
         is_in_memory = isinstance(self._all_rows, np.ndarray)
         self._segments = Prefetcher(self._load_segment, is_enabled=self._segment_count > 1)
         self._windows = Prefetcher(self._load_window, is_enabled=not is_in_memory)
@@ -146,6 +158,18 @@ class ShardSampler:
         self._windows.close()
         self._segments.close()
 
+    def _iterate_file_rows(self, file: DataFile) -> Iterator[Rows]:
+        """Yield the loaded rows of the file with the name of `file`."""
+        row_counts = self._file_row_counts
+        if self._all_rows is None or not row_counts or file.name not in self._file_names:
+            raise _build_overwritten_error(file)
+        index = self._file_names.index(file.name)
+        start, stop = sum(row_counts[:index]), sum(row_counts[: index + 1])
+        if isinstance(self._all_rows, CacheFile):
+            yield from self._all_rows.iterate_rows(range(start, stop))
+        else:
+            yield self._all_rows[start:stop]
+
     def _plan_segments(self, files: Sequence[DataFile]) -> tuple[list[RowGroup], int]:
         plan = partial(
             plan_segments, files, self._encoding, self._max_row_count, self._cancellation
@@ -163,14 +187,21 @@ class ShardSampler:
             if any(size > _MAX_SMALL_SHARD_BYTES for size in sizes):
                 return b""
             content, sources = bytearray(), [(file, None) for file in files]
-            for chunk in _read_sources(sources, self._encoding, self._cancellation):
+            for chunk in _read_sources(
+                sources, self._encoding, self._cancellation, self._retained_rows, row_counts
+            ):
                 content += chunk.tobytes()
                 if len(content) > 4 * self._width * self._max_row_count:
                     return b""
-            return bytes(content)
+            return np.array(row_counts, np.int32).tobytes() + content
 
+        row_counts: list[int] = []
         (result,) = run_in_children([read_rows])
-        return np.frombuffer(result, np.int32).reshape(-1, self._width) if result else None
+        if not result:
+            return None
+        words = np.frombuffer(result, np.int32)
+        self._file_row_counts = words[: len(files)].tolist()
+        return words[len(files) :].reshape(-1, self._width)
 
     def _load_window(self, position: int) -> _Window:
         positions, rows = self._segments.get_part(position)
@@ -195,16 +226,21 @@ class ShardSampler:
         index, positions = _locate_part(partition.row_counts, epoch_start, position)
         sources = _list_sources(partition.list_stripes(index))
         # Consecutive segments alternate between two caches, because both are in use.
-        rows = self._load_rows(sources, str((epoch_index * self._segment_count + index) % 2))
+        rows, _ = self._load_rows(sources, str((epoch_index * self._segment_count + index) % 2))
         if len(rows) != len(positions):
             raise _build_changed_error(self._path)
         return _Segment(positions, rows)
 
-    def _load_rows(self, sources: _Sources, cache_name: str = "") -> Rows | CacheFile:
-        """Return the rows of `sources`: in memory if they fit, otherwise in the cache."""
+    def _load_rows(
+        self, sources: _Sources, cache_name: str = ""
+    ) -> tuple[Rows | CacheFile, list[int]]:
+        """Return the rows of `sources`, in memory if they fit, and the row count of each."""
         if self._cache_directory and len(cache := self._open_cache(sources, cache_name)):
-            return cache
-        chunks = _read_sources(sources, self._encoding, self._cancellation)
+            return cache, cache.load_source_row_counts() if len(sources) > 1 else [len(cache)]
+        row_counts: list[int] = []
+        chunks = _read_sources(
+            sources, self._encoding, self._cancellation, self._retained_rows, row_counts
+        )
         loaded, row_count = [np.empty((0, self._width), np.int32)], 0
         for chunk in chunks:
             loaded.append(chunk)
@@ -212,14 +248,16 @@ class ShardSampler:
             if row_count > self._max_row_count:
                 cache = self._open_cache(sources, cache_name)
                 cache.write_rows(itertools.chain(loaded, chunks))
-                return cache
-        return np.concatenate(loaded)
+                if len(sources) > 1:
+                    cache.save_source_row_counts(row_counts)
+                return cache, row_counts
+        return np.concatenate(loaded), row_counts
 
     def _open_cache(self, sources: _Sources, cache_name: str) -> CacheFile:
         if self._cache_directory is None:
             self._cache_directory = Path(tempfile.mkdtemp(prefix="gradmesh-"))
             weakref.finalize(self, rmtree, self._cache_directory, ignore_errors=True)
-        read_source = partial(_read_sources, sources, self._encoding, self._cancellation)
+        read_source = partial(_read_sources, sources, self._encoding, self._cancellation, {}, [])
         directory = self._cache_directory / cache_name
         return CacheFile(directory, self._compute_digest(sources), self._width, read_source)
 
@@ -252,14 +290,25 @@ def _list_sources(stripes: Sequence[Stripes]) -> _Sources:
 
 
 def _read_sources(
-    sources: _Sources, encoding: FeatureEncoding, cancellation: Event
+    sources: _Sources,
+    encoding: FeatureEncoding,
+    cancellation: Event,
+    retained_rows: dict[str, Iterator[Rows]],
+    row_counts: list[int],
 ) -> Iterator[Rows]:
+    """Append the row count of each source to `row_counts`."""
     for file, stripes in sources:
+        if file.is_overwritten and file.name not in retained_rows:
+            raise _build_overwritten_error(file)
         row_groups = None if stripes is None else [item.group.index for item in stripes]
-        chunks = map(pack_rows, encode_file(file, encoding, row_groups=row_groups))
+        chunks = retained_rows.get(file.name) or map(
+            pack_rows, encode_file(file, encoding, row_groups=row_groups)
+        )
+        row_counts.append(0)
         for chunk in chunks if stripes is None else _select_stripes(chunks, stripes):
             if cancellation.is_set():
                 raise CancelledError
+            row_counts[-1] += len(chunk)
             yield chunk
     # The allocator would keep the decoding buffers, in each of up to 1,000 processes.
     pa.default_memory_pool().release_unused()
@@ -280,6 +329,10 @@ def _select_stripes(chunks: Iterator[Rows], stripes: list[Stripes]) -> Iterator[
 
 def _build_changed_error(path: Path) -> GradmeshError:
     return GradmeshError(f"{path}: a file changed during training; restart the worker")
+
+
+def _build_overwritten_error(file: DataFile) -> GradmeshError:
+    return GradmeshError(f"{file}: the file was overwritten, and the cache lacks its earlier rows")
 
 
 def _locate_part(sizes: NDArray[np.int64], start: int, position: int) -> tuple[int, range]:
