@@ -49,5 +49,9 @@ def _find_io_error(error: BaseException | None) -> int | None:
 
 
 if __name__ == "__main__":
-    sys.stdout.buffer.write(msgspec.msgpack.encode(read_snapshot(sys.argv[1], Path(sys.argv[2]))))
+    arguments = sys.argv[1], Path(sys.argv[2])
+    # A library reports a failed `stat` as a missing file, so only a repeated message is certain.
+    if isinstance(result := read_snapshot(*arguments), str):
+        result = read_snapshot(*arguments)
+    sys.stdout.buffer.write(msgspec.msgpack.encode(result))
     sys.stdout.flush()
