@@ -44,7 +44,7 @@ If the numeric inputs fail the test, it is repeated with the keys, on the rows w
 Each value must also occur in other rows, so no key leaves training. With four key columns and each row twice, the loss on real processes fell from 1.07 and 0.72
 to 0.45 and 0.41. Without duplicates it changed by 0.1% or less. The test is `test_duplicates_that_only_keys_distinguish_are_withheld`.
 
-**Open.** Where independent rows are often equal, nothing tells a duplicate from one of them. Those cases remain expected failures.
+That product assumed independent columns. recurring-key-pairs.md has the rule that replaced it, and the cases that remain open.
 
 ## Adjacent duplicates
 

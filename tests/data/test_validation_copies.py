@@ -185,6 +185,24 @@ def test_bursts_of_identical_positives_are_trained_on(tmp_path):
         assert read_values(source, range(10)) >= set(burst_values)
 
 
+@pytest.mark.xfail(strict=True, reason="Many bursts look like oversampled positives")
+def test_many_recurring_bursts_of_positives_are_trained_on(tmp_path):
+    burst_values = np.arange(1, 81, 2)
+    copies = burst_values.repeat(np.random.default_rng(0).integers(10, 30, len(burst_values)))
+    other_values = np.append(2 * np.arange(100, 3100), 2 * np.arange(100, 400) + 1)
+    write_values(tmp_path, "a.parquet", np.append(other_values, copies))
+    with open_shard(tmp_path, 1000) as shard:
+        source = split_shard(shard, 0.2, None)[0]
+        assert read_values(source, range(10)) >= set(burst_values)
+
+
+@pytest.mark.xfail(strict=True, reason="Rows with equal continuous values look like duplicates")
+def test_recurring_rows_with_a_continuous_value_are_trained_on(tmp_path):
+    write_values(tmp_path, "a.parquet", np.random.default_rng(0).integers(750, size=10_000))
+    with open_shard(tmp_path, 1000) as shard:
+        assert len(read_values(split_shard(shard, 0.05, None)[0], range(10))) == 750
+
+
 def test_partly_oversampled_positives_are_not_both_trained_on_and_validated(tmp_path):
     repeated_values = np.arange(1, 81, 2).repeat(20)
     write_values(tmp_path, "a.parquet", np.append(np.arange(100, 4100), repeated_values))
@@ -209,13 +227,14 @@ def test_partly_oversampled_positives_have_equal_weights_and_keep_their_share(
     assert validation.labels.mean() == pytest.approx((values % 2).mean(), abs=0.08)
 
 
-def split_key_shard(write_file, keys, labels):
+def split_key_shard(write_file, keys, labels, sample_row_count=2**16):
     """Return the sets of key combinations in training and in validation."""
     columns = {f"key{index}": column for index, column in enumerate(keys.T)}
     features = tuple(CategoricalFeature(name=name, bucket_count=2**24) for name in columns)
     encoding = replace(ENCODING, numeric_features=(), categorical_features=features)
     path = write_file("a.parquet", columns | {"label": labels})
-    source, validation = split_shard(ShardSampler(path, encoding, len(keys), 0), 0.1, None)
+    shard = ShardSampler(path, encoding, len(keys), 0)
+    source, validation = split_shard(shard, 0.1, None, None, sample_row_count)
     return [set(map(tuple, rows.categorical)) for rows in (source.read_batch(0), validation)]
 
 
@@ -227,6 +246,58 @@ def test_duplicates_that_only_keys_distinguish_are_withheld(write_file, copy_cou
     training, validation = split_key_shard(write_file, keys[rows], rows % 2)
     assert len(validation) == pytest.approx(200, rel=0.2)
     assert len(training & validation) <= 0.01 * len(validation)
+
+
+@pytest.mark.parametrize("export_count", [1, 2])
+@pytest.mark.parametrize("seed", range(3))
+def test_recurring_key_pairs_are_trained_on(write_file, seed, export_count):
+    generator = np.random.default_rng(seed)
+    pairs = np.transpose(np.divmod(generator.choice(100 * 200, 750, replace=False), 200))
+    rows = generator.integers(len(pairs), size=10_000).repeat(export_count)
+    training, validation = split_key_shard(write_file, pairs[rows], rows % 10 == 0)
+    assert len(training) == len(np.unique(rows))
+    assert validation and validation <= training
+
+
+def test_key_pairs_that_recur_outside_the_sample_are_trained_on(write_file):
+    generator = np.random.default_rng(0)
+    pairs = np.transpose(np.divmod(generator.choice(300 * 300, 5000, replace=False), 300))
+    rows = generator.integers(len(pairs), size=60_000)
+    training, _ = split_key_shard(write_file, pairs[rows], rows % 10 == 0, 3000)
+    assert len(training) == len(np.unique(rows))
+
+
+def test_cells_of_a_full_grid_of_keys_are_trained_on(write_file):
+    keys = np.transpose(np.divmod(np.arange(25 * 25).repeat(30), 25))
+    labels = np.random.default_rng(0).random(len(keys)) < 0.01
+    training, _ = split_key_shard(write_file, keys, labels)
+    assert len(training) == 25 * 25
+
+
+def test_duplicates_of_rows_with_two_keys_are_withheld(write_file):
+    generator = np.random.default_rng(0)
+    keys, labels = generator.integers((200, 50), size=(3000, 2)), generator.random(3000) < 0.2
+    training, validation = split_key_shard(write_file, keys.repeat(2, axis=0), labels.repeat(2))
+    # 74% of the independent rows have a combination of keys that no other one has.
+    assert len(validation - training) > 0.6 * len(validation)
+
+
+def test_positives_that_are_oversampled_with_replacement_are_withheld(write_file):
+    generator = np.random.default_rng(0)
+    combinations = generator.choice(200 * 50 * 30, 2000, replace=False)
+    keys = np.transpose(np.unravel_index(combinations, (200, 50, 30)))
+    rows = np.append(np.arange(2000), generator.integers(300, size=1400))
+    training, validation = split_key_shard(write_file, keys[rows], rows < 300)
+    assert validation and validation.isdisjoint(training)
+
+
+@pytest.mark.xfail(strict=True, reason="Random copy counts look like independent draws")
+def test_key_rows_with_random_numbers_of_duplicates_are_withheld(write_file):
+    generator = np.random.default_rng(0)
+    keys = generator.integers((200, 50, 30, 20), size=(2000, 4))
+    rows = np.arange(2000).repeat(1 + generator.poisson(1.5, 2000))
+    training, validation = split_key_shard(write_file, keys[rows], rows % 10 == 0)
+    assert validation.isdisjoint(training)
 
 
 def test_keys_that_determine_the_other_columns_are_trained_on(write_file):

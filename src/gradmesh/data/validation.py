@@ -29,6 +29,8 @@ _MAX_REPLACEMENT_BATCHES = 64
 _COMPACTION_COPY_FACTOR = 2
 # Numeric inputs identify records if they distinguish this fraction of each label's distinct rows.
 _MIN_IDENTIFIED_FRACTION = 0.9
+# With the keys, this fraction suffices, because the copy counts must then indicate duplicates too.
+_MIN_KEY_IDENTIFIED_FRACTION = 0.5
 # A row with a larger share of the sample is a frequent value, and not one duplicated record.
 _MAX_RECORD_FRACTION = 0.01
 # So is a row with more copies than this multiple of the typical count of its label's distinct rows.
@@ -36,8 +38,8 @@ _MAX_RECORD_COPY_RATIO = 5
 # A copy count is typical if it is the median, or if this fraction and number of rows reach it.
 _MIN_OVERSAMPLED_FRACTION = 0.05
 _MIN_OVERSAMPLED_ROW_COUNT = 10
-# A combination of keys identifies a record if independent columns would give it fewer copies.
-_MAX_CHANCE_COPY_COUNT = 0.1
+# All copies are duplicates if a smaller fraction of the majority label's rows recurs by chance.
+_MAX_RECURRING_FRACTION = 0.02
 
 
 class CountedSource(BatchSource, Protocol):
@@ -171,13 +173,14 @@ def _select_rows(shard: CountedSource, fraction: float, sample_row_count: int) -
         keys[positions], labels[positions] = rows[:, numeric_count:-1], rows[:, -1]
     _, first, inverse, counts = np.unique(hashes, True, True, True)
     labels, numeric_hashes = labels[first], numeric_hashes[first]
-    is_identified = _find_identified_rows(numeric_hashes, labels)
+    is_identified = _find_identified_rows(numeric_hashes, labels, _MIN_IDENTIFIED_FRACTION)
     if sample_size and not is_identified.any():
-        keys = keys[first]
-        independent_row_count = len(first) * shard.known_row_count / sample_size
-        is_rare = _find_rare_combinations([numeric_hashes, *keys.T], counts, independent_row_count)
-        input_hashes = numeric_hashes + _hash_rows(keys, multipliers[numeric_count:-1])
-        is_identified[is_rare] = _find_identified_rows(input_hashes[is_rare], labels[is_rare])
+        input_hashes = numeric_hashes + _hash_rows(keys[first], multipliers[numeric_count:-1])
+        is_identified = _find_identified_rows(input_hashes, labels, _MIN_KEY_IDENTIFIED_FRACTION)
+        is_identified &= _find_duplicated_rows(counts, labels, sample_size / shard.known_row_count)
+        for column in (numeric_hashes, *keys[first].T):
+            # No value may leave training. One that determines its row has two, one for each label.
+            is_identified &= _count_equal_values(column) > 2
     is_record = is_identified.copy()
     for has_label in (labels == label for label in np.unique(labels)):
         is_record[has_label] &= counts[has_label] <= _limit_copies(counts[has_label], sample_size)
@@ -216,32 +219,50 @@ def _round_cumulatively(value: float, count: int) -> NDArray[np.intp]:
 
 
 def _find_identified_rows(
-    input_hashes: NDArray[np.uint64], labels: NDArray[np.bool_]
+    input_hashes: NDArray[np.uint64], labels: NDArray[np.bool_], min_fraction: float
 ) -> NDArray[np.bool_]:
     """Return which of the sample's distinct rows no independent row would equal.
 
     Independent rows that are equal by chance also occur with other keys or the other label.
     """
-    _, inverse, row_counts = np.unique(input_hashes, return_inverse=True, return_counts=True)
-    is_unique = row_counts[inverse] == 1
+    is_unique = _count_equal_values(input_hashes) == 1
     is_identifying = _MAX_RECORD_FRACTION * len(labels) >= 1 and all(
-        is_unique[labels == label].mean() >= _MIN_IDENTIFIED_FRACTION for label in np.unique(labels)
+        is_unique[labels == label].mean() >= min_fraction for label in np.unique(labels)
     )
     return np.asarray(is_unique & is_identifying)
 
 
-def _find_rare_combinations(
-    columns: list[NDArray[np.integer]], counts: NDArray[np.intp], independent_row_count: float
+def _find_duplicated_rows(
+    counts: NDArray[np.intp], labels: NDArray[np.bool_], sample_fraction: float
 ) -> NDArray[np.bool_]:
-    """Return the distinct rows that chance would not repeat, and whose values other rows have."""
-    chance_counts = np.full(len(counts), independent_row_count)
-    has_shared_values = np.ones(len(counts), np.bool_)
-    for column in columns:
-        _, inverse, row_counts = np.unique(column, return_inverse=True, return_counts=True)
-        chance_counts *= np.bincount(inverse, counts)[inverse] / counts.sum()
-        # Columns that determine each other give a value two distinct rows, one for each label.
-        has_shared_values &= row_counts[inverse] > 2
-    return has_shared_values & (chance_counts < _MAX_CHANCE_COPY_COUNT)
+    """Return the distinct rows whose copy `counts` are not explained by independent draws."""
+    factors = np.array([_infer_copy_factor(counts[labels == label]) for label in (False, True)])
+    factors = factors[labels.astype(np.intp)]
+    is_recurring, is_majority = counts > factors, labels == (labels.mean() > 0.5)
+    recurring_fraction = np.average(is_recurring[is_majority], weights=counts[is_majority])
+    if recurring_fraction < _MAX_RECURRING_FRACTION * sample_fraction:
+        return np.ones(len(counts), np.bool_)
+    return np.asarray(~is_recurring & (factors > 1))
+
+
+def _infer_copy_factor(counts: NDArray[np.intp]) -> int:
+    """Return the least copy count that is too frequent for independent draws, or 1.
+
+    Draws from any distribution give a mixture of Poisson counts. If `n[k]` rows have `k` copies,
+    it satisfies `k * n[k] ** 2 <= (k + 1) * n[k - 1] * n[k + 1]`, and so the weaker bound with all
+    rows below and above `k`.
+    """
+    copy_counts, row_counts = np.unique(counts, return_counts=True)
+    rows_below, rows_above = row_counts.cumsum() - row_counts, len(counts) - row_counts.cumsum()
+    # The square root of a Poisson count has a standard deviation of 0.5. The margins are two.
+    bounds = (np.sqrt(rows_below + 1) + 1) * (np.sqrt(rows_above + 1) + 1)
+    is_excess = (np.sqrt(row_counts) - 1) ** 2 > np.sqrt(1 + 1 / copy_counts) * bounds
+    return int(min(copy_counts[is_excess & (copy_counts > 1)], default=1))
+
+
+def _count_equal_values(values: NDArray[np.integer]) -> NDArray[np.intp]:
+    _, inverse, counts = np.unique(values, return_inverse=True, return_counts=True)
+    return counts[inverse]
 
 
 def _limit_copies(counts: NDArray[np.intp], sample_size: int) -> float:
