@@ -14,5 +14,4 @@ the leader's parameters are contiguous. `tests/pytorch/test_handover_state.py` h
 A later test of the clients found that the leader's copies lost parameters' attributes and `id(parameter)` keys, so tagged parameters moved at 100 times their rate.
 Both are now carried over. A step hook that clipped `model.parameters()` acted on the original module, and steps were 11 times too long. A function's
 variables cannot be redirected to the copies, so such a hook is refused. One that reached the module through another function was not recognized,
-because the check read only the hook's own variables. A step with hooks now runs in a `TorchFunctionMode` that refuses any use of the module's tensors
-(`test_hook_that_reaches_the_module_through_a_function_is_refused`).
+because the check read only the hook's own variables. [step-hooks.md](step-hooks.md) has the current rule.

@@ -138,36 +138,81 @@ def test_state_that_cannot_be_handed_over_is_named():
         TorchRootOptimizer(FlatModule(module), [optimizer], []).export_state()
 
 
-def test_only_a_hook_that_acts_on_the_original_module_is_refused():
+def clamp_parameters(module, *_):
+    for parameter in module.parameters():
+        parameter.data.clamp_(-0.1, 0.1)
+
+
+def replace_gradients(module, *_):
+    for parameter in module.parameters():
+        parameter.grad = parameter.grad / torch.tensor(1.0).add_(parameter.detach().norm())
+
+
+def scale_own_gradients(module, optimizer, _):
+    for parameter in optimizer.param_groups[0]["params"]:
+        parameter.grad.mul_(module.factor)
+
+
+HOOKS = [
+    clamp_parameters,
+    replace_gradients,
+    scale_own_gradients,
+    lambda module, *_: nn.utils.clip_grad_value_(module.parameters(), 0.5),
+    lambda module, *_: nn.utils.clip_grad_norm_(module.parameters(), 0.5, foreach=True),
+    lambda module, *_: module.zero_grad(),
+    lambda module, optimizer, _: optimizer.zero_grad(),
+    lambda module, _, log: log.extend(map(float, torch._foreach_norm(list(module.parameters())))),
+    lambda module, _, log: log.extend(item.grad.sum().item() for item in module.parameters()),
+]
+
+
+def create_hooked_program(hook, phase):
+    torch.manual_seed(0)
+    module, log = nn.Linear(3, 2), []
+    module.register_buffer("factor", torch.tensor(0.25), persistent=False)
+    optimizer = torch.optim.SGD(module.parameters(), 0.5, momentum=0.9)
+
+    def run_hook(own, *_):
+        hook(module, own, log)
+
+    getattr(optimizer, f"register_step_{phase}_hook")(run_hook)
+    return module, optimizer, log
+
+
+@pytest.mark.filterwarnings("ignore:Converting a tensor with requires_grad")
+@pytest.mark.parametrize("phase", ["pre", "post"])
+@pytest.mark.parametrize("hook", HOOKS)
+def test_hook_that_uses_the_module_has_its_effect_in_pytorch(hook, phase):
+    plain, plain_optimizer, expected_log = create_hooked_program(hook, phase)
+    module, optimizer, log = create_hooked_program(hook, phase)
+    root = TorchRootOptimizer(flat_module := FlatModule(module), [optimizer], [])
+    model, initial_model = flat_module.create_vector(), flat_module.create_vector()
+    for position in range(3):
+        model = model - root.compute_step(model, model + 1, position)
+        for parameter in plain.parameters():
+            parameter.grad = parameter.detach() + 1
+        plain_optimizer.step()
+    np.testing.assert_allclose(model, FlatModule(plain).create_vector(), atol=1e-6)
+    np.testing.assert_allclose(log, expected_log, atol=1e-6)
+    np.testing.assert_array_equal(flat_module.create_vector(), initial_model)
+
+
+@pytest.mark.parametrize("is_buffer", [False, True])
+def test_hook_that_keeps_a_moving_average_is_refused(is_buffer):
+    module, average = nn.Linear(3, 2), torch.zeros(2)
+    if is_buffer:
+        module.register_buffer("average", average)
+    optimizer = torch.optim.SGD(module.parameters(), 1.0)
+    optimizer.register_step_post_hook(lambda *_: average.data.lerp_(module.bias.detach(), 0.1))
+    root = TorchRootOptimizer(flat_module := FlatModule(module), [optimizer], [])
+    with pytest.raises(InputError, match="a step hook writes to a tensor"):
+        root.compute_step(flat_module.create_vector(), flat_module.create_vector(), 0)
+
+
+def test_hook_that_refers_to_the_original_optimizer_is_refused():
     optimizer = torch.optim.SGD((module := create_module()).parameters(), 1.0)
-    optimizer.register_step_pre_hook(
-        lambda own, *_: nn.utils.clip_grad_value_(own.param_groups[0]["params"], 0.5)
-    )
-    root, model = TorchRootOptimizer(FlatModule(module), [optimizer], []), np.ones(26, np.float32)
-    np.testing.assert_allclose(root.compute_step(model, model.copy(), 0), 0.5)
-    program = SimpleNamespace(module=module)
-    for hook in (lambda *_: module.zero_grad(), lambda *_: program.module.zero_grad()):
-        refusal = pytest.raises(InputError, match="step hook <lambda> refers to the module")
+    program = SimpleNamespace(optimizer=optimizer)
+    for hook in (lambda *_: optimizer.state.clear(), lambda *_: program.optimizer.state.clear()):
+        refusal = pytest.raises(InputError, match="step hook <lambda> refers to the optimizer")
         with optimizer.register_step_pre_hook(hook), refusal:
             TorchRootOptimizer(FlatModule(module), [optimizer], [])
-
-
-@pytest.mark.parametrize("phase", ["pre", "post"])
-@pytest.mark.parametrize(
-    "use_parameters",
-    [
-        lambda parameters: nn.utils.clip_grad_value_(parameters, 0.5),
-        lambda parameters: [parameter.data.clamp_(0) for parameter in parameters],
-        lambda parameters: torch._foreach_norm(list(parameters)),
-    ],
-)
-def test_hook_that_reaches_the_module_through_a_function_is_refused(use_parameters, phase):
-    optimizer = torch.optim.SGD((module := create_module()).parameters(), 1.0)
-
-    def use_module():
-        use_parameters(module.parameters())
-
-    getattr(optimizer, f"register_step_{phase}_hook")(lambda *_: use_module())
-    root, model = TorchRootOptimizer(FlatModule(module), [optimizer], []), np.ones(26, np.float32)
-    with pytest.raises(InputError, match="a step hook refers to the module"):
-        root.compute_step(model, model.copy(), 0)

@@ -1,19 +1,13 @@
 """Private copies of the user's optimizers and schedulers, for the thread of the root optimizer."""
 
 import copy
-import inspect
-from collections.abc import Callable, Iterable, Mapping
-from contextlib import AbstractContextManager, nullcontext, suppress
+from collections.abc import Mapping
 from types import MethodType
 from typing import Any, cast
 
-from torch import Tensor, is_tensor, nn
+from torch import Tensor, is_tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
-from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_leaves
-
-from gradmesh.errors import InputError
 
 Group = dict[str, Any]
 
@@ -48,61 +42,6 @@ def _replace_ids(value: Any, ids: Mapping[int, int], visited: set[int]) -> Any:
         add_items = content.extend if isinstance(content, list) else content.update
         add_items(dict(items) if isinstance(content, dict) else items)
     return value
-
-
-def check_step_hooks(optimizer: Optimizer, module: nn.Module) -> None:
-    """Raise InputError for a hook that would act on `module`, and not on the leader's copies."""
-    originals = {id(item) for item in (optimizer, *module.modules(), *module.parameters())}
-    for hook in filter(inspect.isfunction, _list_step_hooks(optimizer)):
-        if not originals.isdisjoint(map(id, _list_captures(hook))):
-            raise _create_hook_error(f"the step hook {hook.__name__}")
-
-
-def guard_step_hooks(
-    optimizer: Optimizer, originals: Iterable[Tensor]
-) -> AbstractContextManager[Any]:
-    """Return a context that raises InputError if this thread uses a tensor of `originals`."""
-    return _TensorGuard(originals) if _list_step_hooks(optimizer) else nullcontext()
-
-
-class _TensorGuard(TorchFunctionMode):
-    def __init__(self, tensors: Iterable[Tensor]) -> None:
-        self._tensor_ids = set(map(id, tensors))
-
-    def __torch_function__(
-        self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None
-    ) -> Any:
-        if not self._tensor_ids.isdisjoint(map(id, tree_leaves((args, kwargs)))):
-            raise _create_hook_error("a step hook")
-        return func(*args, **(kwargs or {}))
-
-
-def _list_step_hooks(optimizer: Optimizer) -> list[Any]:
-    return [
-        *optimizer._optimizer_step_pre_hooks.values(),
-        *optimizer._optimizer_step_post_hooks.values(),
-    ]
-
-
-def _create_hook_error(subject: str) -> InputError:
-    return InputError(
-        f"{subject} refers to the module or the optimizer of this worker, but the leader steps "
-        "copies of them; use the param_groups of the hook's first argument, or max_gradient_norm "
-        "to clip"
-    )
-
-
-def _list_captures(function: Any) -> list[Any]:
-    """Return the variables that `function` reads, with their items and the attributes it names."""
-    values = [*map(function.__globals__.get, function.__code__.co_names)]
-    values += function.__defaults__ or ()
-    for cell in function.__closure__ or ():
-        # The program may not have assigned the variable yet.
-        with suppress(ValueError):
-            values.append(cell.cell_contents)
-    attributes = [getattr(value, "__dict__", {}) for value in values]
-    values += [items.get(name) for items in attributes for name in function.__code__.co_names]
-    return values + [item for value in values if isinstance(value, list | tuple) for item in value]
 
 
 def copy_scheduler(scheduler: LRScheduler, optimizer: Optimizer) -> LRScheduler:

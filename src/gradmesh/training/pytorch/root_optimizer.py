@@ -24,14 +24,13 @@ from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
 from gradmesh.training.pytorch.optimizer_attributes import AttributeCodec
 from gradmesh.training.pytorch.optimizer_copies import (
     Group,
-    check_step_hooks,
     copy_groups,
     copy_optimizer,
     copy_scheduler,
-    guard_step_hooks,
 )
 from gradmesh.training.pytorch.optimizer_state import are_states_close, decode_state, encode_state
 from gradmesh.training.pytorch.schedule import ClockSchedule
+from gradmesh.training.pytorch.step_hooks import check_step_hooks, redirect_step_hooks
 
 # The first moments of the optimizers in torch.optim.
 _MOMENTUM_NAMES = ("momentum_buffer", "exp_avg")
@@ -98,7 +97,7 @@ class TorchRootOptimizer:
     ) -> None:
         flat_module.check_optimizers(optimizers)
         for optimizer in optimizers:
-            check_step_hooks(optimizer, flat_module.module)
+            check_step_hooks(optimizer)
         self._flat_module = flat_module
         self._max_gradient_norm = max_gradient_norm
         self.block_shapes = _list_block_shapes(flat_module, optimizers)
@@ -125,13 +124,15 @@ class TorchRootOptimizer:
         values, gradients = map(flat_module.convert_vector, (result, gradient))
         views = map(flat_module.split_tensor, (values, gradients))
         for (tensor, parameter), view, mean in zip(self._copies.items(), *views, strict=True):
-            parameter.data = view
+            parameter.data, parameter.requires_grad = view, tensor.requires_grad
             # An optimizer may read an attribute such as `lr_mult`.
             vars(parameter).update(vars(tensor))
             if isinstance(tensor, nn.Parameter):
                 parameter.grad = mean if tensor in settings.used_parameters or mean.any() else None
         if self._max_gradient_norm is not None:
             nn.utils.clip_grad_norm_(self._copies.values(), self._max_gradient_norm)
+        # A step hook may clear the gradients.
+        skipped = {parameter for parameter in self._copies.values() if parameter.grad is None}
         for index, edits in enumerate(settings.group_edits):
             self._step_optimizer(index, edits)
         for parameter, view in zip(
@@ -143,9 +144,9 @@ class TorchRootOptimizer:
         steps = flat_module.split_tensor(torch.from_numpy(result).copy_(values))
         np.subtract(model, result, out=result)
         for parameter, step in zip(self._copies.values(), steps, strict=True):
-            if parameter.grad is None:
+            if parameter in skipped:
                 # The difference is NaN for a frozen mask with infinite values.
-                step.zero_()
+                step.nan_to_num_(0)
             parameter.grad, parameter.data = None, _create_placeholder(parameter)
         return result
 
@@ -222,7 +223,7 @@ class TorchRootOptimizer:
             for parameter in (parameter for group in groups for parameter in group["params"]):
                 if parameter.grad is not None:
                     parameter.grad = parameter.grad.to_sparse(1)
-        with guard_step_hooks(optimizer, self._copies):
+        with redirect_step_hooks(optimizer, self._copies):
             optimizer.step()
         # Some optimizers keep state in their groups, such as a step count.
         for group_index, group in enumerate(groups):
