@@ -1,6 +1,6 @@
 """A leader applies the rates of plain PyTorch, whichever rounds its loop skips or repeats."""
 
-from itertools import product
+from itertools import pairwise, product
 
 import msgspec
 import numpy as np
@@ -108,11 +108,11 @@ class Loop:
         self.edit_groups, self.edit_count = edit_groups, 0
 
     def run_body(self, position, summary=b"", run_setup=None):
-        self.root.start_round(position, summary)
+        loop_position = self.root.start_round(position, summary)
         if run_setup:
             run_setup()
         self.root.record_setup()
-        self.edit_groups(self, position)
+        self.edit_groups(self, loop_position)
         self.root.record_step(set(), False)
         if self.root.needs_rerun:
             self.run_body(position, summary)
@@ -335,6 +335,10 @@ def scale_rate_in_listed_rounds(loop, position):
     loop.sgd.param_groups[0]["lr"] *= {4: 0.5, 11: 0.25, 13: 0.5}.get(position, 1)
 
 
+def set_cyclic_rate(loop, position):
+    loop.sgd.param_groups[0]["lr"] = 0.5 ** (position % 9 // 3)
+
+
 def cancel_earlier_edit(loop, position):
     for milestone, factor in [(3, 8), (12, 0.125)][loop.edit_count :]:
         if position >= milestone:
@@ -363,6 +367,7 @@ def run_only_worker(edit_groups, processes, scheduler_name="constant"):
         scale_rate_at_milestones,
         scale_rate_in_early_rounds,
         scale_rate_in_listed_rounds,
+        set_cyclic_rate,
         set_rate_by_epoch,
         stage_weight_decay,
         warm_up_rate_and_decay,
@@ -500,3 +505,89 @@ def test_loop_resumes_after_a_warmup_that_it_no_longer_runs():
         unbroken.compute_step(position)
     restarted.run_body(14, unbroken.root.export_summary())
     assert restarted.compute_step(14) == expected[14]
+
+
+def run_epoch_loop(edit_rate, restart_rounds, is_at_start):
+    """Return the steps of a program that calls `edit_rate` once in each 5 of its own iterations."""
+    steps, expected, summary = [], [], b""
+    for start, stop in pairwise([0, *restart_rounds, ROUND_COUNT]):
+        loop, count = Loop("constant", edit_nothing), 0
+        loop.root.load_summary(summary)
+        for position in range(start, stop):
+            while True:
+                loop_position = loop.root.start_round(position, summary)
+                if count % 5 == 0 and (count or is_at_start):
+                    edit_rate(loop, loop_position, count // 5)
+                    rate = loop.sgd.param_groups[0]["lr"]
+                loop.root.record_setup()
+                loop.root.record_step(set(), False)
+                count += 1
+                if not loop.root.needs_rerun:
+                    break
+            steps.append(loop.compute_step(position)[0])
+            expected.append(rate if count > 5 or is_at_start or start else 1.0)
+            summary = loop.root.export_summary()
+    return steps, expected
+
+
+@pytest.mark.parametrize("is_at_start", [False, True])
+@pytest.mark.parametrize(
+    "compute_rate", [lambda x: 1 / (1 + x), lambda x: 0.5 ** (x // 5), lambda x: 0.1 ** (x // 10)]
+)
+def test_rate_that_is_assigned_once_an_epoch_continues_after_restarts(compute_rate, is_at_start):
+    def assign_rate(loop, position, _):
+        loop.sgd.param_groups[0]["lr"] = compute_rate(position)
+
+    for start in range(6, 20):
+        steps, expected = run_epoch_loop(assign_rate, [start, start + 8], is_at_start)
+        assert steps == pytest.approx(expected, abs=1e-6), start
+
+
+def assign_rate_by_epoch(loop, _, epoch):
+    loop.sgd.param_groups[0]["lr"] = 0.7**epoch
+
+
+def multiply_rate_at_milestones(loop, position, _):
+    for milestone, factor in [(3, 0.5), (8, 1 / 3), (19, 0.2)][loop.edit_count :]:
+        if position >= milestone:
+            loop.sgd.param_groups[0]["lr"] *= factor
+            loop.edit_count += 1
+
+
+@pytest.mark.parametrize(
+    ("edit_rate", "is_at_start"),
+    [
+        (assign_rate_by_epoch, False),
+        (assign_rate_by_epoch, True),
+        (multiply_rate_at_milestones, False),
+    ],
+)
+def test_restarted_loop_that_repeats_its_earlier_epochs_is_refused(edit_rate, is_at_start):
+    for start in range(11, 24):
+        with pytest.raises(InputError, match="not from the loop's own counter"):
+            run_epoch_loop(edit_rate, [start], is_at_start)
+
+
+def test_initial_rate_that_is_assigned_before_a_restarted_loop_is_no_edit():
+    unbroken, restarted = (Loop("constant", scale_rate_in_listed_rounds) for _ in range(2))
+    for position in range(16):
+        unbroken.run_body(position)
+        expected = unbroken.compute_step(position)
+    group = restarted.sgd.param_groups[0]
+    restarted.run_body(16, unbroken.root.export_summary(), lambda: group.update(lr=1.0))
+    assert restarted.compute_step(16) == pytest.approx(expected)
+
+
+def test_restarted_loop_assigns_its_rate_after_it_has_skipped_the_edit_of_another():
+    def assign_rate(loop, position):
+        if position >= loop.edit_count:
+            loop.sgd.param_groups[0]["lr"], loop.edit_count = 0.5 ** (position // 4), position + 4
+
+    unbroken, restarted = (Loop("constant", assign_rate) for _ in range(2))
+    restarted.edit_count = 20
+    for position in range(21):
+        if position in (13, 15, 18, 19, 20):
+            restarted.run_body(position, unbroken.root.export_summary())
+        unbroken.run_body(position)
+        expected = unbroken.compute_step(position)
+    assert restarted.compute_step(20) == expected

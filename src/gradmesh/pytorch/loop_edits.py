@@ -3,6 +3,10 @@
 The job's record holds for the rounds that a loop has skipped. The loop may catch up with those
 edits itself, so it first runs one iteration with its outdated values. If that changes an item, it
 runs the round again with the job's values. Two runs with equal inputs must make equal edits.
+
+A restarted loop whose own counter or state starts again replays the job's edits from the first.
+So an edit after a restart is refused if it can be such a replay, unless a rerun shows that it
+follows the round.
 """
 
 import math
@@ -24,6 +28,8 @@ from gradmesh.pytorch.loop_schedule import (
 
 # The part of the body after `step` may depend on the previous round, so the first run cannot count.
 _VERIFICATION_RUN_COUNT = 2
+# The rounding error of a few dozen multiplications.
+_PRODUCT_TOLERANCE = 1e-13
 
 
 class EditRecorder:
@@ -49,6 +55,9 @@ class EditRecorder:
         self._catch_up_run_count = self._verification_run_count = 0
         self._ambiguous_changes: dict[ItemKey, Any] = {}
         self._round_offset = 1
+        # Rates that have returned to the value of round 0, and an earlier round with other ones.
+        self._reset_rates: dict[ItemKey, Any] = {}
+        self._probe_round = 0
         self._parameter_list_round = 0
         # The items whose edits by the job a restarted loop may still catch up with.
         self._inherited_keys: set[ItemKey] = set()
@@ -58,6 +67,11 @@ class EditRecorder:
     def is_provisional(self) -> bool:
         """Whether the current values may differ from those that this round will have."""
         return self.needs_rerun or self._catch_up_run_count > 0
+
+    @property
+    def loop_round(self) -> int:
+        """The round that the loop sees in the current run."""
+        return self._probe_round if self._reset_rates else self._schedule.round
 
     def start_round(
         self, position: int, job_origins: Mapping[ItemKey, Origin], steps: range
@@ -96,6 +110,9 @@ class EditRecorder:
             if is_setup and key[2] == GRADIENT_FLAG:
                 # It holds from round 0, whatever followed it.
                 self._schedule.add_edits(key, {0: value})
+            if is_setup and _is_close(value, self._outdated_values.get(key)):
+                # Every start of the program assigns that, so the job's later edits hold.
+                continue
             if key[2] != "params":
                 self._changes[key] = value
             elif (*key[:2], ADDITION) not in added_rounds:
@@ -123,7 +140,9 @@ class EditRecorder:
         elif self._verification_run_count:
             self._verification_run_count -= 1
             self.needs_rerun = self._verification_run_count > 0
-            if not self.needs_rerun:
+            if self._reset_rates and not self.needs_rerun:
+                self._finish_probe()
+            elif not self.needs_rerun:
                 self._compare_runs()
                 self._changes = {}
                 self._schedule.replay_rounds()
@@ -151,9 +170,8 @@ class EditRecorder:
         self._ambiguous_changes = {
             key: value for key, value in self._changes.items() if self._may_catch_up(key, value)
         }
-        if self._ambiguous_changes or (
-            self._changes and self._has_jumped and not self._is_verified
-        ):
+        is_first_edit = self._changes and self._has_jumped and not self._is_verified
+        if self._ambiguous_changes or self._reset_rates or is_first_edit:
             self._verification_run_count, self._is_verified = _VERIFICATION_RUN_COUNT, True
         self.needs_rerun = self._verification_run_count > 0
         self._inherited_keys -= changes.keys()
@@ -189,6 +207,7 @@ class EditRecorder:
         schedule, changes = self._schedule, self._changes
         schedule.replay_rounds()
         self._start_values = schedule.copy_values()
+        updated_keys = set()
         for key, value in changes.items():
             origin = self._job_origins.get(key)
             factor = _compute_factor(self._outdated_values.get(key), value)
@@ -204,10 +223,15 @@ class EditRecorder:
                 if self._is_restart and not origin and self._get_record_start() >= schedule.round:
                     schedule.add_edits(key, {0: UNKNOWN})
                 self._record_edit(key, value)
+            if has_job_value or not _is_close(value, schedule.list_values(key)[0]):
+                updated_keys.add(key)
         if self._is_restart:
-            keys = self._outdated_values.keys() - changes.keys()
+            keys = self._outdated_values.keys() - updated_keys
             # No loop catches up later with edits that it makes in every round.
             self._inherited_keys = {key for key in keys if self._compute_intervals(key)[0] != 1}
+        for key in self._inherited_keys & self._outdated_values.keys():
+            schedule.perturb_latest_edit(key)
+            schedule.replay_rounds()
         self._outdated_values = {}
         schedule.apply_edits()
         return bool(changes.keys() - self._previous_changes.keys())
@@ -229,7 +253,16 @@ class EditRecorder:
                 if key[2] != GRADIENT_FLAG and not _is_close(value, expected):
                     self._refuse_edit(key, value, f"it had {expected} in an earlier run of it")
             elif self._is_restart and key[2] == "lr" and schedule.is_first_reset(key, value):
+                self._reset_rates[key] = value
+                self._probe_round = schedule.list_edit_rounds(key, schedule.round - 1)[-1]
+
+    def _finish_probe(self) -> None:
+        """A rate that follows `loop_round` has had the job's other value in this run."""
+        for key, value in self._reset_rates.items():
+            if _is_close(self._changes.get(key), value):
                 self._refuse_edit(key, value, "that is the value of round 0, after a restart")
+        self._reset_rates = {}
+        self._verification_run_count, self.needs_rerun = _VERIFICATION_RUN_COUNT, True
 
     def _compare_runs(self) -> None:
         first, second = (
@@ -257,7 +290,13 @@ class EditRecorder:
         position, factor = self._schedule.round, _compute_factor(self._start_values.get(key), value)
         recorded_value = origin.select_values(position, position + 1, 0).get(position)
         continues_series = self._is_periodic(key) and _is_close(factor, origin.factor)
-        return not (continues_series or _is_close(value, recorded_value))
+        if continues_series or _is_close(value, recorded_value):
+            return False
+        first_values = self._schedule.list_values(key)[:2]
+        # A tensor has too few digits for the perturbation.
+        if not isinstance(value, int | float) or None in first_values:
+            return True
+        return _is_product(factor, origin.factor) or any(_is_close(value, x) for x in first_values)
 
     def _is_periodic(self, key: ItemKey) -> bool:
         earlier_interval, interval = self._compute_intervals(key)
@@ -286,6 +325,20 @@ def _compute_factor(before: Any, after: Any) -> float | None:
     if isinstance(before, float) and isinstance(after, float) and before:
         return after / before
     return None
+
+
+def _is_product(factor: float | None, job_factor: float | None) -> bool:
+    """Return whether an edit has multiplied a value from `perturb_latest_edit`.
+
+    An assignment leaves the perturbation in `factor`. A multiplication leaves a power of the job's
+    factor, or a number with few digits, as a program has them.
+    """
+    if factor is None or not 0 < factor < math.inf:
+        return False
+    candidates = [float(f"{factor:.6g}"), 1 / float(f"{1 / factor:.6g}")]
+    if job_factor and job_factor > 0 and job_factor != 1:
+        candidates.append(job_factor ** round(math.log(factor, job_factor)))
+    return any(math.isclose(factor, item, rel_tol=_PRODUCT_TOLERANCE) for item in candidates)
 
 
 def _is_close(first: Any, second: Any) -> bool:

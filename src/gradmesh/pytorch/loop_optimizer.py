@@ -101,10 +101,14 @@ class LoopOptimizer(TorchRootOptimizer):
         """Whether the loop must discard the round's gradient, and run the same task again."""
         return self._recorder.needs_rerun
 
-    def start_round(self, position: int, summary: bytes = b"", steps: range = range(0)) -> None:
-        """`summary` is that of the latest version, and `steps` has the task's data positions."""
+    def start_round(self, position: int, summary: bytes = b"", steps: range = range(0)) -> int:
+        """Return the round that the loop sees, which is earlier than `position` in a probe.
+
+        `summary` is that of the latest version, and `steps` has the task's data positions.
+        """
         self._recorder.start_round(position, _decode_summary(summary), steps)
         self._update_peak_rates()
+        return self._recorder.loop_round
 
     def record_setup(self) -> None:
         """Record the edits before the loop, which a worker with an empty loader makes too."""

@@ -3,6 +3,7 @@
 An edit belongs to a round, so it is undone and redone when rounds repeat.
 """
 
+import math
 from collections.abc import Collection, Mapping, Sequence
 from itertools import zip_longest
 from numbers import Real
@@ -33,6 +34,8 @@ GRADIENT_FLAG = "requires_grad"
 # The edits of one item that a loop retains. They reach further back than its checkpoints.
 _MAX_EDIT_COUNT = 2560
 _MAX_SEQUENCE_LENGTH = 4
+# It is below the tolerance of `math.isclose`, and far above the rounding error of a product.
+_PERTURBATION = 1e-10
 UNKNOWN = object()
 EncodedValue = float | tuple[float, ...] | None
 
@@ -209,10 +212,21 @@ class LoopSchedule(ClockSchedule):
 
     def is_first_reset(self, key: ItemKey, value: Any) -> bool:
         """Return whether `value` is that of round 0, and later edits have set only other ones."""
-        edits, rounds = self.edits.get(key, {}), self.list_edit_rounds(key, self.round - 1)
-        initial_value = encode_value(edits.get(0, self._initial_values.get(key)))
-        later_values = [encode_value(edits[edit_round]) for edit_round in rounds if edit_round]
+        initial_value, *later_values = self.list_values(key)
         return bool(later_values) and encode_value(value) == initial_value not in later_values
+
+    def list_values(self, key: ItemKey) -> list[EncodedValue]:
+        """Return the value of round 0, and that of each later edit before the current round."""
+        edits, rounds = self.edits.get(key, {}), self.list_edit_rounds(key, self.round - 1)
+        values = [edits.get(0, self._initial_values.get(key)), *(edits[i] for i in rounds if i)]
+        return list(map(encode_value, values))
+
+    def perturb_latest_edit(self, key: ItemKey) -> None:
+        """Give its value low digits that no formula of the loop has, and no earlier start had."""
+        edit_round = max(self.list_edit_rounds(key, self.round - 1), default=None)
+        if edit_round is not None and isinstance(value := self.edits[key][edit_round], float):
+            offset = _PERTURBATION * (2 + math.sin(self.round))
+            self.add_edits(key, {edit_round: value * (1 - offset)})
 
     def is_group_active(self, optimizer_index: int, group_index: int) -> bool:
         """Return False in a repeat of rounds before the group was added."""

@@ -71,8 +71,8 @@ class RoundLoop:
         self._step_count = event.step_count
         self._used_parameters: set[Tensor] = set()
         steps = range(event.step_index, event.step_index + event.step_count)
-        self._optimizer.start_round(event.position, self._get_summary(), steps)
-        return event.position, event.step_index
+        position = self._optimizer.start_round(event.position, self._get_summary(), steps)
+        return position, event.step_index
 
     def add_step(self, is_loader_empty: bool) -> bool:
         """Consume the module's gradients, and return whether the round is complete."""
