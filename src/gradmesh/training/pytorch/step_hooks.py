@@ -43,7 +43,9 @@ def redirect_step_hooks(optimizer: Optimizer, copies: Mapping[Tensor, Tensor]) -
 def _run_hook(
     hook: Callable[..., Any], copies: Mapping[Tensor, Tensor], optimizer: Optimizer, *args: Any
 ) -> Any:
-    parameters = {key: item for key, item in copies.items() if isinstance(key, nn.Parameter)}
+    parameters: dict[Tensor, Tensor] = {
+        key: item for key, item in copies.items() if isinstance(key, nn.Parameter)
+    }
     owned = [(item, item.grad) for item in parameters.values()], list(optimizer.state.values())
     with _WriteGuard(_collect_addresses(owned)), _Redirection(parameters):
         return hook(optimizer, *args)
