@@ -52,9 +52,9 @@ def train_job(
         ) as processes,
         open_run(job_path, run, has_faults=faults_path is not None) as job,
     ):
+        allow_factory_import(job.model.factory, job_path.parent)
         with _stop_on_signals(run):
             Launcher(processes, injector, listener or LaunchListener()).run()
-        allow_factory_import(job.model.factory, job_path.parent)
         kit = load_kit(run.kits_directory)
         states, membership = read_durable_states(run, kit)
         report, trained = create_report(states, membership, read_findings(run, states))

@@ -1,26 +1,50 @@
 """Where the module of `model.factory` may be."""
 
-import importlib
+import importlib.util
 import sys
+from contextlib import suppress
 from pathlib import Path
+
+from gradmesh.errors import InputError
 
 _added_entries: list[str] = []
 
 
 def allow_factory_import(factory: str | None, directory: Path) -> None:
-    """Let the module of `factory` be a file in `directory`. Installed modules take precedence.
+    """Let the module of `factory` be a file in `directory`.
 
     The modules of an earlier job's directory are forgotten, because they may have the same names.
+
+    Raises:
+        InputError: `directory` has that module, but Python would import a different one.
     """
-    entry = str(directory.resolve())
-    if factory is None or (entry in _added_entries and entry in sys.path):
+    if factory is None:
         return
-    while _added_entries:
-        _remove_entry(_added_entries.pop())
-    if entry not in sys.path:
-        sys.path.append(entry)
-        _added_entries.append(entry)
-    importlib.invalidate_caches()
+    entry = str(directory.resolve())
+    if not (entry in _added_entries and entry in sys.path):
+        while _added_entries:
+            _remove_entry(_added_entries.pop())
+        if entry not in sys.path:
+            sys.path.append(entry)
+            _added_entries.append(entry)
+        importlib.invalidate_caches()
+    _check_module_origin(factory.partition(":")[0], Path(entry))
+
+
+def _check_module_origin(name: str, directory: Path) -> None:
+    stem, origin = directory.joinpath(*name.split(".")), None
+    candidates = (stem / "__init__.py", Path(f"{stem}.py"))
+    if not (path := next(filter(Path.is_file, candidates), None)):
+        return
+    # The import of the factory reports these errors.
+    with suppress(ImportError, ValueError):
+        spec = importlib.util.find_spec(name)
+        origin = Path(spec.origin) if spec and spec.has_location and spec.origin else None
+    if origin and not (origin.is_file() and origin.read_bytes() == path.read_bytes()):
+        raise InputError(
+            f"model.factory names the module {name!r}, and Python imports it from {origin}, which "
+            f"differs from {path}; rename or remove one of the two"
+        )
 
 
 def _remove_entry(entry: str) -> None:
