@@ -8,4 +8,7 @@
 
 **Fix.** `export` refuses a graph whose row count has a bound below 16,777,216.
 
-**Test:** `test_onnx_graph_with_a_bounded_row_count_is_refused` in `tests/pytorch/test_module_errors.py`.
+A second independent test found that the exporter does not record every condition: `math.ceil(row_count / 128)` chunks left no bound. Nor did `tensor_split`
+or a branch on the parity. `export` now compares the graph in ONNX Runtime with the module at seven row counts, and refuses a fixed slice of more rows than those cover.
+
+**Tests:** the `test_onnx_graph_` tests in `tests/pytorch/test_module_errors.py`.

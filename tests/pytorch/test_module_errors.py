@@ -1,5 +1,7 @@
 """The mistakes in a first module are reported before a run directory exists."""
 
+import math
+
 import numpy as np
 import pytest
 import torch
@@ -33,9 +35,16 @@ class NoArguments(Linear):
         super().__init__()
 
 
+class EvaluationSigmoid(Linear):
+    def forward(self, numeric, categorical):
+        logits = self.layer(numeric)[:, 0]
+        return logits if self.training else logits.sigmoid()
+
+
 @pytest.mark.parametrize(
     ("name", "message"),
     [
+        ("EvaluationSigmoid", "returns probabilities, expected logits"),
         ("NoArguments", r"has the parameters \(\), but is called with \(config, encoding\)"),
         ("OneInput", r"forward has the parameters \(inputs\), .* \(numeric, categorical\)"),
         ("Linear", r"returned shape \(2, 2\)"),
@@ -78,6 +87,7 @@ def compute_loss(finish_output):
         lambda logits: logits[:, 0].sigmoid(),
         lambda logits: logits[:, :1].sigmoid().squeeze(1),
         lambda logits: logits.softmax(dim=1)[:, 1],
+        lambda logits: logits.log_softmax(dim=1)[:, 1],
     ],
 )
 def test_probabilities_are_refused(finish_output):
@@ -105,6 +115,31 @@ def test_onnx_graph_with_a_bounded_row_count_is_refused():
     module = Linear(finish_output=lambda logits: torch.cat(logits[:, 0].split(128)))
     with pytest.raises(InputError, match="at most 127 rows"):
         trace_module(module, create_encoding())
+
+
+def fill_chunks(logits):
+    result = logits.new_zeros(logits.shape[0])
+    for index in range(math.ceil(logits.shape[0] / 100_000)):
+        rows = slice(index * 100_000, (index + 1) * 100_000)
+        result[rows] = logits[rows, 0]
+    return result
+
+
+@pytest.mark.parametrize(
+    "finish_output",
+    [
+        fill_chunks,
+        lambda logits: torch.cat(logits[:, 0].tensor_split(2)),
+        lambda logits: logits[:, 0] if logits.shape[0] % 2 else logits[:, 1],
+        lambda logits: logits[:, 0] - logits[:, 0].mean(),
+    ],
+)
+def test_onnx_graph_with_other_scores_at_another_row_count_is_refused(finish_output):
+    pytest.importorskip("onnxscript")
+    from gradmesh.training.pytorch.onnx_export import trace_module
+
+    with pytest.raises(InputError, match="do not split the rows"):
+        trace_module(Linear(finish_output=finish_output), create_encoding())
 
 
 def create_aliased_module():

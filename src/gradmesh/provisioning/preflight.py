@@ -4,11 +4,9 @@ import secrets
 from dataclasses import dataclass
 from pathlib import Path
 
-import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.config_file import read_toml
-from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
@@ -36,7 +34,7 @@ from gradmesh.provisioning.topology import (
 from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.defaults import resolve_local_steps, resolve_validation_fraction
-from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_trainer
+from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_example_batch, create_trainer
 from gradmesh.training.learner import check_optimizer_state
 from gradmesh.training.regularization import resolve_l2
 from gradmesh.training.trainer import Trainer
@@ -186,12 +184,7 @@ def _create_tested_trainer(config: ModelConfig, encoding: FeatureEncoding) -> Tr
     """Run a custom model once, so that an error in its code does not surface in every worker."""
     trainer = create_trainer(config, encoding)
     if config.factory is not None:
-        batch = Batch(
-            np.zeros((2, encoding.numeric_count), np.float32),
-            np.zeros((2, encoding.categorical_count), np.int32),
-            np.zeros(2, np.float32),
-        )
-        trainer.predict(trainer.create_parameters(0), batch)
+        trainer.predict(trainer.create_parameters(0), create_example_batch(encoding))
     return trainer
 
 

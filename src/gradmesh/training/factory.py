@@ -5,6 +5,9 @@ import pkgutil
 import sys
 from collections.abc import Callable
 
+import numpy as np
+
+from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.errors import InputError
 from gradmesh.training.config import ModelConfig
@@ -27,6 +30,15 @@ def create_trainer(model_config: ModelConfig, encoding: FeatureEncoding) -> Trai
     if model_config.kind == "mlp":
         return MlpTrainer(model_config, encoding)
     return LogisticTrainer(model_config, encoding)
+
+
+def create_example_batch(encoding: FeatureEncoding) -> Batch:
+    """Return two rows of zeros, for a test of the user's model."""
+    return Batch(
+        np.zeros((2, encoding.numeric_count), np.float32),
+        np.zeros((2, encoding.categorical_count), np.int32),
+        np.zeros(2, np.float32),
+    )
 
 
 def check_call(function: Callable[..., object], arguments: tuple[str, ...], name: str) -> None:

@@ -10,7 +10,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.errors import InputError
 from gradmesh.training.config import ModelConfig
-from gradmesh.training.factory import create_trainer
+from gradmesh.training.factory import create_example_batch, create_trainer
 from gradmesh.training.model_file import load_model
 from gradmesh.training.output_file import open_output_file
 
@@ -43,7 +43,7 @@ def save_onnx_model(
     metadata: dict[str, str],
 ) -> None:
     """Write a graph from the arrays of a `Batch` to the scores of `Trainer.predict`."""
-    if not all(map(find_spec, ("onnx", "onnxscript"))):
+    if not all(map(find_spec, ("onnx", "onnxruntime", "onnxscript"))):
         raise InputError(f"{path}: ONNX export needs an extra; run: pip install 'gradmesh[onnx]'")
     from onnx.checker import MAXIMUM_PROTOBUF
     from onnx.helper import set_model_props
@@ -75,4 +75,6 @@ def _create_graph(
         )
     from gradmesh.training.pytorch.onnx_export import trace_module
 
+    # This refuses a module that returns no logits.
+    trainer.predict(parameters, create_example_batch(encoding))
     return trace_module(trainer.create_module(parameters), encoding)

@@ -1,5 +1,9 @@
 """The ONNX graph of `TorchTrainer.predict`, traced by PyTorch's exporter."""
 
+from typing import Any
+
+import numpy as np
+import onnxruntime
 import torch
 from onnx import ModelProto, TensorProto
 from torch import Tensor, nn
@@ -12,6 +16,9 @@ _EXAMPLE_ROW_COUNT = 3
 _MIN_TORCH_VERSION = "2.9"
 # Higher limits come from the index types of kernels, and do not change the scores.
 _MIN_ROW_COUNT_LIMIT = 1 << 24
+_TESTED_ROW_COUNTS = (1, 2, 4, 5, 6, 1000, 4099)
+# These allow for half precision, and for rows at a discontinuity of the module.
+_SCORE_TOLERANCE, _MAX_MISMATCH_FRACTION = 0.05, 0.002
 
 
 class _ScoringModule(nn.Module):
@@ -72,11 +79,14 @@ def trace_module(module: nn.Module, encoding: FeatureEncoding) -> ModelProto:
     (numeric,) = exported.graph.find_nodes(op="placeholder", target="numeric")
     max_row_count = exported.range_constraints[numeric.meta["val"].shape[0].node.expr].upper
     if max_row_count < _MIN_ROW_COUNT_LIMIT:
-        raise InputError(
-            f"the ONNX graph of {type(module).__name__} would score at most {max_row_count} rows; "
-            "in its forward method, do not split the rows or branch on their number unless "
-            "self.training is set"
-        )
+        raise _create_row_error(module, f"would score at most {max_row_count} rows")
+    # The exporter does not record every condition on the row count, and no test has so many rows.
+    for node in exported.graph.find_nodes(op="call_function", target=torch.ops.aten.slice.Tensor):
+        arguments: list[Any] = [*node.args, None, None, None]
+        source, dimension, _, end = arguments[:4]
+        is_long = isinstance(end, int) and _TESTED_ROW_COUNTS[-2] < end < _MIN_ROW_COUNT_LIMIT
+        if is_long and isinstance(source.meta["val"].shape[dimension], torch.SymInt):
+            raise _create_row_error(module, f"would have a fixed chunk that ends at row {end}")
     if any(
         item.type.tensor_type.elem_type == TensorProto.BFLOAT16 for item in model.graph.value_info
     ):
@@ -84,4 +94,37 @@ def trace_module(module: nn.Module, encoding: FeatureEncoding) -> ModelProto:
             f"{type(module).__name__} computes in bfloat16, which ONNX Runtime cannot load on a "
             "CPU; pass enabled=self.training to torch.autocast, or export to .safetensors"
         )
+    _compare_scores(model, module, encoding)
     return model
+
+
+@torch.no_grad()
+def _compare_scores(model: ModelProto, module: nn.Module, encoding: FeatureEncoding) -> None:
+    session, generator = None, np.random.default_rng(0)
+    for row_count in _TESTED_ROW_COUNTS:
+        numeric = generator.random((row_count, encoding.numeric_count), np.float32)
+        categorical = np.zeros((row_count, encoding.categorical_count), np.int32)
+        logits = module(torch.tensor(numeric), torch.tensor(categorical).long())
+        expected = logits.reshape(-1).double().sigmoid().numpy()
+        try:
+            session = session or onnxruntime.InferenceSession(model.SerializeToString())
+            (scores,) = session.run(None, {"numeric": numeric, "categorical": categorical})
+        # The errors of ONNX Runtime have no other common base.
+        except Exception as error:
+            raise GradmeshError(
+                f"ONNX Runtime cannot run the graph of {type(module).__name__} on {row_count} "
+                f"rows; change its forward method, or export to .safetensors: {error}"
+            ) from error
+        if scores.shape != expected.shape or (
+            np.mean(~np.isclose(scores, expected, _SCORE_TOLERANCE, 1e-12, equal_nan=True))
+            > _MAX_MISMATCH_FRACTION
+        ):
+            raise _create_row_error(module, f"does not give its scores for {row_count} rows")
+
+
+def _create_row_error(module: nn.Module, problem: str) -> InputError:
+    return InputError(
+        f"the ONNX graph of {type(module).__name__} {problem}; in its forward method, do not split "
+        "the rows, combine them, branch on their number or draw random numbers unless "
+        "self.training is set"
+    )

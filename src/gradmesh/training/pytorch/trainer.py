@@ -2,7 +2,7 @@
 
 import random
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
 
@@ -51,7 +51,7 @@ _RANGE_PRESERVING_OPERATIONS = (
     "IndexBackward",
     "Mean",
 )
-_PROBABILITY_OPERATIONS = ("Sigmoid", "Softmax")
+_PROBABILITY_OPERATIONS = ("Sigmoid", "Softmax", "LogSigmoid", "LogSoftmax")
 
 
 class TorchTrainer:
@@ -84,6 +84,7 @@ class TorchTrainer:
         self._create_optimizer = create_optimizer or create_job_optimizer
         self._create_scheduler = create_scheduler or create_job_scheduler
         self._loss_function = loss_function
+        self._has_evaluated = False
         flat_module = self._create_flat_module()
         module = flat_module.module
         if not isinstance(module, torch.jit.ScriptModule):
@@ -147,6 +148,12 @@ class TorchTrainer:
         flat_module.bind_vector(parameters)
         flat_module.module.eval()
         try:
+            if not self._has_evaluated:
+                # `_is_probability` needs a graph, which the module's evaluation may not support.
+                with torch.enable_grad(), suppress(RuntimeError):
+                    rows = Batch(batch.numeric[:2], batch.categorical[:2], batch.labels[:2])
+                    _compute_logits(flat_module, rows)
+                self._has_evaluated = len(batch.numeric) > 0
             return _compute_logits(flat_module, batch).float()
         finally:
             # `eval` may merge or cache weights, which must not outlast these `parameters`.
