@@ -8,12 +8,14 @@ PyTorch $78.50. The job exited with 0 and logged nothing.
 **Cause.** Totals are 64-bit integers, which limits a gradient value to 32,767. A larger one was skipped like an overflow of mixed precision.
 Which batches are large depends on their rows, so that removed those rows from the objective.
 
-**Fix.** A finite gradient above the limit raises `DivergenceError`, which names the remedy. That ends some ordinary programs, such as a regression on
-prices or a recurrent network with `max_gradient_norm`, so the limit is a known issue.
+**Fix.** A total has a shift of up to 20 bits, and a parent sums shifted pushes a second time in float64. The checksums hold modulo 2**64. A finite value above
+3.4e10 raises `DivergenceError`, which names the remedy. Stored totals have no shift, and read as 0.
 
-**Tried and undone.** Commit 3986ea8 gave a total a shift of up to 48 bits, and summed such totals a second time in float64. An independent test of that
-change found a silent error. A buffer's change shares a block, and so an exponent, with its layer's gradients. With a peak gradient of 5e6, batch
-normalization ended with a mean of 15.4 instead of 5, and a loss of 160 instead of 0.007. A block above about 2**43 also added nothing to a checksum.
-The refusal is the lesser fault. A larger range needs separate blocks for buffers, which changes the stored layout.
+**Tried and undone.** Refusing everything above 32,767 ended ordinary programs, such as a loss with `reduction="sum"`. Before that, commit 3986ea8 had a shift of up to
+48 bits, and an independent test found a silent error. A buffer's change shared a block's exponent with its layer's gradients: with a peak gradient of 5e6, batch
+normalization ended with a mean of 15.4 instead of 5. A module with buffers now exchanges 64 bits a value. A block above about 2**43 also added nothing to a checksum,
+which sets the present limit.
 
-**Tests:** `tests/protocol/test_divergence.py`, and the expected failure in `tests/protocol/test_large_gradients.py`.
+**Limit.** The defence's zero-label gradient is still clipped at 262,144, so a factory model with larger gradients gives unusual shards a smaller allowance.
+
+**Tests:** `tests/protocol/test_large_gradients.py` and `tests/protocol/test_divergence.py`.

@@ -27,10 +27,12 @@ def test_unusable_minibatches_are_skipped(monkeypatch, value):
     assert_equal_weights(run_simulator("pair", 100))
 
 
-@pytest.mark.parametrize("value", [4e4, 1e9])
+@pytest.mark.parametrize("value", [4e10, 1e30])
 def test_a_finite_gradient_above_the_limit_is_not_skipped(monkeypatch, value):
     replace_gradients(monkeypatch, value, lambda task: task.step_index % 14 == 0)
-    with pytest.raises(DivergenceError, match=r"above the limit of 32767; .* divide the loss"):
+    with pytest.raises(
+        DivergenceError, match=r"above the limit of 3\.4\d+e\+10; .* divide the loss"
+    ):
         run_simulator("pair", 100)
 
 

@@ -1,12 +1,12 @@
-"""Gradients above the range of a share should count in full."""
+"""Gradients above the range of a share count in full, in every layout."""
 
 import dataclasses
 
 import numpy as np
 import pytest
 
-from gradmesh.errors import DivergenceError
 from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
 from tests.protocol.cluster import create_simulator, list_events
 
@@ -42,14 +42,31 @@ def run_scaled_job(topology, get_scale, learning_rate):
     return simulator
 
 
-EXCEEDS_LIMIT = pytest.mark.xfail(strict=True, raises=DivergenceError, reason="above 32,767")
-
-
-@pytest.mark.parametrize("scale", [1e4, pytest.param(1e9, marks=EXCEEDS_LIMIT)])
-def test_large_gradients_give_the_model_of_small_ones(scale):
-    simulator = run_scaled_job("pair", lambda index: scale * (1 + index % 2), RATE / scale)
+@pytest.mark.parametrize("scale", [4e4, 1e9, 1.5e10])
+@pytest.mark.parametrize("topology", ["pair", "chain", "two_levels"])
+def test_large_gradients_give_the_model_of_small_ones(topology, scale):
+    simulator = run_scaled_job(topology, lambda index: scale * (1 + index % 2), RATE / scale)
     model = simulator.get_final_models()[0]
     weights, expected = 1 + np.arange(len(model)) % 2, np.zeros(len(model))
     for _ in range(ROUND_COUNT):
         expected -= RATE * (weights.mean() * expected - weights / len(model))
     np.testing.assert_allclose(model, expected, rtol=2e-3)
+
+
+@pytest.mark.parametrize("scale", [4e4, 1e9, 1.5e10])
+@pytest.mark.parametrize("site_sizes", [[20], [30]])
+def test_the_defence_clips_one_large_gradient(site_sizes, scale):
+    topology = create_topology(site_sizes)
+    simulator = run_scaled_job(topology, lambda index: scale if index == 7 else 1, RATE)
+    model = simulator.get_final_models()[0]
+    assert simulator.audit().clipped_workers == (7,)
+    assert 0 <= model[7] < 4 * model[0]
+    np.testing.assert_allclose(np.delete(model, 7), model[0], rtol=0.01)
+
+
+@pytest.mark.parametrize("site_sizes", [[20], [10, 10, 10]])
+def test_the_defence_clips_nobody_if_all_gradients_are_large(site_sizes):
+    topology = create_topology(site_sizes)
+    small, large = (run_scaled_job(topology, lambda _, x=x: x, RATE / x) for x in (1, 2**34))
+    assert not large.audit().clipped_workers
+    np.testing.assert_allclose(large.get_final_models()[0], small.get_final_models()[0], rtol=2e-3)

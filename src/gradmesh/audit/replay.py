@@ -163,5 +163,5 @@ def _find_push(
         with suppress(ValueError):
             if logged.total.checksum == entry.total.checksum and logged.share:
                 check_share(logged.share, parameter_count)
-                return Push((entry,), logged.share)
+                return Push((entry,), logged.share, logged.shift)
     return None

@@ -334,7 +334,8 @@ class WorkerCore:
         if encoded:
             self.control.deliveries.pushed_id = version_id
             committer.write_total(encoded, self.relay.version.get_step_index(self.index))
-        push = Push((entry,), share, unused_blocks=encoded.unused_blocks if encoded else b"")
+        shift, unused_blocks = (encoded.shift, encoded.unused_blocks) if encoded else (0, b"")
+        push = Push((entry,), share, shift, unused_blocks=unused_blocks)
         committer.write(
             partial(self._node.inbox.add_push, push),
             term=term,

@@ -5,6 +5,7 @@ read again, and no restart or failover skips rows or applies them as new twice. 
 returns the position with the model, so the rows of the discarded steps are read again too.
 """
 
+import math
 import statistics
 from collections import deque
 from contextlib import suppress
@@ -17,7 +18,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.errors import DivergenceError
+from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.sketches import sketch_share
+from gradmesh.kernels.vectors import compute_magnitude
 from gradmesh.protocol.actions import Compute
 from gradmesh.protocol.defense.calibration import is_calibration_due
 from gradmesh.protocol.defense.smoothing import GradientSmoother, compute_horizon
@@ -31,15 +34,16 @@ from gradmesh.protocol.exchange.blocks import (
 from gradmesh.protocol.exchange.rebasing import BufferGradient, Rebaser
 from gradmesh.protocol.exchange.stopping import is_validation_due
 from gradmesh.protocol.exchange.tally import get_listed_mask
-from gradmesh.protocol.exchange.totals import EncodedTotal, Total
+from gradmesh.protocol.exchange.totals import MAX_TOTAL_SHIFT, EncodedTotal, Total
 from gradmesh.protocol.exchange.validation_offset import measure_validation_offset
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, Version, VersionId
 from gradmesh.protocol.exchange.waiting import compute_max_late_seconds
 from gradmesh.protocol.learning import BlockShapes, Gradient, GradientSource, GradientTask
 from gradmesh.protocol.settings import ProtocolSettings
 
-# The totals of the largest possible job then have a sum that fits in 64 bits.
+# Without a shift, the totals of the largest possible job then have a sum that fits in 64 bits.
 MAX_GRADIENT_VALUE = 2.0**15 - 1
+_MAX_SHIFTED_VALUE = MAX_GRADIENT_VALUE * 2**MAX_TOTAL_SHIFT
 # Mixed-precision training overflows several times in a row while it finds its loss scale.
 _MAX_ATTEMPTS = 20
 # A worker may compute for this much of a typical round longer than most workers do.
@@ -127,12 +131,12 @@ class Contributor:
         if not (self._calibration and self._is_calibrating(version)):
             return self._latest
         # An empty range keeps the data position, so the parent's held gradient stays applicable.
-        total, share = self._calibration.total, self._calibration.share
+        total = self._calibration.total
         if not total.step_index == total.next_step_index == step_index:
             total = msgspec.structs.replace(
                 total, step_index=step_index, next_step_index=step_index
             )
-            self._calibration = EncodedTotal(total, share)
+            self._calibration = msgspec.structs.replace(self._calibration, total=total)
         return self._calibration
 
     def is_ready(self, version: Version) -> bool:
@@ -214,7 +218,7 @@ class Contributor:
         if calibration and calibration.total.weight == total.weight:
             checksum = calibration.total.checksum
             total = msgspec.structs.replace(total, checksum=checksum, is_calibration=True)
-            self._calibration = EncodedTotal(total, calibration.share)
+            self._calibration = msgspec.structs.replace(calibration, total=total)
 
     def _is_calibrating(self, version: Version) -> bool:
         return self.is_defended and is_calibration_due(self._settings, version)
@@ -251,9 +255,8 @@ class Contributor:
         rebaser = None
         if isinstance(gradient, BufferGradient) and encoded.share and len(self._exact_indexes):
             rebaser = Rebaser(gradient, self._exact_indexes, self._index)
-        return ComputedTotals(
-            EncodedTotal(encoded.total, encoded.share, unused_blocks), calibration, rebaser
-        )
+        encoded = msgspec.structs.replace(encoded, unused_blocks=unused_blocks)
+        return ComputedTotals(encoded, calibration, rebaser)
 
     def _compute_gradient(self, task: GradientTask, attempt_count: int = _MAX_ATTEMPTS) -> Gradient:
         """Skip non-finite gradients. Skipping large ones would change the objective."""
@@ -262,13 +265,13 @@ class Contributor:
             if gradient.values is None or gradient.weight == 0:
                 return replace(gradient, values=None)
             values = np.ascontiguousarray(gradient.values, task.model.dtype)
-            if is_within_limit(values, MAX_GRADIENT_VALUE / gradient.weight):
+            if is_within_limit(values, _MAX_SHIFTED_VALUE / gradient.weight):
                 return replace(gradient, values=values)
             if np.isfinite(values).all():
                 raise DivergenceError(
                     f"a gradient in round {task.position} has the weighted value "
                     f"{gradient.weight * float(np.abs(values).max()):g}, above the limit of "
-                    f"{MAX_GRADIENT_VALUE:g}; lower training.learning_rate, standardize the "
+                    f"{_MAX_SHIFTED_VALUE:g}; lower training.learning_rate, standardize the "
                     "features or divide the loss by a constant, and start a new job"
                 )
             task = replace(task, step_index=gradient.next_step_index)
@@ -285,9 +288,12 @@ class Contributor:
             return EncodedTotal(create_total(0.0, 0, 0.0), None)
         bits = self._settings.tracking.share_bits
         dither = compute_dither(self._index, version_number)
-        share = encode_vector(values, bits, dither, gradient.weight)
+        _, exponent = math.frexp(gradient.weight * compute_magnitude(values) / MAX_GRADIENT_VALUE)
+        shift = min(max(0, exponent), MAX_TOTAL_SHIFT)
+        share = encode_vector(values, bits, dither, gradient.weight / 2**shift)
         checksum = sketch_share(share, compute_padded_size(len(values))).checksum
         # A signature covers the encoding, which differs between an int and a float.
         loss, offset = gradient.validation_loss, self._validation_offset or 0.0
         losses = float(gradient.loss), 0.0, None if loss is None else float(loss) + offset
-        return EncodedTotal(create_total(float(gradient.weight), checksum, *losses, horizon), share)
+        total = create_total(float(gradient.weight), checksum << shift & MASK_64, *losses, horizon)
+        return EncodedTotal(total, share, shift=shift)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradmesh.arrays import BLOCK_SIZE, Buffer, FloatVector
+from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.sketches import sketch_share
 from gradmesh.protocol.exchange.aggregator import HOLD_ROUNDS
 from gradmesh.protocol.exchange.blocks import compute_dither, compute_padded_size, encode_vector
@@ -55,12 +56,14 @@ class Rebaser:
             return encoded
         self._values[self._offsets] = changes
         dither = compute_dither(self._worker_index, version.id.number)
-        patch = encode_vector(self._values, encoded.share[0], dither, encoded.total.weight)
+        scale = encoded.total.weight / 2**encoded.shift
+        patch = encode_vector(self._values, encoded.share[0], dither, scale)
         share = bytearray(encoded.share)
         targets = _split_share(memoryview(share), self._size // BLOCK_SIZE)
         for target, source in zip(targets, _split_share(patch, len(self._blocks)), strict=True):
             target[self._blocks] = source
         checksum = sketch_share(patched := bytes(share), self._size).checksum
+        checksum = checksum << encoded.shift & MASK_64
         return replace(encoded, total=replace(encoded.total, checksum=checksum), share=patched)
 
 

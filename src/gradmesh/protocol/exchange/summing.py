@@ -2,6 +2,7 @@
 
 For every push, and for the root's input: the checksum of the vector, plus `rounding_checksum`,
 equals the sum of the checksums that the workers signed, each times the factors in `clips`.
+Integer sums and checksums are modulo 2**64, so that also holds for shifted pushes that overflow.
 """
 
 import math
@@ -17,8 +18,15 @@ from numpy.typing import NDArray
 from gradmesh.arrays import FixedVector, FloatVector
 from gradmesh.buffers import allocate_array
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.kernels.shares import add_scaled_share, add_share, convert_balance, encode_share
+from gradmesh.kernels.shares import (
+    FIXED_POINT_SCALE,
+    add_scaled_share,
+    add_share,
+    convert_balance,
+    encode_share,
+)
 from gradmesh.kernels.sketches import compute_checksum, compute_sketch
+from gradmesh.kernels.vectors import compute_magnitude
 from gradmesh.protocol.defense.calibration import is_calibration_due
 from gradmesh.protocol.defense.clipping import ClipInput, compute_clip
 from gradmesh.protocol.defense.medians import WorkerMedians
@@ -27,6 +35,7 @@ from gradmesh.protocol.exchange.blocks import compute_dither, compute_padded_siz
 from gradmesh.protocol.exchange.totals import (
     CLIP_DENOMINATOR,
     MAX_ENCODED_BITS,
+    MAX_PUSH_SHIFT,
     Clip,
     Push,
     RootInput,
@@ -124,6 +133,22 @@ def sum_shares(pushes: Sequence[Push], numerators: Numerators, parameter_count: 
     return ShareSum(values, bit_length, rounding_checksum & MASK_64)
 
 
+def sum_shifted_shares(
+    pushes: Sequence[Push], numerators: Numerators, parameter_count: int
+) -> NDArray[np.float64] | None:
+    """Return the sum in gradient units if a push has a shift, because `sum_shares` can overflow."""
+    shifted = [p for p in pushes if p.share and p.shift and numerators.get(p.entries[0].index) != 0]
+    if not shifted:
+        return None
+    others = [push for push in pushes if not push.shift]
+    values = sum_shares(others, numerators, parameter_count).values / FIXED_POINT_SCALE
+    for push in shifted:
+        factor = numerators.get(push.entries[0].index, CLIP_DENOMINATOR) / CLIP_DENOMINATOR
+        unshifted = sum_shares([replace(push, shift=0)], {}, parameter_count).values
+        values += unshifted * (factor * 2**push.shift / FIXED_POINT_SCALE)
+    return values
+
+
 def merge_pushes(
     pushes: Sequence[Push], numerators: Numerators, parameter_count: int, bits: int, dither: float
 ) -> Push:
@@ -135,9 +160,14 @@ def merge_pushes(
         checksum = sum(push.rounding_checksum for push in pushes)
         return Push(entries, first.share, first.shift, checksum & MASK_64, clips)
     tracker, bit_length, checksum = sum_shares(pushes, numerators, parameter_count)
-    shift = max(0, bit_length - MAX_ENCODED_BITS)
-    zeros = np.zeros(len(tracker), np.float32)
-    share = encode_share(zeros, bits, tracker, 2.0**-shift, dither=dither)
+    if (values := sum_shifted_shares(pushes, numerators, parameter_count)) is None:
+        shift = max(0, bit_length - MAX_ENCODED_BITS)
+        zeros = np.zeros(len(tracker), np.float32)
+        share = encode_share(zeros, bits, tracker, 2.0**-shift, dither=dither)
+    else:
+        bit_length = int(compute_magnitude(values) * FIXED_POINT_SCALE).bit_length()
+        shift = min(max(0, bit_length - MAX_ENCODED_BITS), MAX_PUSH_SHIFT)
+        share = encode_share(values, bits, scale=2.0**-shift, dither=dither)
     add_share(tracker, share, -(1 << shift))
     return Push(entries, share, shift, (checksum + compute_checksum(tracker)) & MASK_64, clips)
 
@@ -167,6 +197,8 @@ def compute_mean_gradient(
     tracker, _, rounding_checksum = sum_shares(pushes, numerators, len(parent.state.model))
     sketch, clips = compute_sketch(tracker), list_clips(pushes, numerators)
     gradient = convert_balance(tracker, parent.state.model)
+    if (values := sum_shifted_shares(pushes, numerators, len(gradient))) is not None:
+        gradient[:] = values[: len(gradient)]
     gradient /= math.fsum(entry.total.weight for entry in entries if entry.total)
     verified = pushes if roster.is_defended else ()
     checksums = tuple((sum_signed_checksums(p) - p.rounding_checksum) & MASK_64 for p in verified)

@@ -19,6 +19,9 @@ from gradmesh.protocol.signatures import Signature, compute_digest
 
 # The encoder clips above this, so a larger sum is divided by a power of two first.
 MAX_ENCODED_BITS = 53
+# A checksum has 64 bits, so with a larger shift it would not cover a total's largest values. The
+# sum of the largest job needs up to 12 bits more than one total.
+MAX_TOTAL_SHIFT, MAX_PUSH_SHIFT = 20, 32
 # An odd number has an inverse modulo 2**64, so a checksum can be scaled exactly as its vector is.
 CLIP_DENOMINATOR = 2**16 + 1
 
@@ -55,9 +58,12 @@ class Total(Struct, frozen=True, array_like=True):
 
 
 class EncodedTotal(Struct, frozen=True, array_like=True):
+    """`share` is the weighted gradient, divided by `2**shift`."""
+
     total: Total
     share: Buffer | None
     unused_blocks: bytes = b""
+    shift: Annotated[int, Meta(ge=0, le=MAX_TOTAL_SHIFT)] = 0
 
 
 class Entry(Struct, frozen=True, array_like=True):
@@ -106,7 +112,7 @@ class Push(Struct, frozen=True, array_like=True):
 
     entries: Annotated[tuple[Entry, ...], Meta(min_length=1, max_length=MAX_WORKER_COUNT)]
     share: Buffer | None
-    shift: Annotated[int, Meta(ge=0, le=63 - MAX_ENCODED_BITS)] = 0
+    shift: Annotated[int, Meta(ge=0, le=MAX_PUSH_SHIFT)] = 0
     rounding_checksum: Unsigned = 0
     clips: Annotated[tuple[Clip, ...], Meta(max_length=2 * MAX_WORKER_COUNT)] = ()
     sequence: Count = 0

@@ -104,7 +104,9 @@ def _check_values(
         return
     scaled = [n * np.frombuffer(summand.vector.block_sum) for summand, n in summands]
     expected = np.sum(scaled, axis=0) / CLIP_DENOMINATOR
-    error = np.abs(np.frombuffer(vector.block_sum) - expected).max()
+    differences = np.frombuffer(vector.block_sum) - expected
+    # A leader's sketch of large gradients wraps around.
+    error = np.abs(differences - np.round(differences / MODULUS) * MODULUS).max()
     # Clipping rounds each value of a summand by less than 1.
     clip_errors = (summand.vector.block_count for summand, n in summands if n < CLIP_DENOMINATOR)
     resolution = vector.resolution + sum(clip_errors)

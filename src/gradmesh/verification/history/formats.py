@@ -26,6 +26,8 @@ class Total(Fields, frozen=True):
 class EncodedTotal(Fields, frozen=True):
     total: Total
     share: memoryview | None
+    unused_blocks: bytes = b""
+    shift: int = 0
 
 
 class Entry(Fields, frozen=True):

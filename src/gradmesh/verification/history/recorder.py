@@ -88,7 +88,7 @@ class Recorder(Observer):
             self._log_digest,
             record.term,
             record.round,
-            tuple((encoded.total, fingerprint_share(encoded.share)) for encoded in totals),
+            tuple((item.total, fingerprint_share(item.share, item.shift)) for item in totals),
             _summarize_version(record.version) if record.version else None,
             record.root_input,
             record.final,
