@@ -130,3 +130,38 @@ def test_onnx_graph_of_an_embedding_bag_scores_any_row_count(numeric_count):
         inputs = {"numeric": batch.numeric[:count], "categorical": batch.categorical[:count]}
         (scores,) = session.run(None, inputs)
         assert scores.tolist() == pytest.approx(logits[:count, 0].sigmoid().tolist(), rel=1e-5)
+
+
+def compare_with_pytorch(directory, model, create_optimizer, compute_loss):
+    reference = copy.deepcopy(model)
+    plain, wrapped = map(create_optimizer, (reference.parameters(), model.parameters()))
+    with MeshOptimizer(model, wrapped, directory / "kits/worker-0", directory / "state") as mesh:
+        while not mesh.is_finished:
+            for module, optimizer in ((reference, plain), (model, mesh)):
+                optimizer.zero_grad()
+                compute_loss(module).backward()
+                optimizer.step()
+    torch.testing.assert_close(model.state_dict(), reference.state_dict(), atol=1e-3, rtol=1e-3)
+
+
+def test_statistics_beside_gradients_of_a_billion_equal_pytorchs(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 20\nlocal_steps = 1")
+    torch.manual_seed(0)
+    rows, model = torch.randn(64, 2) + 5, nn.Sequential(nn.BatchNorm1d(2), nn.Linear(2, 1))
+    compare_with_pytorch(
+        tmp_path,
+        model,
+        lambda parameters: torch.optim.SGD(parameters, 1e-11),
+        lambda module: 1e7 * (module(rows) - rows[:, :1]).square().sum(),
+    )
+
+
+def test_adam_trains_a_large_module_on_features_of_different_scales(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 20\nlocal_steps = 1")
+    gradients = torch.ones(64).index_fill(0, torch.tensor(0), 1e6) / 1000
+    compare_with_pytorch(
+        tmp_path,
+        nn.ParameterList([torch.zeros(1100, 64)]),
+        lambda parameters: torch.optim.Adam(parameters, 0.01),
+        lambda module: (gradients * module[0]).sum(),
+    )
