@@ -16,8 +16,6 @@ It would not help if the absent worker was the leader. A state for early stoppin
 
 **Cost.** During an absence, each root holds a second state, and a handover carries it: 320 MB for Adam at 40 million parameters.
 
-**Open.** A failover loses both states. A user's optimizer has no summary to restart from, so Adam takes full-sized steps. At a constant rate, a failover 3 to 25
-rounds before the end of 400 left a converged model 1.5% to 3.2% off in simulations. With a cosine schedule, and with Adagrad, it did not move.
-More recovery rounds would add steps to a job that has not converged, and damping the first steps would change a stateless optimizer's result. Neither was built.
+A failover then lost both states: [failover-lost-optimizer-state.md](failover-lost-optimizer-state.md).
 
 **Tests:** `tests/pytorch/test_simulated_jobs.py`, and `test_a_rollback_restores_a_built_in_optimizer_across_handovers`.

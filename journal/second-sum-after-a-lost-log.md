@@ -1,5 +1,12 @@
-# An aggregator without its log sent a second sum
+# The history checker rejected a second sum with other clips
 
-The stored fuzzer case 930010 shows this in a simulated, defended job. Worker 25 lost its log, and then sent a second, different sum
-for the same entries in round 20. The history checker also reports a sum whose clips differ from those of its inputs. The final
-weights were within 2%. The cause has not been traced. The case is an expected failure in `tests/verification/test_fuzz.py`.
+**Found by** the fuzzer, in simulation: the stored case 930010. The checker reported two sums for the same entries, and a parent whose clips differed from its inputs'.
+
+**Cause.** The lost log was incidental. Worker 25 summed its inputs at version 27, and clipped its own push. Version 28 arrived before any new push, so it summed
+the same inputs again, with that version's medians and without a clip. Each sum conserves its totals, and the second replaces the first, as any push does.
+The checker identified a push by its entries alone, and compared the parent with the first sum, although it had used the second.
+
+**Fix.** The checker identifies a push by its entries and clips. It verifies every such push against its inputs, and each parent against the one whose clips it lists.
+Two different sums with the same entries and clips are still a violation.
+
+**Tests.** The stored case `930010`, and `test_two_sums_for_the_same_entries` in `tests/verification/test_history.py`.

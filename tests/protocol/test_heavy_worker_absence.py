@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from gradmesh.protocol import Amendment, Member
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import create_simulator
@@ -14,10 +15,11 @@ from tests.protocol.test_rollback import create_kill, create_training, get_model
 ROUND_COUNT, HEAVY_INDEX = 1200, 4
 
 
-def run_job(heavy_weight, faults):
+def run_job(heavy_weight, faults, member_count=5, **options):
     weights = dict.fromkeys(range(5), 1.0) | {HEAVY_INDEX: heavy_weight}
-    topology, training = create_topology([5], None, [HEAVY_INDEX]), create_training(ROUND_COUNT)
-    scenario = create_simulator(topology, ROUND_COUNT, faults, training=training).scenario
+    topology = create_topology([member_count], None, [HEAVY_INDEX])
+    options |= {"training": create_training(ROUND_COUNT), "added_worker_count": 5 - member_count}
+    scenario = create_simulator(topology, ROUND_COUNT, faults, **options).scenario
 
     def create_learner(index):
         source, optimizer = scenario.create_learner(index)
@@ -38,6 +40,14 @@ def test_a_short_absence_keeps_the_fault_free_model(heavy_weight):
     simulator = run_job(heavy_weight, [create_kill(HEAVY_INDEX, 0.01, 0.014)])
     expected_model = get_model(run_job(heavy_weight, []))
     np.testing.assert_allclose(get_model(simulator), expected_model, rtol=0.02)
+    assert simulator.audit().verdict == "passed"
+
+
+def test_an_early_addition_gives_the_model_of_a_job_that_began_with_it():
+    amendments = [(0.001, Amendment(1, "add", Member(HEAVY_INDEX, "site-0")))]
+    restart = {"kind": "kill", "workers": [0, 1, 2, 3], "start": 0.001, "end": 0.001}
+    simulator = run_job(996.0, [restart], 4, amendments=amendments)
+    np.testing.assert_allclose(get_model(simulator), get_model(run_job(996.0, [])), rtol=0.02)
     assert simulator.audit().verdict == "passed"
 
 

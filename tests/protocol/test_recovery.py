@@ -65,7 +65,7 @@ def assert_waits_for(simulator, index, expected):
 
 
 def assert_resumes(simulator, indexes, min_position):
-    """The first position that each worker has in a new version must not be lower."""
+    """Each worker's first new version must have that many steps, including discarded ones."""
     number = get_number(simulator) if list_cores(simulator) else 0
     workers = [simulator.workers[index] for index in indexes]
 
@@ -75,7 +75,8 @@ def assert_resumes(simulator, indexes, min_position):
         return is_new and all(worker.get_position() for worker in workers)
 
     run_until(simulator, has_resumed, WAIT_SECONDS)
-    assert min(worker.get_position() for worker in workers) >= min_position
+    progresses = [worker.core.relay.version.header.progress for worker in workers]
+    assert min(p.position + p.repeated_rounds for p in progresses) >= min_position
 
 
 @pytest.mark.parametrize("worker_count", [3, 5, 6, 21])

@@ -125,6 +125,14 @@ def test_a_removed_worker_has_no_share_and_an_added_one_its_full_share():
     assert get_final_header(simulator).progress.repeated_rounds <= 300
 
 
+def test_a_removal_from_a_short_job_gives_the_model_of_a_job_without_that_worker():
+    simulator = run_job(
+        [], 20, "adamw", amendments=[(0.5, Amendment(1, "remove", Member(5, "site-0")))]
+    )
+    expected_model = get_model(run_job([], 20, "adamw", create_topology([5])))
+    np.testing.assert_allclose(get_model(simulator)[:5], expected_model, rtol=1e-3)
+
+
 def test_an_absence_that_later_rounds_outweigh_repeats_nothing():
     progress = assert_fault_free_result([create_kill(1, 0.1, 0.102)], rounds=1500)
     assert progress.repeated_rounds == 0

@@ -79,8 +79,11 @@ def test_a_slow_worker_keeps_its_loss_without_rollbacks(tmp_path, speed):
     assert (report.audit.verdict, report.extension_rounds) == ("passed", 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads fewer rows")
-def test_a_slow_worker_keeps_its_loss_with_a_constant_rate():
+FEWER_ROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads fewer rows")
+
+
+@pytest.mark.parametrize("speed", [0.1, pytest.param(0.01, marks=FEWER_ROWS)])
+def test_a_slow_worker_keeps_its_loss_with_a_constant_rate(speed):
     expected_loss, _ = run_job([])
-    loss, _ = run_job([{"kind": "slow", "workers": [FAULTY_INDEX], "speed": 0.1}])
+    loss, _ = run_job([{"kind": "slow", "workers": [FAULTY_INDEX], "speed": speed}])
     assert loss < 1.02 * expected_loss

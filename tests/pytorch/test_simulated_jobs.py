@@ -86,7 +86,6 @@ def test_rollback_restores_the_optimizer(name, absence, size):
     np.testing.assert_allclose(simulator.get_final_models()[0], expected, rtol=2e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failover loses Adam's moments")
 def test_late_failover_keeps_a_converged_model():
     run_to_position(simulator := create_job("constant_adam", 4, [], 400), 390)
     faults = [create_kill(find_leader(simulator), 390 / 400, 391 / 400)]

@@ -101,4 +101,4 @@ def test_only_simultaneous_damage_to_a_quorum_exempts_lost_rounds(interval, may_
         ),
         rounds=100,
     )
-    assert check_trial(trial).passed and trial.may_lose_rounds == may_lose_rounds
+    assert check_trial(trial).passed and bool(trial.unsafe_versions) == may_lose_rounds

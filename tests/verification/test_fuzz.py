@@ -14,8 +14,6 @@ from tests.protocol.cluster import assert_equal_weights, create_simulator, run_s
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
 FAILURE_REASONS = {
-    "930010": "an aggregator without its log sends a second sum for the same entries",
-    "1003424": "lost messages delay the convergence of a short job with Adam",
     "710576": "leaders are tried one at a time",
 }
 
@@ -41,12 +39,7 @@ def test_a_worker_that_misses_only_the_rollback_to_the_initial_model_is_not_name
     assert not report.counts["results that name a worker"]
 
 
-MOMENTUM_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="momentum enlarges a missed step"
-)
-
-
-@pytest.mark.parametrize("seed", [1_000_499, pytest.param(1_001_143, marks=MOMENTUM_FAILURE)])
+@pytest.mark.parametrize("seed", [1_000_499, 1_001_084, 1_001_143])
 def test_an_early_addition_has_its_share_of_an_unconverged_model(seed):
     report = check_trial(Trial(create_control_case(create_case(seed))))
     assert report.passed, str(report)

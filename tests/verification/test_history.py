@@ -12,10 +12,14 @@ from gradmesh.kernels import sketches
 from gradmesh.kernels.shares import decode_share, encode_share
 from gradmesh.protocol import messages, records
 from gradmesh.protocol.exchange import totals, versions
+from gradmesh.simulation.faults import DiskLoss
+from gradmesh.verification.fuzz.checks import check_trial
+from gradmesh.verification.fuzz.injection import TriggeredFault
 from gradmesh.verification.history import FileRecorder, History, check_history, formats
 from gradmesh.verification.history.events import PushSent, Sync, VersionSent, Write
 from gradmesh.verification.history.fingerprints import fingerprint_share, fingerprint_sketch
 from tests.protocol.cluster import run_simulator
+from tests.verification.test_disk_faults import create_trial
 
 DISK_LOSS = {"kind": "disk_loss", "workers": [1], "start": 0.5}
 
@@ -109,3 +113,21 @@ def test_sum_with_a_total_that_was_never_sent(history):
     events, _ = find_event(history, PushSent)
     events[:] = [event for event in events if not isinstance(event, PushSent)]
     assert list_violated_rules(history) == {"authenticity"}
+
+
+@pytest.mark.parametrize("changes", [{"rounding_checksum": 1}, {"clips": (formats.Clip(0, 1, 9),)}])
+def test_two_sums_for_the_same_entries(history, changes):
+    events, push = find_event(history, PushSent, lambda push: push.entries[0].total)
+    events.insert(events.index(push) + 1, replace(push, **changes))
+    assert list_violated_rules(history) == {"conservation"}
+
+
+@pytest.mark.parametrize("has_unsafe_fork", [False, True])
+def test_only_an_unsafe_fork_exempts_lost_versions(has_unsafe_fork):
+    faults = [TriggeredFault(DiskLoss(), "round", "all", 0.5, seconds=0)]
+    check_trial(trial := create_trial(*faults, worker_count=3))
+    later_ids = {version.header.id for version in trial.versions[-5:]}
+    unsafe_ids = trial.unsafe_versions if has_unsafe_fork else later_ids
+    rules = list_violated_rules(trial.history, damaged_disks=range(3), unsafe_versions=unsafe_ids)
+    expected = {"lost_versions", "round_monotonicity", "version_identity"}
+    assert rules == (set() if has_unsafe_fork else expected)

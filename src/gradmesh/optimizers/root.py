@@ -103,6 +103,10 @@ class _Optimizer:
     ) -> None:
         self._layout = layout
         self._config = config
+        self.has_moments = config.optimizer != "sgd"
+        # Only the default rate and schedule are tuned, and tested, for a restart from the summary.
+        if (config.optimizer, config.schedule, config.width_scaling) == ("soap", "linear", True):
+            self.replicated_rounds = 0
         shapes = [tensor.shape for tensor in layout.tensors if tensor.name not in table_names]
         self._width_factor = compute_width_factor(config, shapes)
         matrix_shapes = filter(None, map(_get_matrix_shape, shapes))

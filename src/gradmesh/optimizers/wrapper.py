@@ -1,6 +1,6 @@
 """The base class of root optimizers that extend another one."""
 
-from gradmesh.protocol import RootOptimizer, get_block_shapes
+from gradmesh.protocol import RootOptimizer, get_block_shapes, has_moments
 
 
 class OptimizerWrapper:
@@ -19,6 +19,9 @@ class OptimizerWrapper:
         self.restore_summary = optimizer.restore_summary
         self.propose_settings = optimizer.propose_settings
         self.load_settings = optimizer.load_settings
+        if hasattr(optimizer, "replicated_rounds"):
+            self.replicated_rounds = optimizer.replicated_rounds
+        self.has_moments = has_moments(optimizer)
         if hasattr(optimizer, "min_share_bits"):
             self.min_share_bits = optimizer.min_share_bits
         if hasattr(optimizer, "has_unscheduled_rates"):

@@ -27,6 +27,7 @@ from gradmesh.protocol.learning import (
     GradientTask,
     RootOptimizer,
     get_block_shapes,
+    has_moments,
 )
 from gradmesh.protocol.membership.certificates import FinalCertificate
 from gradmesh.protocol.membership.control import TICKS_PER_TIMEOUT
@@ -144,6 +145,7 @@ __all__ = [
     "encode_message",
     "get_block_shapes",
     "has_handovers",
+    "has_moments",
     "has_valid_signature",
     "import_model",
     "is_conserved",

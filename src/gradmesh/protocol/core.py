@@ -25,7 +25,7 @@ from gradmesh.protocol.exchange.votes import Votes
 from gradmesh.protocol.learning import (
     GradientSource,
     RootOptimizer,
-    apply_min_share_bits,
+    apply_optimizer_traits,
     get_block_shapes,
     get_exact_indexes,
 )
@@ -72,7 +72,7 @@ class WorkerCore:
     ) -> None:
         membership.apply_amendments(state.amendments)
         self.index = index = state.owner.index
-        self.settings = settings = apply_min_share_bits(settings, optimizer)
+        self.settings = settings = apply_optimizer_traits(settings, optimizer)
         self.membership = membership
         self._actions: list[Action] = []
         self._stepper = Stepper(settings, optimizer, signer)

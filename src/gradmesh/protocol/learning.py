@@ -16,6 +16,10 @@ from gradmesh.protocol.settings import ProtocolSettings
 
 # The number and the size of the blocks that an optimizer skips without a gradient, for each tensor.
 BlockShapes = tuple[tuple[int, int], ...]
+# A restart without state loses 1.5 steps, which are 1.5% of a quartic schedule of this length.
+_DEFAULT_REPLICATED_ROUNDS = 512
+# A momentum of 0.9 damps the oscillation from a reused total by only 5% a round.
+_SYNCHRONOUS_ROUNDS = 128
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,7 +65,7 @@ class GradientSource(Protocol):
 
 
 class RootOptimizer(Protocol):
-    """Each worker has one. It holds state only while its worker leads a term."""
+    """Each worker has one. It holds state only while its worker is a root."""
 
     def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
         """Return the vector to subtract from `model`. `gradient` may be overwritten or returned.
@@ -76,7 +80,7 @@ class RootOptimizer(Protocol):
         ...
 
     def export_state(self) -> Buffer | None:
-        """Return the state for the next term's leader, or None if that starts without any."""
+        """Return the state for another leader, or None. It can be called after every step."""
         ...
 
     def load_state(self, state: Buffer | None) -> None:
@@ -137,10 +141,31 @@ def get_block_shapes(optimizer: RootOptimizer) -> BlockShapes:
     return getattr(optimizer, "block_shapes", ())
 
 
-def apply_min_share_bits(settings: ProtocolSettings, optimizer: RootOptimizer) -> ProtocolSettings:
-    """Raise `tracking.share_bits` to the optional `min_share_bits`, which all workers share."""
+def get_replicated_rounds(optimizer: RootOptimizer) -> int:
+    """Return the number of final rounds in which every version has the optimizer's state.
+
+    It is 0 only for an optimizer that soon recovers from a lost state, and from reused totals.
+    """
+    return getattr(optimizer, "replicated_rounds", _DEFAULT_REPLICATED_ROUNDS)
+
+
+def apply_optimizer_traits(
+    settings: ProtocolSettings, optimizer: RootOptimizer
+) -> ProtocolSettings:
+    """Apply the optional `min_share_bits` and `replicated_rounds`, which all workers share."""
     bits = max(settings.tracking.share_bits, getattr(optimizer, "min_share_bits", 0))
-    return replace(settings, tracking=replace(settings.tracking, share_bits=bits))
+    replicated_rounds = get_replicated_rounds(optimizer)
+    return replace(
+        settings,
+        tracking=replace(settings.tracking, share_bits=bits),
+        replicated_rounds=replicated_rounds,
+        synchronous_rounds=min(_SYNCHRONOUS_ROUNDS, replicated_rounds) * has_moments(optimizer),
+    )
+
+
+def has_moments(optimizer: RootOptimizer) -> bool:
+    """Return whether a gradient can affect later steps too."""
+    return getattr(optimizer, "has_moments", True)
 
 
 def has_unscheduled_rates(optimizer: RootOptimizer) -> bool:

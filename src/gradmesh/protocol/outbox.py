@@ -113,7 +113,7 @@ class Outbox:
                     self._tunnels.send_message(link, message)
                 else:
                     yield Send(link.peer, link.is_dialed, message)
-                if not (message.decision or message.copies):
+                if not (message.decision or message.copies or _has_replicated_state(message)):
                     break
         while self._tunnels.queue:
             link, envelope = self._tunnels.queue.popleft()
@@ -179,6 +179,15 @@ class Outbox:
             version = self._relay.version
             if self._lacks_version(link, peer_id) and link.start_transfer("version", version.id):
                 message.version = encode_version(version, peer_id)
+        # A second state, or a batch of inputs, would not fit. They follow in the next message.
+        has_vectors = _has_replicated_state(message) or self._attach_large_inputs(link, message)
+        if not (has_vectors or message.push or message.version):
+            return False
+        link.vector_sequences.append(message.sequence)
+        message.is_probe |= len(link.vector_sequences) >= _WINDOW_SIZE - 1
+        return True
+
+    def _attach_large_inputs(self, link: Link, message: Message) -> bool:
         is_handover = link.is_dialed and link.state.is_handing_over & message.state.is_handing_over
         if is_handover and link.start_transfer("optimizer", self._election.term):
             message.optimizer_state = self._handover.state
@@ -187,12 +196,8 @@ class Outbox:
             batch = self._archive.answer_request(link.input_request, link.push_receipt)
             if batch and link.start_transfer("inputs", batch.request):
                 message.inputs = batch
-        has_vectors = self._attach_root_inputs(link, message) or message.optimizer_state is not None
-        if not (has_vectors or message.push or message.inputs or message.version):
-            return False
-        link.vector_sequences.append(message.sequence)
-        message.is_probe |= len(link.vector_sequences) >= _WINDOW_SIZE - 1
-        return True
+        has_root_inputs = self._attach_root_inputs(link, message)
+        return has_root_inputs or bool(message.optimizer_state or message.inputs)
 
     def _attach_receipt(self, link: Link, message: Message) -> bool:
         """Return whether this co-signer has signed, asks for pushes, or has withdrawn."""
@@ -266,6 +271,10 @@ class Outbox:
         )
         if is_due and link.start_transfer("certificate", election.certified_term):
             message.certificate = certificate
+
+
+def _has_replicated_state(message: Message) -> bool:
+    return bool(message.version and message.version.optimizer_state)
 
 
 def _select_signers(link: Link, kind: str, term: int, own_mask: int, peer_mask: bytes) -> list[int]:

@@ -72,6 +72,8 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         positive_rate: The job's label rate, or 0 if its `GradientSource` cannot replace labels.
         runs_all_rounds: Validation selects the result, but skips no round that a fault may name.
         accepts_imports: Whether the job may begin with a version from `import_model`.
+        replicated_rounds: `apply_optimizer_traits` sets it from `get_replicated_rounds`.
+        synchronous_rounds: The final rounds that reuse no total, if the last part is shorter.
     """
 
     rounds: int
@@ -83,6 +85,8 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     positive_rate: float = 0.0
     runs_all_rounds: bool = False
     accepts_imports: bool = False
+    replicated_rounds: int = 0
+    synchronous_rounds: int = 0
     seed: int = 0
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)

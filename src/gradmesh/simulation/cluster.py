@@ -35,6 +35,7 @@ class SimulatedCluster(ABC):
     Attributes:
         progress: The fraction of the rounds that the typical worker has passed.
         sent_bytes: The size of all messages, as sent.
+        disk_faults: Those that have occurred, in order, each with the index of its worker.
     """
 
     def __init__(self, scenario: Scenario) -> None:
@@ -45,6 +46,7 @@ class SimulatedCluster(ABC):
         self.workers: dict[int, SimulatedWorker] = {}
         self.progress = -1.0
         self.sent_bytes = 0
+        self.disk_faults: list[tuple[DiskFault, int]] = []
         self._rng = random.Random(scenario.seed)
         self._sites = {member.index: member.site for member in scenario.members}
         self._dial_rules = scenario.create_membership()
@@ -167,6 +169,8 @@ class SimulatedCluster(ABC):
     def _start_fault(self, fault: WorkerFault, worker: SimulatedWorker) -> None:
         if isinstance(fault, Kill | DiskFault):
             worker.kill(is_power_loss=isinstance(fault, PowerLoss | DiskFault))
+        if isinstance(fault, DiskFault):
+            self.disk_faults.append((fault, worker.index))
         if isinstance(fault, DiskRollback) and (fault.backup, worker.index) in self._backups:
             worker.disk = self._backups[fault.backup, worker.index].copy()
         elif isinstance(fault, DiskCorruption):

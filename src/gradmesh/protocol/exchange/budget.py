@@ -89,10 +89,10 @@ class Budget:
     def find_stragglers(self, totals: dict[int, Total]) -> int:
         """The last part needs a fresh total from each member, and a repeat needs any total."""
         header, progress = self._header, self._header.progress
-        is_last_part = schedule.is_last_part(self._settings, progress.position)
+        must_be_fresh = schedule.requires_fresh_totals(self._settings, progress.position)
         if not schedule.requires_all_totals(self._settings, progress):
             return 0
-        oldest_number = header.model_number if is_last_part else 0
+        oldest_number = header.model_number if must_be_fresh else 0
         mask = create_mask(i for i in totals if totals[i].version_number >= oldest_number)
         return self.select_members(~self.tally["is_empty"]) & ~mask
 
@@ -108,6 +108,6 @@ class Budget:
         """Return 0 in the last part, unless an old total is all that some worker can afford."""
         seconds = self.spare_seconds[self.tally["presence"] != Presence.ABSENT.value]
         is_affordable = (seconds > self._settings.network.link_timeout_seconds).all()
-        if is_affordable and schedule.is_last_part(self._settings, position):
+        if is_affordable and schedule.requires_fresh_totals(self._settings, position):
             return 0
         return _MAX_AGE_ROUNDS

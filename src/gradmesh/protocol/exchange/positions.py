@@ -17,6 +17,7 @@ from gradmesh.protocol.exchange.budget import Budget
 from gradmesh.protocol.exchange.prior_rates import estimate_prior_rates
 from gradmesh.protocol.exchange.rollback import (
     Rollback,
+    find_new_members,
     find_repairable_rows,
     find_rollback,
     plan_savepoint,
@@ -29,6 +30,7 @@ from gradmesh.protocol.learning import (
     RestartableOptimizer,
     RootOptimizer,
     compute_rate_ratio,
+    has_moments,
     has_unscheduled_rates,
 )
 from gradmesh.protocol.membership.roster import create_mask, encode_mask
@@ -71,7 +73,8 @@ def plan_round(
     if header.is_proposal:
         return RoundPlan(Delta(), None, header.progress, header.max_age, is_proposal=True)
     progress, budget = header.progress, Budget(settings, closed.parent, closed.roster)
-    if closed.term not in (header.term, header.next_term) and progress.position:
+    is_failover = closed.term not in (header.term, header.next_term)
+    if is_failover and progress.position and not closed.has_inherited_state:
         progress = replace(progress, recovery_rounds=schedule.RECOVERY_ROUNDS)
     planner = _Planner(settings, optimizer, rate_table, closed, budget)
     plan = (
@@ -212,8 +215,11 @@ class _Planner(NamedTuple):
     def _is_rollback_due(self, rollback: Rollback, progress: Progress) -> bool:
         settings, (savepoint, count, is_late, is_complete) = self.settings, rollback
         remaining_rounds = settings.rounds - progress.position
-        is_short = progress.repeated_rounds + count <= _EARLY_REPEAT_FRACTION * settings.rounds
-        is_immediate = is_complete or is_short
+        early_count = _EARLY_REPEAT_FRACTION * settings.rounds
+        if count <= early_count and find_new_members(self.closed, self.budget.tally).any():
+            # After its first step, the tally could tolerate the steps that preceded its addition.
+            return True
+        is_immediate = is_complete or progress.repeated_rounds + count <= early_count
         if has_unscheduled_rates(self.optimizer):
             # Nothing shows whether the later rates will outweigh the absence.
             return is_immediate or not (savepoint and remaining_rounds)
@@ -230,7 +236,11 @@ class _Planner(NamedTuple):
         is_unknown = self.settings.validation_rounds or has_unscheduled_rates(self.optimizer)
         fraction = 0 if is_unknown else _EXPECTED_RATE_FRACTION
         prior_rate = None if self.budget.tally["reported_rate"].any() else 0
-        rate = (before - after) * compute_rate_ratio(self.optimizer, position)
+        # A repeat continues the optimizer's moments, so its first gradients do not dominate them.
+        is_repeating = self.closed.parent.header.progress.is_repeating
+        is_averaged = has_moments(self.optimizer) and not is_repeating
+        averaged_rate = self.rate_table.get_averaged_rate(position) if is_averaged else 0
+        rate = max(before - after, averaged_rate) * compute_rate_ratio(self.optimizer, position)
         # An absent worker's relative error is 1, but that of the present ones can be larger.
         rate *= max(1, self.closed.compute_excess_weight())
         # A ratio of NaN gives the least rate.
@@ -253,7 +263,7 @@ class _Planner(NamedTuple):
         if not remaining_rounds:
             # A long job's last rates are too small to reach the optimum without a departed worker.
             length = schedule.count_last_part_rounds(settings)
-            absences = budget.tally["absent_rounds"]
+            absences = budget.tally["absent_rounds"] * (budget.tally["weight"] > 0)
             counts = np.maximum(counts, length * ((absences > 0) & (absences < length)))
         if remaining_rounds or counts.any():
             leader = closed.roster.get_leader(closed.term)

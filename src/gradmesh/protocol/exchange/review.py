@@ -77,7 +77,8 @@ class Reviewer:
 
     def adopt_result(self, parent: Version, own: Version, result: LeaderResult) -> Version:
         """Accept the leader's rounding errors. A user's optimizer differs between processors."""
-        version, state = decode_version(result.version, parent), result.optimizer_state
+        version = decode_version(result.version, parent)
+        state = version.optimizer_state or result.optimizer_state
         state_digest = compute_state_digest(state)
         model_state = dataclasses.replace(version.state, tally=own.state.tally)
         digest = dataclasses.replace(own, state=model_state).compute_digest()

@@ -46,13 +46,26 @@ def find_repairable_rows(closed: ClosedRound) -> NDArray[np.bool_]:
     return is_repairable
 
 
+def find_new_members(closed: ClosedRound, tally: Tally) -> NDArray[np.bool_]:
+    """Select the added members that have their first gradient for a model that has steps.
+
+    No tolerance applies to those steps. Their divisor lacked all later additions, so the earlier
+    members may have had any multiple of their weight.
+    """
+    is_added = np.zeros(closed.row_count, bool)
+    is_added[closed.roster.membership.list_added_workers()] = tally["reported_rate"].any()
+    is_new: NDArray[np.bool_] = is_added & (tally["reported_rate"] == 0)
+    return is_new & find_repairable_rows(closed)
+
+
 def find_rollback(closed: ClosedRound, budget: Budget, *, can_restart: bool) -> Rollback | None:
     """Return the shortest one that repairs every worker that can afford its own."""
-    has_deficit = _find_deficits(closed, budget.tally)
+    is_new = find_new_members(closed, budget.tally) & can_restart
+    has_deficit = _find_deficits(closed, budget.tally) | is_new
     if not (is_late := has_deficit & find_repairable_rows(closed)).any():
         return None
     savepoint, position = closed.parent.savepoint, closed.parent.header.progress.position
-    is_covered = _find_covered_rows(closed)
+    is_covered = _find_covered_rows(closed) & ~is_new
     affordable_counts = budget.count_rollback_rounds()
     # Early stopping skips positions, so the steps can be fewer.
     step_count = int(budget.tally["total_count"].max())

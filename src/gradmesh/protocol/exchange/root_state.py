@@ -37,9 +37,7 @@ def check_state_size(state: Buffer | None, parameter_count: int) -> None:
         )
 
 
-def encode_root_state(current: Buffer | None, saved: SavedState | None) -> bytes | None:
-    if not (current or saved):
-        return None
+def encode_root_state(current: Buffer | None, saved: SavedState | None) -> bytes:
     position, recovery_rounds, summary, state = saved or SavedState()
     header = _HEADER.pack(bool(saved), position, recovery_rounds, len(summary), len(state))
     return b"".join([header, summary, state, current or b""])

@@ -30,6 +30,7 @@ class ClosedRound:
         entries: Those of `pushes`, by worker index.
         connected_mask: The workers that have a path to the leader.
         optimizer_settings: The result of the leader's `RootOptimizer.propose_settings`.
+        has_inherited_state: Whether this first round of a term has the state of `parent`.
     """
 
     term: int
@@ -41,6 +42,7 @@ class ClosedRound:
     times: RoundTimes
     next_term: int | None
     optimizer_settings: bytes = b""
+    has_inherited_state: bool = False
 
     @property
     def member_mask(self) -> int:

@@ -29,12 +29,23 @@ class RateTable:
         self._round_count = round_count
         # For each interval, from the last: the rounds from its start on, its rate, and their sum.
         self._counts, self._rates, self._sums = [0], [1], [0]
+        self._averaged_rates = [0]
         while (count := self._counts[-1]) < round_count:
             width = max(1, min(count // 8, round_count // _MIN_INTERVAL_COUNT, round_count - count))
-            factor = get_rate_factor(round_count - count - 1 - width // 2)
+            position = round_count - count - 1 - width // 2
+            factor = get_rate_factor(position)
             self._counts.append(count + width)
             self._rates.append(max(1, int(PEAK_RATE * min(1.0, factor))))
             self._sums.append(self._sums[-1] + width * self._rates[-1])
+            averaged_rate = width * self._rates[-1] // (position + 1)
+            self._averaged_rates.append(self._averaged_rates[-1] + averaged_rate)
+
+    def get_averaged_rate(self, position: int) -> int:
+        """Return the total rate of that step's gradient, if all later steps use a running mean.
+
+        The first gradients dominate an optimizer's moments, and so outweigh their own steps.
+        """
+        return self._averaged_rates[bisect_left(self._counts, self._round_count - position)]
 
     def sum_remaining_rates(self, position: int) -> int:
         count = self._round_count - position
@@ -51,10 +62,20 @@ def is_last_part(settings: ProtocolSettings, position: int) -> bool:
     return settings.rounds - position <= count_last_part_rounds(settings)
 
 
+def requires_fresh_totals(settings: ProtocolSettings, position: int) -> bool:
+    is_late = settings.rounds - position <= settings.synchronous_rounds
+    return is_late or is_last_part(settings, position)
+
+
+def requires_replicated_state(settings: ProtocolSettings, position: int) -> bool:
+    """Return whether too few rounds remain to outweigh a loss of the optimizer's state."""
+    return settings.rounds - position < settings.replicated_rounds
+
+
 def requires_all_totals(settings: ProtocolSettings, progress: Progress) -> bool:
     """A repeat that left a worker out would have to be repeated."""
     is_repeated = progress.repeated_rounds > 0 and progress.position < progress.round
-    return is_repeated or is_last_part(settings, progress.position)
+    return is_repeated or requires_fresh_totals(settings, progress.position)
 
 
 def has_rolled_back(previous: Progress, current: Progress) -> bool:

@@ -77,7 +77,7 @@ _CHECKED_VERSION_COUNT = 2
 
 @dataclass(frozen=True, slots=True)
 class RootResult:
-    """`optimizer_state` is set only in the last result of a term."""
+    """`optimizer_state` is set only in the last result of a term, unless `version` has it."""
 
     version: Version
     root_input: RootInput | None
@@ -125,18 +125,26 @@ class Stepper:
         )
 
     def compute_result(self, closed: ClosedRound, inherited_state: Buffer | None) -> RootResult:
-        """A term's first round loads `inherited_state`, if the previous roots have signed it."""
-        header = closed.parent.header
-        if header.term != closed.term:
-            is_signed = compute_state_digest(inherited_state) == header.state_digest
-            self.load_state(inherited_state if is_signed else None)
+        """A term's first round loads the parent's state, or else `inherited_state` if signed."""
+        if closed.parent.header.term != closed.term:
+            is_signed = compute_state_digest(inherited_state) == closed.parent.header.state_digest
+            state = closed.parent.optimizer_state or (inherited_state if is_signed else None)
+            self.load_state(state)
+            closed = dataclasses.replace(closed, has_inherited_state=bool(state))
         version, root_input = self.create_version(closed)
-        state = self._export_state(len(version.state.model)) if version.header.next_term else None
-        if version.header.number <= _CHECKED_VERSION_COUNT and has_handovers(self.settings):
-            check_state_size(self.optimizer.export_state(), len(version.state.model))
+        header, parameter_count = version.header, len(version.state.model)
+        if header.number <= _CHECKED_VERSION_COUNT and has_handovers(self.settings):
+            check_state_size(self.optimizer.export_state(), parameter_count)
+        is_replicated = schedule.requires_replicated_state(self.settings, header.progress.position)
+        is_replicated &= not header.is_proposal
+        state = None
+        if is_replicated or header.next_term:
+            state = self._export_state(parameter_count, is_required=bool(header.next_term))
+        version = dataclasses.replace(version, optimizer_state=state if is_replicated else None)
         digests = {"digest": version.compute_digest(), "state_digest": compute_state_digest(state)}
-        header = sign_struct(self.signer, replace(version.header, **digests))
-        return RootResult(dataclasses.replace(version, header=header), root_input, state)
+        header = sign_struct(self.signer, replace(header, **digests))
+        version = dataclasses.replace(version, header=header)
+        return RootResult(version, root_input, None if is_replicated else state)
 
     def create_version(self, closed: ClosedRound) -> tuple[Version, RootInput | None]:
         """Return the version without its digests, and its input if it took a step."""
@@ -152,7 +160,7 @@ class Stepper:
         return apply_delta(parent, header, delta), root_input
 
     def _update_saved_state(self, parent: Version, plan: RoundPlan) -> RoundPlan:
-        """Save or restore the optimizer's state together with the model. A failover loses it."""
+        """Save or restore the optimizer's state together with the model."""
         action, progress, saved = plan.delta.savepoint_action, plan.progress, self.saved_state
         if action not in (SavepointAction.KEEP, SavepointAction.SAVE_BEST):
             self.saved_state = None
@@ -174,16 +182,15 @@ class Stepper:
                 self.optimizer.discard_momentum()
         return plan._replace(progress=progress)
 
-    def _export_state(self, parameter_count: int) -> Buffer | None:
-        state = self.inverter.join_state(self.optimizer.export_state())
-        max_bytes = compute_max_state_bytes(parameter_count)
-        if (
-            self.saved_state
-            and len(state or b"") + len(self.saved_state.optimizer_state) > max_bytes
-        ):
-            self.saved_state = None
-        check_state_size(state, parameter_count)
-        return encode_root_state(state, self.saved_state)
+    def _export_state(self, parameter_count: int, *, is_required: bool) -> Buffer | None:
+        """Omit what no message can carry: first the saved state, and then the current one."""
+        state, saved = self.inverter.join_state(self.optimizer.export_state()), self.saved_state
+        free_bytes = compute_max_state_bytes(parameter_count) - len(state or b"")
+        if saved and len(saved.optimizer_state) > free_bytes:
+            saved = None
+        if is_required:
+            check_state_size(state, parameter_count)
+        return encode_root_state(state, saved) if free_bytes >= 0 else None
 
     def _add_step(
         self,

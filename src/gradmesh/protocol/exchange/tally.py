@@ -257,7 +257,8 @@ def compute_weight_errors(tally: Tally, member_indexes: Collection[int]) -> NDAr
     is_member = np.isin(np.arange(len(tally)), list(member_indexes))
     weights = tally["weight"] / (tally["weight"][is_member].max() or 1.0)
     errors = np.abs(np.stack([weights, 1 - tally["recent_absence"]]) - is_member)
-    return np.where(tally["is_empty"], 0, errors)
+    # A rollback to the initial model also resets the `recent_absence` of a removed worker.
+    return np.where(tally["is_empty"] | ~(is_member | (weights > 0)), 0, errors)
 
 
 def find_missing_workers(tally: Tally, member_indexes: Collection[int]) -> tuple[int, ...]:

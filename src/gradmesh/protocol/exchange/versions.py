@@ -123,7 +123,7 @@ class Header(Struct, frozen=True, array_like=True):
         is_proposal: Whether this is the final version, if a quorum acknowledges it in `term`.
         next_term: Set in the last version of a term that ends on schedule.
         optimizer_summary: The result of `RootOptimizer.export_summary`.
-        state_digest: That of the optimizer's state for `next_term`, if there is one.
+        state_digest: That of the optimizer's state, if this version has it or has a `next_term`.
         signature: The leader's.
     """
 
@@ -232,7 +232,7 @@ class Snapshot(Struct, frozen=True, array_like=True):
 
 
 class EncodedVersion(Struct, frozen=True, array_like=True):
-    """Has either `delta` or the later fields. `snapshots` has the current and the best state."""
+    """Has either `delta` or the next four fields. `snapshots` has the current and best state."""
 
     header: Header
     delta: Delta | None = None
@@ -240,12 +240,14 @@ class EncodedVersion(Struct, frozen=True, array_like=True):
     calibration: Buffer | None = None
     savepoint: tuple[Counter, Snapshot] | None = None
     medians: WorkerMedians | None = None
+    optimizer_state: Buffer | None = None
 
     @property
     def vector_bytes(self) -> int:
         shares = (self.delta.step, self.delta.calibration) if self.delta else (self.calibration,)
         snapshots = (*self.snapshots, self.savepoint[1]) if self.savepoint else self.snapshots
-        return sum(len(part or b"") for part in (*shares, *(s.model for s in snapshots)))
+        parts = (*shares, *(s.model for s in snapshots), self.optimizer_state)
+        return sum(len(part or b"") for part in parts)
 
 
 class Calibration(NamedTuple):
@@ -281,7 +283,12 @@ class Savepoint(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class Version:
-    """`delta` is None if this worker did not derive the version from the previous one."""
+    """A model, with what a leader needs to continue from it.
+
+    Attributes:
+        delta: None if this worker did not derive the version from the previous one.
+        optimizer_state: The roots' state after this version, in the rounds that replicate it.
+    """
 
     header: Header
     state: ModelState
@@ -290,6 +297,7 @@ class Version:
     calibration: Calibration | None = None
     savepoint: Savepoint | None = None
     medians: WorkerMedians | None = None
+    optimizer_state: Buffer | None = None
 
     @cached_property
     def id(self) -> VersionId:
@@ -308,6 +316,8 @@ class Version:
         )
         content += self.savepoint.position.to_bytes(4) if self.savepoint else b""
         content += msgpack.encode(self.medians) if self.medians else b""
+        # `state_digest` covers the state's bytes. With this flag, no relay can remove them.
+        content += b"\1" if self.optimizer_state else b""
         return compute_digest(content + (self.calibration.digest if self.calibration else b""))
 
     def get_step_index(self, index: int) -> int:
@@ -390,14 +400,17 @@ def _select_savepoint(parent: Version, action: SavepointAction) -> Savepoint | N
 
 def encode_version(version: Version, receiver_id: VersionId | None) -> EncodedVersion:
     """Encode `version` for a receiver that has the version `receiver_id`."""
+    header, optimizer_state = version.header, version.optimizer_state
     # Initial models can differ in their last bits between machines, so no delta refers to one.
-    if version.delta and version.header.parent == receiver_id != INITIAL_VERSION_ID:
-        return EncodedVersion(version.header, version.delta)
+    if version.delta and header.parent == receiver_id != INITIAL_VERSION_ID:
+        return EncodedVersion(header, version.delta, optimizer_state=optimizer_state)
     snapshots = tuple(map(_encode_snapshot, filter(None, (version.state, version.best))))
     calibration = version.calibration.shares if version.calibration else None
     saved = version.savepoint
     savepoint = (saved.position, _encode_snapshot(saved.state)) if saved else None
-    return EncodedVersion(version.header, None, snapshots, calibration, savepoint, version.medians)
+    return EncodedVersion(
+        header, None, snapshots, calibration, savepoint, version.medians, optimizer_state
+    )
 
 
 def decode_version(encoded: EncodedVersion, current: Version) -> Version:
@@ -413,7 +426,13 @@ def decode_version(encoded: EncodedVersion, current: Version) -> Version:
             position, snapshot = encoded.savepoint
             savepoint = Savepoint(position, _decode_snapshot(snapshot, state.model))
         version = Version(header, state, best, None, calibration, savepoint, encoded.medians)
-    if version.compute_digest() != header.digest:
+    if encoded.optimizer_state:
+        # The copy releases the message that it arrived in.
+        version = replace(version, optimizer_state=bytes(encoded.optimizer_state))
+    has_other_state = version.optimizer_state and (
+        compute_digest(version.optimizer_state) != header.state_digest
+    )
+    if version.compute_digest() != header.digest or has_other_state:
         raise ValueError(f"version {header.number} does not have the digest that its leader signed")
     return version
 

@@ -136,6 +136,10 @@ class Membership:
     def compute_latest_digest(self) -> bytes:
         return compute_digest(self.signed_amendments[-1]) if self.signed_amendments else b""
 
+    def list_added_workers(self) -> list[int]:
+        """Return the members that an amendment has added."""
+        return sorted(self.members.keys() - {member.index for member in self._history[0][0]})
+
     def list_waived_workers(self, version: int) -> list[int]:
         """Return the workers that the amendments after the first `version` have waived."""
         return [index for indexes in self._waivers[version:] for index in indexes]
@@ -146,7 +150,7 @@ class Membership:
         copy = Membership(self.sites.values(), members, self._verify_amendment)
         copy.allowances = dict(allowances)
         copy.signed_amendments = self.signed_amendments[:version]
-        copy._waivers = self._waivers[:version]
+        copy._waivers, copy._history = self._waivers[:version], self._history[: version + 1]
         copy.objective_weights, copy.has_rows = self.objective_weights, self.has_rows
         return copy
 

@@ -1,6 +1,7 @@
 """What a case must satisfy."""
 
 import traceback
+from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
@@ -31,11 +32,14 @@ def check_trial(trial: Trial) -> HistoryReport:
         trial.run_until_finished()
     except (SimulationError, EventLimitError) as error:
         trial.findings.append(Finding("termination", str(error)))
+    fault_counts = Counter(index for _, index in trial.simulator.disk_faults)
     report = check_history(
-        trial.history,
-        damaged_disks=trial.list_damaged_disks(),
-        may_lose_rounds=trial.may_lose_rounds,
+        trial.history, damaged_disks=fault_counts, unsafe_versions=trial.unsafe_versions
     )
+    for index, count in fault_counts.items():
+        if (loss_count := report.log_loss_counts[index]) > count:
+            message = f"worker {index} lost records at {loss_count} starts, in {count} disk faults"
+            report.add_finding("recovery", message)
     report.violations += trial.findings
     audit = trial.simulator.audit()
     report.violations += [Finding("audit", text) for text in audit.violations]
@@ -92,14 +96,10 @@ def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) ->
     if control_error > _WEIGHT_TOLERANCE and error <= control_error + _WEIGHT_TOLERANCE:
         report.counts["results that do not converge even without faults"] += 1
         return
-    # Only the default optimizer and schedule must recover from the loss of the optimizer's state.
-    training = trial.case.training
-    was_reset = any(version.header.progress.recovery_rounds for version in trial.versions)
-    is_exempt = was_reset and training is not None and training.optimizer != "sgd"
     message = (
         f"the model is {error:.1%} off the optimum, against {control_error:.1%} without faults"
     )
-    report.add_finding("convergence", message, is_exempt=is_exempt)
+    report.add_finding("convergence", message)
 
 
 def _check_named_workers(

@@ -2,12 +2,13 @@
 
 import dataclasses
 import random
+from collections import Counter
 from functools import partial
 from typing import NamedTuple
 
 from gradmesh.protocol import Amendment
 from gradmesh.simulation.cluster import SimulationError
-from gradmesh.simulation.faults import ClockSkew, DiskFault, DiskRollback
+from gradmesh.simulation.faults import ClockSkew, DiskRollback
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.injection import FaultInjector
@@ -50,14 +51,15 @@ class Trial:
 
     Attributes:
         finished_workers: The workers that have had the final model, even if they lost it later.
-        may_lose_rounds: Whether a version was signed while the faults exceeded the job's tolerance.
+        unsafe_versions: Those that were signed while the faults exceeded the job's tolerance.
     """
 
     def __init__(self, case: FuzzCase) -> None:
         self.case = case
         self.history = History()
         self._version_counts: dict[int, int] = {}
-        self._recovering_workers: set[int] = set()
+        # By worker index: the number of disk faults that preceded its latest published round.
+        self._repaired_fault_counts: Counter[int] = Counter()
         self._amendments = list(case.scenario.amendments)
         scenario = dataclasses.replace(
             case.scenario, create_observer=self._create_observer, amendments=self._amendments
@@ -65,7 +67,7 @@ class Trial:
         self.simulator = Simulator(scenario)
         self.simulator.queue.max_event_count = _MAX_EVENT_COUNT
         self.injector = FaultInjector(self.simulator, case.triggered_faults)
-        self.may_lose_rounds = False
+        self.unsafe_versions: set[VersionId] = set()
         self._start_timeout_count = 0
         self.findings: list[Finding] = []
         self.finished_workers: set[int] = set()
@@ -94,11 +96,6 @@ class Trial:
             else:
                 self._assist_if_stalled()
 
-    def list_damaged_disks(self, fault_type: type[DiskFault] = DiskFault) -> set[int]:
-        planned = {index for _, index in self.simulator.schedule.iterate_targets(fault_type)}
-        injected = (f.workers for _, f in self.injector.injections if isinstance(f, fault_type))
-        return planned.union(*injected)
-
     def list_log_messages(self, event: str) -> list[str]:
         workers = self.simulator.workers.values()
         return [log.message for worker in workers for _, log in worker.events if log.event == event]
@@ -121,10 +118,8 @@ class Trial:
         if isinstance(event, CompletionSent):
             self.finished_workers.add(index)
         elif isinstance(event, RoundPublished):
-            self._recovering_workers.discard(index)
+            self._repaired_fault_counts[index] = len(self.simulator.disk_faults)
         elif isinstance(event, Start):
-            if index in self._version_counts:
-                self._recovering_workers.add(index)
             self._version_counts[index] = 0
         elif isinstance(event, Write):
             self._version_counts[index] += event.version is not None
@@ -142,7 +137,8 @@ class Trial:
         timeout_count = len(self.list_log_messages("start_timeout"))
         has_timeout = timeout_count > self._start_timeout_count
         self._start_timeout_count = timeout_count
-        self.may_lose_rounds |= self._exceeds_tolerance(has_timeout=has_timeout)
+        if self._exceeds_tolerance(has_timeout=has_timeout):
+            self.unsafe_versions.add(header.id)
 
     def _exceeds_tolerance(self, *, has_timeout: bool) -> bool:
         """A disk counts as damaged only until its worker has published a round again.
@@ -150,11 +146,15 @@ class Trial:
         journal/vote-after-disk-loss.md shows why no protocol can prevent a loss in these cases.
         """
         scenario, membership = self.simulator.scenario, self.simulator.membership
-        if membership.list_waived_workers(0):
-            return True
-        damaged = self.list_damaged_disks() & self._recovering_workers
-        restored = self.list_damaged_disks(DiskRollback) & damaged
-        lost = damaged.union(membership.former_members if restored else ())
+        faults = [
+            (fault, index)
+            for count, (fault, index) in enumerate(self.simulator.disk_faults)
+            if count >= self._repaired_fault_counts[index]
+        ]
+        restored = {index for fault, index in faults if isinstance(fault, DiskRollback)}
+        lost = {index for _, index in faults}.union(
+            membership.list_waived_workers(0), membership.former_members if restored else ()
+        )
         return bool(lost) and any(
             is_quorum(lost, earlier.members)
             or (has_timeout and len(restored) > count_tolerated_restores(earlier.members))

@@ -9,6 +9,7 @@ from gradmesh.verification.history.conservation import check_conservation
 from gradmesh.verification.history.events import Event
 from gradmesh.verification.history.evidence import Evidence
 from gradmesh.verification.history.files import read_histories
+from gradmesh.verification.history.formats import VersionId
 from gradmesh.verification.history.recorder import History
 from gradmesh.verification.history.report import HistoryReport
 from gradmesh.verification.history.versions import check_result, check_versions
@@ -22,7 +23,7 @@ def check_history(
     *,
     damaged_disks: Iterable[int] = (),
     attackers: Iterable[int] = (),
-    may_lose_rounds: bool = False,
+    unsafe_versions: Iterable[VersionId] = (),
     expect_final: bool = False,
 ) -> HistoryReport:
     """Check every start of every worker, from empty disks on.
@@ -32,26 +33,24 @@ def check_history(
             to another machine, its earlier directory must come first.
         damaged_disks: The workers whose disk the test erased, corrupted or rolled back.
         attackers: The workers that may lie. What they sent counts only as the input of others.
-        may_lose_rounds: Whether the job had to continue without an intact disk from every quorum.
-            Only then may a worker with a damaged disk publish a lower round than before, or
-            the job end a second time.
+        unsafe_versions: Those that were signed without an intact disk from every quorum. Only a
+            fork at one of them may discard committed versions, or end the job a second time. Only
+            after one may a worker with a damaged disk publish a lower round than before.
         expect_final: Whether the job ran to its end.
     """
     events = (
         history.events if isinstance(history, History) else read_histories(history, _decode_event)
     )
     evidence, report, damaged = (
-        Evidence(frozenset(attackers)),
+        Evidence(frozenset(attackers), frozenset(unsafe_versions)),
         HistoryReport(),
         frozenset(damaged_disks),
     )
     report.counts["workers"] = len(events)
     for index in sorted(events):
-        checker = WorkerChecker(
-            index, evidence, report, is_damaged=index in damaged, may_lose_rounds=may_lose_rounds
-        )
+        checker = WorkerChecker(index, evidence, report, is_damaged=index in damaged)
         checker.check_events(events[index])
     check_conservation(evidence, report)
-    check_versions(evidence, damaged, report, may_lose_rounds=may_lose_rounds)
-    check_result(evidence, report, expect_final=expect_final, may_repeat=may_lose_rounds)
+    check_versions(evidence, damaged, report)
+    check_result(evidence, report, expect_final=expect_final)
     return report

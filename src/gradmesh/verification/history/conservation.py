@@ -6,7 +6,7 @@ node says that it kept by rounding. The values must match within the resolution 
 encoding, so a node cannot hide a worker in that.
 """
 
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -26,7 +26,7 @@ class _Summand(NamedTuple):
 
 
 def check_conservation(evidence: Evidence, report: HistoryReport) -> None:
-    for push in evidence.pushes.values():
+    for push in chain.from_iterable(variants.values() for variants in evidence.pushes.values()):
         if summands := _check_sum(push, push.vector.checksum, evidence, report):
             _check_values(push.vector, push.entries, summands, report)
     for version_id, root_input in evidence.root_inputs.items():
@@ -63,7 +63,7 @@ def _check_sum(
     children = split_entries(entries)
     if own.index in evidence.attackers or evidence.ambiguous_pushes & {entries, *children}:
         return []
-    pushes = [push for child in children if (push := evidence.pushes.get(child))]
+    pushes = _find_child_pushes(children, summed.clips, evidence)
     if len({entry.index for entry in entries}) < len(entries):
         rule, problem = "exactly_once", "lists a worker twice"
     elif own_vector is None or len(pushes) < len(children):
@@ -79,6 +79,23 @@ def _check_sum(
         rule, problem = "conservation", "differs from the totals that it lists"
     report.add_finding(rule, f"{_describe_sum(entries)} {problem}")
     return []
+
+
+def _find_child_pushes(
+    children: list[tuple[Entry, ...]], clips: tuple[Clip, ...], evidence: Evidence
+) -> list[PushSent]:
+    """Of a child's pushes with the same entries, select the one whose clips are in `clips`."""
+    pushes, start = [], 1
+    for child in children:
+        inner_clips = tuple(
+            Clip(clip.start - start, clip.stop - start, clip.numerator)
+            for clip in clips
+            if start <= clip.start < start + len(child) and clip.stop - clip.start < len(child)
+        )
+        if variants := evidence.pushes.get(child):
+            pushes.append(variants.get(inner_clips) or next(iter(variants.values())))
+        start += len(child)
+    return pushes
 
 
 def _match_clips(pushes: list[PushSent], clips: tuple[Clip, ...]) -> list[_Summand]:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from gradmesh.verification.history.events import PushSent, VersionSummary
 from gradmesh.verification.history.fingerprints import Fingerprint
 from gradmesh.verification.history.formats import (
+    Clip,
     Entry,
     FinalCertificate,
     RootInput,
@@ -21,7 +22,7 @@ class Evidence:
     Attributes:
         ambiguous_pushes: The entries for which an attacker has caused several sums.
         totals: The logged vectors, by worker index and description.
-        pushes: The sent pushes, by their entries.
+        pushes: The sent pushes, by their entries and clips. A newer version can change the clips.
         versions: Every form in which a version was logged or sent.
         authors: The worker that logged a version without having received it.
         root_inputs: What the author logged as the input of a version's step.
@@ -29,9 +30,10 @@ class Evidence:
     """
 
     attackers: frozenset[int] = frozenset()
+    unsafe_versions: frozenset[VersionId] = frozenset()
     ambiguous_pushes: set[tuple[Entry, ...]] = field(default_factory=set)
     totals: dict[tuple[int, Total], Fingerprint] = field(default_factory=dict)
-    pushes: dict[tuple[Entry, ...], PushSent] = field(default_factory=dict)
+    pushes: dict[tuple[Entry, ...], dict[tuple[Clip, ...], PushSent]] = field(default_factory=dict)
     versions: dict[VersionId, set[VersionSummary]] = field(default_factory=lambda: defaultdict(set))
     authors: dict[VersionId, int] = field(default_factory=dict)
     root_inputs: dict[VersionId, RootInput] = field(default_factory=dict)

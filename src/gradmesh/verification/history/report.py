@@ -22,11 +22,13 @@ class HistoryReport:
     Attributes:
         exemptions: What would be a violation if no disk had been damaged.
         counts: The number of checked items of each kind.
+        log_loss_counts: By worker index, the starts at which its log lacked synced records.
     """
 
     violations: list[Finding] = field(default_factory=list)
     exemptions: list[Finding] = field(default_factory=list)
     counts: Counter[str] = field(default_factory=Counter)
+    log_loss_counts: Counter[int] = field(default_factory=Counter)
 
     @property
     def passed(self) -> bool:

@@ -1,6 +1,8 @@
 """Each identifier has one version, the job has one result, and that has used each row once."""
 
+from bisect import bisect_right
 from collections import defaultdict
+from itertools import combinations
 
 from gradmesh.verification.history.evidence import Evidence
 from gradmesh.verification.history.formats import VersionId
@@ -12,11 +14,7 @@ _INITIAL_POSITION = {0: 0}
 
 
 def check_versions(
-    evidence: Evidence,
-    damaged_disks: frozenset[int],
-    report: HistoryReport,
-    *,
-    may_lose_rounds: bool,
+    evidence: Evidence, damaged_disks: frozenset[int], report: HistoryReport
 ) -> None:
     report.counts["versions"] = len(evidence.versions)
     report.counts["terms"] = len({term for term, _, _ in evidence.versions})
@@ -36,7 +34,9 @@ def check_versions(
             message = f"worker {author} signed two versions {number} in term {term}"
             # Only the leader's disk shows a term's first version until a quorum has synced it.
             is_first = all(header.parent[0] < term for header in headers)
-            is_exempt = author in damaged_disks and (is_first or may_lose_rounds)
+            is_exempt = author in damaged_disks and (
+                is_first or _is_unsafe_fork(first_ids[term, number], version_id, evidence)
+            )
             report.add_finding("version_identity", message, is_exempt=is_exempt)
         if steps and version_id not in evidence.root_inputs:
             report.add_finding("conservation", f"the step of {version_id} has no logged input")
@@ -46,9 +46,7 @@ def check_versions(
             report.add_finding(rule, message)
 
 
-def check_result(
-    evidence: Evidence, report: HistoryReport, *, expect_final: bool, may_repeat: bool
-) -> None:
+def check_result(evidence: Evidence, report: HistoryReport, *, expect_final: bool) -> None:
     """In an unfinished job, the newest version stands in for the final one."""
     report.counts["finished workers"] = len(set().union(*evidence.finals.values()))
     if expect_final and not evidence.finals:
@@ -56,7 +54,12 @@ def check_result(
     if len({final.header.digest for final in evidence.finals}) > 1:
         groups = {final.header.id: sorted(indexes) for final, indexes in evidence.finals.items()}
         message = f"the workers have different final models: {groups}"
-        report.add_finding("final_agreement", message, is_exempt=may_repeat)
+        is_exempt = all(
+            _is_unsafe_fork(first.header.id, second.header.id, evidence)
+            for first, second in combinations(evidence.finals, 2)
+            if first.header.digest != second.header.digest
+        )
+        report.add_finding("final_agreement", message, is_exempt=is_exempt)
     version_ids = [final.header.id for final in evidence.finals] or list(evidence.versions)
     if version_ids:
         lineage = list_lineage(max(version_ids), evidence)
@@ -66,7 +69,22 @@ def check_result(
         committed = {header.parent for header in headers if header.parent[0] == header.term}
         if lost := sorted(other for other in committed - set(lineage) if other < lineage[-1]):
             message = f"{lineage[-1]} lacks the committed versions {lost[0]} to {lost[-1]}"
-            report.add_finding("lost_versions", message, is_exempt=may_repeat)
+            is_exempt = all(_is_unsafe_fork(other, lineage[-1], evidence) for other in lost)
+            report.add_finding("lost_versions", message, is_exempt=is_exempt)
+
+
+def _is_unsafe_fork(first: VersionId, second: VersionId, evidence: Evidence) -> bool:
+    """Return whether a version that only one of the two descends from is unsafe.
+
+    Once a chain has passed the other version, its later versions cannot be the cause.
+    """
+    if not evidence.unsafe_versions:
+        return False
+    chains = [set(list_lineage(version_id, evidence)) for version_id in sorted((first, second))]
+    older, newer = chains[0] - chains[1], sorted(chains[1] - chains[0])
+    # Several lives of a leader can sign in one term, so the whole term counts.
+    passed_count = bisect_right(newer, min(first, second)[0], key=lambda version_id: version_id[0])
+    return not evidence.unsafe_versions.isdisjoint([*older, *newer[: passed_count + 1]])
 
 
 def list_lineage(version_id: VersionId, evidence: Evidence) -> list[VersionId]:

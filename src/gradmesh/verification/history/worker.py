@@ -21,7 +21,7 @@ _EMPTY_LOG = Write(b"", 0, 0)
 
 
 class WorkerChecker:
-    """`may_lose_rounds` exempts a published round that falls after the disk has lost records."""
+    """A published round may fall only after a loss of records, and after an unsafe version."""
 
     def __init__(
         self,
@@ -30,14 +30,12 @@ class WorkerChecker:
         report: HistoryReport,
         *,
         is_damaged: bool,
-        may_lose_rounds: bool,
     ) -> None:
         self._index = index
         self._evidence = evidence
         self._is_attacker = index in evidence.attackers
         self._report = HistoryReport() if self._is_attacker else report
         self._is_damaged = is_damaged
-        self._may_lose_rounds = may_lose_rounds
         self._has_lost_records = False
         self._published_round = 0
         self._known_versions: set[VersionId] = set()
@@ -77,6 +75,7 @@ class WorkerChecker:
         recovered = records[-1] if records else _EMPTY_LOG
         if recovered.digest not in (self._durable.digest, self._written.digest):
             self._has_lost_records = True
+            self._report.log_loss_counts[self._index] += 1
             message = (
                 f"recovered a log that ends in round {recovered.round}, and not the one that it "
                 f"synced in round {self._durable.round}"
@@ -127,12 +126,13 @@ class WorkerChecker:
             self._add_finding("term_monotonicity", message)
         if entry.version > self._durable_version:
             self._evidence.unsynced_versions[entry.version].add(self._index)
-        if self._evidence.pushes.setdefault(push.entries, push) == push:
-            return
+        variants = self._evidence.pushes.setdefault(push.entries, {})
+        is_consistent = variants.setdefault(push.clips, push) == push
         if self._evidence.attackers.intersection(item.index for item in push.entries):
-            self._evidence.ambiguous_pushes.add(push.entries)
-        else:
-            message = f"sent two sums for the same entries in round {entry.round}"
+            if not is_consistent or len(variants) > 1:
+                self._evidence.ambiguous_pushes.add(push.entries)
+        elif not is_consistent:
+            message = f"sent two sums for the same entries and clips in round {entry.round}"
             self._add_finding("conservation", message)
 
     def _check_round(self, round_number: int) -> None:
@@ -142,7 +142,9 @@ class WorkerChecker:
             self._add_finding("round_durability", message)
         if round_number < self._published_round:
             message = f"published round {round_number} after round {self._published_round}"
-            is_exempt = self._has_lost_records and self._may_lose_rounds
+            is_exempt = self._has_lost_records and any(
+                unsafe <= self._durable_version for unsafe in self._evidence.unsafe_versions
+            )
             self._add_finding("round_monotonicity", message, is_exempt=is_exempt)
         self._published_round, self._has_lost_records = round_number, False
 
