@@ -18,6 +18,7 @@ from gradmesh.training.pytorch.root_optimizer import (
     TorchRootOptimizer,
 )
 from tests.protocol.cluster import create_settings, list_cores, run_to_position
+from tests.pytorch.test_training_scripts import run_workers, start_worker
 
 FREEZE_POSITION = 8
 NO_INDEXES = np.zeros(0, np.intp)
@@ -71,3 +72,31 @@ def test_a_false_mask_hides_no_gradient_of_another_worker():
     mask = encode_unused_blocks(np.array([1.0, 0.0]), ((2, 1),))
     assert intersect_masks([mask, b"\xff" * 100]) == mask
     assert intersect_masks([mask, b""]) == b""
+
+
+@pytest.mark.parametrize("none_rounds", [(), (9,), range(14)])
+def test_zeroed_gradient_of_an_unused_parameter_is_stepped(provision_kits, tmp_path, none_rounds):
+    provision_kits(tmp_path, 2, "rounds = 14\nlocal_steps = 1\n[network]\nreroute_rounds = 3")
+
+    def create_program():
+        module = nn.ParameterList([torch.ones(1) for _ in range(3)])
+        return module, torch.optim.AdamW(module.parameters(), 0.1, weight_decay=0.5)
+
+    def compute_loss(module, index, position):
+        return module[0].sum() + (module[1].sum() if (index, position) == (1, 2) else 0)
+
+    def run_worker(index):
+        module, optimizer = create_program()
+        with start_worker(tmp_path, index, module, optimizer) as mesh:
+            while not mesh.is_finished:
+                mesh.zero_grad(set_to_none=mesh.round in none_rounds)
+                compute_loss(module, index, mesh.round).backward()
+                mesh.step()
+        return module
+
+    expected, optimizer = create_program()
+    for position in range(14):
+        optimizer.zero_grad(set_to_none=position in none_rounds)
+        (sum(compute_loss(expected, index, position) for index in range(2)) / 2).backward()
+        optimizer.step()
+    torch.testing.assert_close(run_workers(run_worker, 2)[0].state_dict(), expected.state_dict())

@@ -49,6 +49,7 @@ class _Proposal(msgspec.Struct, frozen=True, array_like=True):
         rates: Those that the loop has set, by the index of the optimizer and of the group.
         inactive_groups: Those that the loop added in a later round than `position`.
         has_unknown_rate: Whether `rates` may differ from the job's rates in that round.
+        keeps_gradients: Whether that round has called `zero_grad`, and never set them to None.
     """
 
     position: int = 0
@@ -57,6 +58,7 @@ class _Proposal(msgspec.Struct, frozen=True, array_like=True):
     inactive_groups: frozenset[tuple[int, int]] = frozenset()
     origins: dict[ItemKey, Origin | None] = {}
     has_unknown_rate: bool = False
+    keeps_gradients: bool = False
 
 
 _decode_proposal = create_checked_decoder(msgspec.msgpack.Decoder(_Proposal))
@@ -89,6 +91,7 @@ class LoopOptimizer(TorchRootOptimizer):
         # Replaced as a whole, because the thread of the step reads it.
         self._loop_state: tuple[list[list[Group]], _Proposal] = [], _Proposal()
         self._summary = b""
+        self._set_to_none_values: set[bool] = set()
         self._tensors = list(flat_module.get_tensors())
         self._proposal: _Proposal | None = None
         self._peak_rates: dict[tuple[int, int], float] = {}
@@ -108,7 +111,11 @@ class LoopOptimizer(TorchRootOptimizer):
         """
         self._recorder.start_round(position, _decode_summary(summary), steps)
         self._update_peak_rates()
+        self._set_to_none_values = set()
         return self._recorder.loop_round
+
+    def record_zero_grad(self, *, set_to_none: bool) -> None:
+        self._set_to_none_values.add(set_to_none)
 
     def record_setup(self) -> None:
         """Record the edits before the loop, which a worker with an empty loader makes too."""
@@ -136,6 +143,7 @@ class LoopOptimizer(TorchRootOptimizer):
             frozenset(key for key in keys if not schedule.is_group_active(*key)),
             dict(self._recorder.origins),
             schedule.has_unknown_rate(),
+            self._set_to_none_values == {False},
         )
         self._loop_state, self._is_loader_empty = (edits, proposal), is_loader_empty
         self._has_settings.set()
@@ -246,7 +254,8 @@ class LoopOptimizer(TorchRootOptimizer):
             if (index, group_index, ADDITION) in own.origins:
                 edits[index][group_index]["params"] = []
         used = (tensor for i, tensor in enumerate(self._tensors) if i in proposal.used_indexes)
-        return LoopSettings(edits, frozenset(tensor for tensor in used if tensor.requires_grad))
+        trainable = frozenset(tensor for tensor in used if tensor.requires_grad)
+        return LoopSettings(edits, trainable, proposal.keeps_gradients)
 
     def _scale_rates(self, proposal: _Proposal) -> dict[tuple[int, int], float]:
         """A slow loop is in another round than the step, so apply the schedule's change since."""

@@ -121,6 +121,7 @@ class MeshOptimizer:
             )
 
     def zero_grad(self, set_to_none: bool = True) -> None:
+        self._loop.record_zero_grad(set_to_none=set_to_none)
         for optimizer in self._optimizers:
             optimizer.zero_grad(set_to_none)
 

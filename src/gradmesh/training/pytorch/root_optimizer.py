@@ -74,10 +74,13 @@ class LoopSettings:
         group_edits: For each optimizer and each of its groups, the items that the loop has set.
         used_parameters: Those with a gradient on this worker. Any other one is stepped only if
             its mean gradient is nonzero, as PyTorch skips a parameter whose `grad` is None.
+        keeps_gradients: Whether the loop has zeroed its gradients without setting them to None.
+            The parameters of the previous step are then stepped too.
     """
 
     group_edits: Sequence[Sequence[Group]]
     used_parameters: frozenset[Tensor]
+    keeps_gradients: bool = False
 
 
 class TorchRootOptimizer:
@@ -114,6 +117,7 @@ class TorchRootOptimizer:
             scheduler_rounds,
         )
         self.get_rate_factor = self._schedule.get_rate_factor
+        self._stepped_indexes: list[int] = []
         self.load_state(None)
 
     def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
@@ -123,12 +127,17 @@ class TorchRootOptimizer:
         result[:] = model
         values, gradients = map(flat_module.convert_vector, (result, gradient))
         views = map(flat_module.split_tensor, (values, gradients))
-        for (tensor, parameter), view, mean in zip(self._copies.items(), *views, strict=True):
+        kept_indexes = set(self._stepped_indexes if settings.keeps_gradients else ())
+        self._stepped_indexes = []
+        rows = zip(self._copies.items(), *views, strict=True)
+        for index, ((tensor, parameter), view, mean) in enumerate(rows):
             parameter.data, parameter.requires_grad = view, tensor.requires_grad
             # An optimizer may read an attribute such as `lr_mult`.
             vars(parameter).update(vars(tensor))
-            if isinstance(tensor, nn.Parameter):
-                parameter.grad = mean if tensor in settings.used_parameters or mean.any() else None
+            is_used = tensor in settings.used_parameters or index in kept_indexes
+            if isinstance(tensor, nn.Parameter) and (is_used or mean.any()):
+                parameter.grad = mean
+                self._stepped_indexes.append(index)
         if self._max_gradient_norm is not None:
             nn.utils.clip_grad_norm_(self._copies.values(), self._max_gradient_norm)
         # A step hook may clear the gradients.
@@ -154,15 +163,17 @@ class TorchRootOptimizer:
         self._group_all_parameters()
         states = list(map(self._codec.export_attributes, self._optimizers))
         content = {"states": states, "group_states": list(self._group_states.items())}
-        return encode_state(self._optimizers, content)
+        return encode_state(self._optimizers, content | {"stepped": self._stepped_indexes})
 
     def load_state(self, state: Buffer | None) -> None:
         parameters: dict[Tensor, Tensor] = {item: item for item in self._copies.values()}
         self._optimizers = [copy_optimizer(template, parameters) for template in self._templates]
         self._group_states: dict[tuple[int, ...], Group] = defaultdict(dict)
+        self._stepped_indexes = []
         if state is None:
             return
         content = decode_state(self._optimizers, state)
+        self._stepped_indexes = content["stepped"]
         self._group_states.update((tuple(key), items) for key, items in content["group_states"])
         self._group_all_parameters()
         for optimizer, attributes in zip(self._optimizers, content["states"], strict=True):
