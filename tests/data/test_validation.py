@@ -57,7 +57,10 @@ def test_validation_rows_survive_new_files_and_a_restart(tmp_path):
     with open_shard(tmp_path) as shard:
         source, validation = split_shard(shard, 0.1, tmp_path)
         assert list_values(validation) == expected
-        assert read_values(source, range(100, 140)) == set(range(500)) - set(expected)
+        values, validation = read_values(source, range(100, 140)), source.validation_rows
+    assert values == set(range(500)) - set(list_values(validation))
+    assert {value for value in list_values(validation) if value < 300} == set(expected)
+    assert len(validation.labels) == 50
 
 
 def test_corrupt_file_is_replaced_by_the_same_rows(tmp_path):

@@ -1,4 +1,4 @@
-"""A worker that restarts with other validation rows does not change which version is the best."""
+"""Versions are compared on a worker's current validation rows, whatever the level of their loss."""
 
 import dataclasses
 from collections import Counter
@@ -33,4 +33,28 @@ def test_offset_of_a_restarted_workers_loss_is_ignored(offset, best_position):
     simulator = Simulator(dataclasses.replace(scenario, create_learner=create_learner))
     simulator.run_until_finished()
     assert start_counts[1] == 2
+    assert get_final_header(simulator).progress.restored_position == best_position
+
+
+@pytest.mark.parametrize(("offset", "best_position"), [(100, 150), (-100, 40)])
+def test_best_version_is_validated_again_on_revised_rows(offset, best_position):
+    settings = replace(create_settings(400), validation_rounds=10)
+    scenario = create_simulator("flat", settings=settings).scenario
+
+    def create_learner(index):
+        source, optimizer = scenario.create_learner(index)
+        revision = 0
+
+        def compute_gradient(task):
+            nonlocal revision
+            revision |= task.position > 65
+            loss = abs(task.position - (best_position if revision else 40)) / 100
+            loss = 1 + loss + offset * revision if task.needs_validation else None
+            gradient = source.compute_gradient(task)
+            return dataclasses.replace(gradient, validation_loss=loss, validation_revision=revision)
+
+        return SimpleNamespace(compute_gradient=compute_gradient), optimizer
+
+    simulator = Simulator(dataclasses.replace(scenario, create_learner=create_learner))
+    simulator.run_until_finished()
     assert get_final_header(simulator).progress.restored_position == best_position

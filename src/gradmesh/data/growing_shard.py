@@ -101,6 +101,11 @@ class GrowingShard:
         """The files that the latest batch was drawn from. The object changes only with them."""
         return self._selection.files if self._selection else None
 
+    def get_latest_files(self) -> tuple[FileSet, ShardSampler]:
+        """Return the latest file set and its sampler, even while a step repeats earlier files."""
+        assert self._latest_selection is not None
+        return self._latest_selection.files, self._latest_selection.sampler
+
     def read_batch(self, step_index: int) -> Batch:
         self._step_index = step_index
         if self._replay_steps is None:

@@ -1,7 +1,7 @@
 """The rows that a worker sets aside for validation. journal/early-stopping.md has the reasons.
 
-They are selected once, from the first shuffled rows of the shard, and stored. Training recognizes
-them by content, so they stay excluded when files are added, rewritten or reordered.
+They are selected from the first shuffled rows of the shard, and stored. Training recognizes them by
+content. After a change of files, each remaining row keeps its role, and new rows are sampled too.
 """
 
 import math
@@ -16,14 +16,24 @@ from numpy.typing import NDArray
 
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.file_history import FileSet
+from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.row_cache import Rows, pack_rows, unpack_rows
 from gradmesh.data.row_index import RowIndex
+from gradmesh.errors import GradmeshError
 from gradmesh.kernels.hashing import generate_integers
 from gradmesh.storage.files import write_atomically
 
 _FILE_NAME = "validation-rows.bin"
 _CHECKSUM_BYTES = 8
 DEFAULT_SAMPLE_ROW_COUNT = 1 << 16
+# A directory with at most this many rows is read in full at each selection.
+_MAX_TRACKED_ROW_COUNT = 1 << 20
+# The hashes of removed rows are kept up to this total, because a rewrite can return those rows.
+_MAX_STORED_HASH_COUNT = 1 << 21
+# Without these last bits, most numeric inputs are unchanged by a rewrite as float32.
+_ROUNDING_BIT_COUNT = 8
+_NO_HASHES = np.empty(0, np.uint64)
 _MAX_REPLACEMENT_BATCHES = 64
 # A compaction of a few files has their rows twice, although the shard hardly grows.
 _COMPACTION_COPY_FACTOR = 2
@@ -52,15 +62,26 @@ class CountedSource(BatchSource, Protocol):
 class _Selection(NamedTuple):
     """`excluded_hashes` is sorted. It omits each row that has an identical row in training.
 
-    `record_hashes` are those of them whose copies are all duplicates. `shard_row_count` is the
-    count at the selection. Files of earlier releases have neither.
+    Files of earlier releases lack the fields that have a default.
+
+    Attributes:
+        shard_row_count: The count at the first selection.
+        record_hashes: Those of `excluded_hashes` whose copies are all duplicates.
+        files_digest: That of a directory's file set.
+        selected_fraction: The part of the shard that is selected, if the sample was all of it.
+        trained_hashes: The rounded hashes of the training rows that chance did not repeat.
+        withheld_hashes: `excluded_hashes`, and those of the earlier selections.
     """
 
     rows: Rows
     numeric_count: NDArray[np.int64]
     excluded_hashes: NDArray[np.uint64]
     shard_row_count: NDArray[np.int64] | None = None
-    record_hashes: NDArray[np.uint64] = np.empty(0, np.uint64)
+    record_hashes: NDArray[np.uint64] = _NO_HASHES
+    files_digest: NDArray[np.uint64] = np.array(0, np.uint64)
+    selected_fraction: NDArray[np.float64] = np.array(0.0)
+    trained_hashes: NDArray[np.uint64] = _NO_HASHES
+    withheld_hashes: NDArray[np.uint64] = _NO_HASHES
 
 
 def split_shard(
@@ -69,20 +90,91 @@ def split_shard(
     state_directory: Path | None,
     encoding: FeatureEncoding | None = None,
     sample_row_count: int = DEFAULT_SAMPLE_ROW_COUNT,
-) -> tuple[BatchSource, Batch]:
-    """Return the training rows and the validation rows, which can be none."""
-    path = state_directory / _FILE_NAME if state_directory else None
-    selection = _load_selection(path) if path else None
-    is_new = selection is None
-    if selection is None:
-        selection = _select_rows(shard, fraction, sample_row_count)
-        if path and len(selection.rows):
-            content = safetensors.numpy.save(selection._asdict())
-            write_atomically(path, xxhash.xxh3_64_digest(content) + content, 0o600)
-    validation_rows = unpack_rows(selection.rows, int(selection.numeric_count))
-    if len(selection.excluded_hashes) == 0:
-        return shard, validation_rows
-    return _TrainingRows(shard, selection, encoding, is_new), validation_rows
+) -> tuple["ShardSplit", Batch]:
+    """Return the training rows and the initial validation rows, which can be none."""
+    split = ShardSplit(shard, fraction, state_directory, encoding, sample_row_count)
+    return split, split.validation_rows
+
+
+class ShardSplit:
+    """The `BatchSource` of the training rows.
+
+    Attributes:
+        validation_rows: They follow a directory's files, as of the latest batch.
+        revision: The number of times that they were selected again.
+    """
+
+    def __init__(
+        self,
+        shard: CountedSource,
+        fraction: float,
+        state_directory: Path | None,
+        encoding: FeatureEncoding | None,
+        sample_row_count: int,
+    ) -> None:
+        self._shard = shard
+        self._path = state_directory / _FILE_NAME if state_directory else None
+        self._encoding = encoding
+        self._fraction = fraction
+        self._sample_row_count = sample_row_count
+        self._file_set: FileSet | None = None
+        self.revision = 0
+        if stored := self._path and _load_selection(self._path):
+            self._use_selection(stored, is_new=False)
+            return
+        shard.read_batch(0)
+        selection = self._create_selection(shard, getattr(shard, "file_set", None), None)
+        self._use_selection(selection, is_new=True)
+        if len(selection.rows):
+            self._save_selection()
+
+    def read_batch(self, step_index: int) -> Batch:
+        batch = self._training_rows.read_batch(step_index)
+        if not isinstance(self._shard, GrowingShard):
+            return batch
+        files, sampler = self._shard.get_latest_files()
+        is_changed, self._file_set = files is not self._file_set, files
+        if not is_changed or _hash_files(files) == self._selection.files_digest:
+            return batch
+        try:
+            selection = self._create_selection(sampler, files, self._selection)
+        except GradmeshError:
+            # The shard replaces or reports unreadable files when training reaches them.
+            return batch
+        self._use_selection(selection, is_new=False)
+        self._save_selection()
+        self.revision += 1
+        return self._training_rows.read_batch(step_index)
+
+    def _create_selection(
+        self, source: CountedSource, files: FileSet | None, previous: _Selection | None
+    ) -> _Selection:
+        fraction, sample_size = self._fraction, self._sample_row_count
+        row_count, digest = source.known_row_count, _hash_files(files or frozenset())
+        if files is None or row_count > max(sample_size, _MAX_TRACKED_ROW_COUNT):
+            return _select_rows(source, fraction, sample_size)._replace(
+                files_digest=digest, trained_hashes=_NO_HASHES, withheld_hashes=_NO_HASHES
+            )
+        # Only a sample of all rows tells which of them a change has added or removed.
+        fraction *= min(1, sample_size / max(row_count, 1))
+        if previous and previous.selected_fraction:
+            fraction = float(previous.selected_fraction)
+        elif previous and previous.files_digest:
+            previous = None
+        selection = _select_rows(source, fraction, row_count, previous, self._encoding)
+        return selection._replace(files_digest=digest, selected_fraction=np.array(fraction))
+
+    def _use_selection(self, selection: _Selection, *, is_new: bool) -> None:
+        self._selection = selection
+        self.validation_rows = unpack_rows(selection.rows, int(selection.numeric_count))
+        self._training_rows: BatchSource = self._shard
+        if len(selection.excluded_hashes):
+            self._training_rows = _TrainingRows(self._shard, selection, self._encoding, is_new)
+
+    def _save_selection(self) -> None:
+        if self._path:
+            content = safetensors.numpy.save(self._selection._asdict())
+            write_atomically(self._path, xxhash.xxh3_64_digest(content) + content, 0o600)
 
 
 class _TrainingRows:
@@ -100,17 +192,12 @@ class _TrainingRows:
         is_new: bool,
     ) -> None:
         self._shard = shard
-        hashes = _hash_rows(selection.rows, generate_integers(0, selection.rows.shape[1]))
-        # Each row is indexed once, because the matches among its copies would be quadratic.
-        _, first, counts = np.unique(hashes, return_index=True, return_counts=True)
-        is_excluded = np.isin(hashes[first], selection.excluded_hashes)
-        excluded, counts = first[is_excluded], counts[is_excluded]
-        rows = unpack_rows(selection.rows, int(selection.numeric_count), excluded)
+        rows, hashes, counts = _find_excluded_rows(selection)
         self._index = RowIndex(rows, encoding)
         indexes, matches = self._index.find_matches(rows)
-        self._copy_counts = np.bincount(matches, counts[indexes], len(excluded))
-        self._is_withheld = np.ones(len(excluded), np.bool_)
-        self._is_record = np.isin(hashes[excluded], selection.record_hashes)
+        self._copy_counts = np.bincount(matches, counts[indexes], len(hashes))
+        self._is_withheld = np.ones(len(hashes), np.bool_)
+        self._is_record = np.isin(hashes, selection.record_hashes)
         # For each row: the latest epoch that had it, and its positions in that epoch.
         self._occurrences: dict[int, tuple[int, set[int]]] = {}
         self._file_set = getattr(shard, "file_set", None)
@@ -140,9 +227,8 @@ class _TrainingRows:
             self._has_original_files = False
         row_count = self._shard.known_row_count
         self._original_row_count = self._original_row_count or row_count
-        # Redundant files multiply the shard's row count together with the copies of each row.
-        growth = max(row_count / max(self._original_row_count, 1), 1)
-        copy_factor = 1 if self._has_original_files else math.ceil(_COMPACTION_COPY_FACTOR * growth)
+        copy_factor = _limit_temporary_copies(row_count, self._original_row_count)
+        copy_factor = 1 if self._has_original_files else copy_factor
         for position, row in zip(positions.tolist(), rows.tolist(), strict=True):
             epoch, epoch_positions = self._occurrences.get(row, (-1, set()))
             if epoch != position // row_count:
@@ -153,8 +239,33 @@ class _TrainingRows:
                 self._is_withheld[row] = False
 
 
-def _select_rows(shard: CountedSource, fraction: float, sample_row_count: int) -> _Selection:
-    """Select by position: a selection by content would withhold all copies of a frequent row."""
+def _find_excluded_rows(
+    selection: _Selection,
+) -> tuple[Batch, NDArray[np.uint64], NDArray[np.intp]]:
+    """Return each row once, with its hash and count. Matches among copies would be quadratic."""
+    hashes = _hash_rows(selection.rows, generate_integers(0, selection.rows.shape[1]))
+    hashes, first, counts = np.unique(hashes, return_index=True, return_counts=True)
+    is_excluded = np.isin(hashes, selection.excluded_hashes)
+    rows = unpack_rows(selection.rows, int(selection.numeric_count), first[is_excluded])
+    return rows, hashes[is_excluded], counts[is_excluded]
+
+
+def _limit_temporary_copies(row_count: int, original_row_count: int) -> int:
+    """Redundant files multiply the shard's row count together with the copies of each row."""
+    return math.ceil(_COMPACTION_COPY_FACTOR * max(row_count / max(original_row_count, 1), 1))
+
+
+def _select_rows(
+    shard: CountedSource,
+    fraction: float,
+    sample_row_count: int,
+    previous: _Selection | None = None,
+    encoding: FeatureEncoding | None = None,
+) -> _Selection:
+    """Select by position: a selection by content would withhold all copies of a frequent row.
+
+    A row that `previous` withheld or left in training keeps that role, unless it now recurs.
+    """
     batch_size, numeric_count = (first_batch := shard.read_batch(0)).numeric.shape
     sample_size = min(shard.known_row_count, sample_row_count)
 
@@ -167,8 +278,16 @@ def _select_rows(shard: CountedSource, fraction: float, sample_row_count: int) -
     numeric_hashes, labels = np.empty(sample_size, np.uint64), np.empty(sample_size, np.bool_)
     keys = np.empty((sample_size, first_batch.categorical.shape[1]), np.int32)
     multipliers = generate_integers(0, parts[0].shape[1])
+    rounded_hashes, was_withheld = np.empty_like(hashes), np.zeros(sample_size, np.bool_)
+    masks = np.where(np.arange(len(multipliers)) < numeric_count, -1 << _ROUNDING_BIT_COUNT, -1)
+    index = None
+    if previous and len(previous.excluded_hashes):
+        index = RowIndex(_find_excluded_rows(previous)[0], encoding)
     for positions, rows in read_sample():
         hashes[positions] = _hash_rows(rows, multipliers)
+        rounded_hashes[positions] = _hash_rows(rows & masks.astype(np.int32), multipliers)
+        if index:
+            was_withheld[positions][index.find_matches(unpack_rows(rows, numeric_count))[0]] = True
         numeric_hashes[positions] = _hash_rows(rows[:, :numeric_count], multipliers[:numeric_count])
         keys[positions], labels[positions] = rows[:, numeric_count:-1], rows[:, -1]
     _, first, inverse, counts = np.unique(hashes, True, True, True)
@@ -184,10 +303,24 @@ def _select_rows(shard: CountedSource, fraction: float, sample_row_count: int) -
     is_record = is_identified.copy()
     for has_label in (labels == label for label in np.unique(labels)):
         is_record[has_label] &= counts[has_label] <= _limit_copies(counts[has_label], sample_size)
+    is_unrepeated, rounded_hashes = is_identified | (counts == 1), rounded_hashes[first]
+    has_role, was_withheld = np.zeros(len(first), np.bool_), was_withheld[first]
+    original_row_count = shard.known_row_count
+    if previous:
+        original_row_count = int(previous.shard_row_count or original_row_count)
+        was_withheld |= _find_hashes(hashes[first], previous.withheld_hashes)
+        # An earlier release did not record its training rows.
+        was_trained = is_unrepeated
+        if previous.files_digest:
+            was_trained = _find_hashes(rounded_hashes, previous.trained_hashes)
+        copy_limit = _limit_temporary_copies(sample_size, original_row_count)
+        has_role = (was_withheld | was_trained) & (is_identified | (counts <= copy_limit))
+        is_record |= is_identified & was_withheld
     # A record's first copy decides for all, so that duplicates do not raise the withheld fraction.
     is_later_copy = is_record[inverse] & (first[inverse] != np.arange(sample_size))
-    strata = 2 * is_later_copy + labels[inverse]
-    is_selected = _sample_strata(strata, fraction, int(hashes.sum())) & ~is_later_copy
+    strata = 2 * (is_later_copy | has_role[inverse]) + labels[inverse]
+    is_selected = _sample_strata(strata, fraction, int(hashes.sum()))
+    is_selected = np.where(has_role[inverse], was_withheld[inverse], is_selected) & ~is_later_copy
     # An identified row that stays in training would reward memorization, so it is not validated.
     repeat_counts = np.where(is_identified[inverse], 0, is_selected)
     for records in (is_record & (labels == label) for label in np.unique(labels[is_record])):
@@ -196,13 +329,31 @@ def _select_rows(shard: CountedSource, fraction: float, sample_row_count: int) -
         repeat_counts[indexes] = _round_cumulatively(counts[records].mean(), len(indexes))
     parts += [rows.repeat(repeat_counts[positions], axis=0) for positions, rows in read_sample()]
     record_hashes = hashes[is_selected & is_record[inverse]]
+    is_excluded = np.bincount(inverse, repeat_counts, len(first)) > 0
+    is_excluded &= np.bincount(inverse, is_selected, len(first)) == counts
+    is_excluded |= is_record & is_selected[first]
+    excluded, trained = hashes[first][is_excluded], rounded_hashes[is_unrepeated & ~is_excluded]
     return _Selection(
         np.concatenate(parts),
         np.array(numeric_count),
-        np.union1d(np.setdiff1d(hashes[repeat_counts > 0], hashes[~is_selected]), record_hashes),
-        np.array(shard.known_row_count),
+        excluded,
+        np.array(original_row_count),
         record_hashes,
+        trained_hashes=_merge_hashes(trained, previous.trained_hashes if previous else _NO_HASHES),
+        withheld_hashes=_merge_hashes(
+            excluded, previous.withheld_hashes if previous else _NO_HASHES
+        ),
     )
+
+
+def _merge_hashes(hashes: NDArray[np.uint64], earlier: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    return np.append(hashes, earlier[~_find_hashes(earlier, hashes)])[:_MAX_STORED_HASH_COUNT]
+
+
+def _find_hashes(hashes: NDArray[np.uint64], known: NDArray[np.uint64]) -> NDArray[np.bool_]:
+    """Return `np.isin(hashes, known)`, which takes seconds for a million distinct values."""
+    known = np.sort(known)
+    return np.asarray(known.searchsorted(hashes, "right") > known.searchsorted(hashes))
 
 
 def _sample_strata(strata: NDArray[np.integer], fraction: float, seed: int) -> NDArray[np.bool_]:
@@ -282,6 +433,12 @@ def _load_selection(path: Path) -> _Selection | None:
     if checksum != xxhash.xxh3_64_digest(content):
         return None
     return _Selection(**safetensors.numpy.load(content))
+
+
+def _hash_files(files: FileSet) -> NDArray[np.uint64]:
+    return np.array(
+        xxhash.xxh3_64_intdigest(" ".join(sorted(map(ascii, files))).encode()), np.uint64
+    )
 
 
 def _hash_rows(rows: Rows, multipliers: NDArray[np.uint64]) -> NDArray[np.uint64]:

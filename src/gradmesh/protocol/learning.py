@@ -4,7 +4,7 @@ The driver calls a `GradientSource` and a `RootOptimizer` on different threads, 
 the same time. Neither may modify a model that it is given.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol, runtime_checkable
 
 import numpy as np
@@ -51,6 +51,7 @@ class Gradient:
         next_step_index: The data position after the minibatches that were consumed.
         weight: The worker's weight in the objective. It is not part of `values`.
         validation_loss: The mean loss on the validation rows, without the regularizer.
+        validation_revision: Rises whenever the source selects other validation rows.
     """
 
     values: FloatVector | None
@@ -58,6 +59,7 @@ class Gradient:
     next_step_index: int
     weight: float = 1.0
     validation_loss: float | None = None
+    validation_revision: int = field(default=0, kw_only=True)
 
 
 class GradientSource(Protocol):

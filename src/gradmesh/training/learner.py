@@ -11,7 +11,12 @@ import numpy as np
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.validation import DEFAULT_SAMPLE_ROW_COUNT, CountedSource, split_shard
+from gradmesh.data.validation import (
+    DEFAULT_SAMPLE_ROW_COUNT,
+    CountedSource,
+    ShardSplit,
+    split_shard,
+)
 from gradmesh.optimizers import create_root_optimizer
 from gradmesh.optimizers.wrapper import OptimizerWrapper
 from gradmesh.protocol import (
@@ -67,11 +72,11 @@ def create_gradient_source(
     """
     if not (fraction := training_config.validation_fraction):
         return _create_training_source(trainer, batch_source, objective_weight, training_config)
-    batch_source, rows = split_shard(
+    split, _ = split_shard(
         cast(CountedSource, batch_source), fraction, state_directory, encoding, sample_row_count
     )
-    source = _create_training_source(trainer, batch_source, objective_weight, training_config)
-    return _ValidatingSource(source, trainer, rows, training_config.batch_size)
+    source = _create_training_source(trainer, split, objective_weight, training_config)
+    return _ValidatingSource(source, trainer, split, training_config.batch_size)
 
 
 def create_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootOptimizer:
@@ -142,22 +147,27 @@ class _RelabelingSource:
 
 class _ValidatingSource:
     def __init__(
-        self, source: GradientSource, trainer: Trainer, rows: Batch, batch_size: int
+        self, source: GradientSource, trainer: Trainer, split: ShardSplit, batch_size: int
     ) -> None:
         self._source = source
         self._trainer = trainer
-        parts = [slice(i, i + batch_size) for i in range(0, len(rows.labels), batch_size)]
-        self._batches = [Batch(rows.numeric[p], rows.categorical[p], rows.labels[p]) for p in parts]
+        self._split = split
+        self._batch_size = batch_size
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
         gradient = self._source.compute_gradient(task)
-        if not (task.needs_validation and self._batches):
+        rows, batch_size = self._split.validation_rows, self._batch_size
+        if not (task.needs_validation and len(rows.labels)):
             return gradient
+        parts = [slice(i, i + batch_size) for i in range(0, len(rows.labels), batch_size)]
+        batches = [Batch(rows.numeric[p], rows.categorical[p], rows.labels[p]) for p in parts]
         # A PyTorch module may write to its weights in any mode, as Embedding's max_norm does.
         model = task.model.copy()
-        losses = [self._compute_loss(model, batch) for batch in self._batches]
-        loss = np.average(losses, weights=[len(batch.labels) for batch in self._batches])
-        return dataclasses.replace(gradient, validation_loss=float(loss))
+        losses = [self._compute_loss(model, batch) for batch in batches]
+        loss = np.average(losses, weights=[len(batch.labels) for batch in batches])
+        return dataclasses.replace(
+            gradient, validation_loss=float(loss), validation_revision=self._split.revision
+        )
 
     @np.errstate(over="ignore", invalid="ignore")
     def _compute_loss(self, model: FloatVector, batch: Batch) -> float:

@@ -78,6 +78,7 @@ class Contributor:
         self._rebaser: Rebaser | None = None
         self._has_calibrated = False
         self._validation_offset: float | None = None
+        self._validation_revision = 0
         self._exact_indexes = exact_indexes
         self._smoother = GradientSmoother(exact_indexes)
         self._repeated_rounds = 0
@@ -239,6 +240,13 @@ class Contributor:
                 gradient = self._compute_gradient(zeroed, attempt_count=1)
                 calibration = self._encode_total(gradient, task, number, horizon)
         gradient, local_steps = self._compute_gradient(first_task), self._settings.local_steps
+        while task.needs_validation and gradient.validation_revision > self._validation_revision:
+            self._validation_revision = gradient.validation_revision
+            self._validation_offset = measure_validation_offset(
+                self._source, first_task, version, self._index
+            )
+            # The rows may have changed again, and only a later gradient shows that.
+            gradient = self._compute_gradient(first_task)
         progress = version.header.progress
         if progress.repeated_rounds != self._repeated_rounds and not progress.is_repeating:
             # The average has gradients at models that a rollback has discarded.

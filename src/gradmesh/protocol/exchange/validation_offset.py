@@ -1,6 +1,6 @@
-"""Keeps a worker's validation losses comparable across its restarts.
+"""Keeps a worker's validation losses comparable when its validation rows change.
 
-A worker that lost its disk may have selected other validation rows, whose loss has another level.
+A worker selects other rows if its files change or it loses its disk. Their loss has another level.
 """
 
 import math

@@ -1,0 +1,31 @@
+# Early stopping discarded the training on new files
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** Each shard gained a file with a fraud wave at one merchant, or a table update corrected that merchant's labels. A default job returned
+a version from before the change, with 20% more loss on the current rows. It scored the merchant at 0.015 where the rate was 0.21. The audit passed.
+
+**Cause.** The validation rows were those of the first start, with their old labels. Learning the changed rows raised their loss, which looked like overfitting.
+
+**Fix.** A change of files selects the rows again, and the worker validates the best version on them, as it did after a restart.
+A compaction must not move trained rows into validation, so the selection stores a hash of each row. Known rows keep their role, and new ones give the same fraction.
+On real processes the merchant now has 0.205 for 0.211, and 0.319 for 0.325 after the update.
+
+Forgetting the best version would not suffice, because the old rows would then select the first version after the change.
+Ending early stopping at a change would let every compaction overfit.
+
+An MLP on two generated shards of 4,000 rows, one run each on real processes:
+
+| Change during the job | Held-out loss | With the final files from the start |
+|---|---|---|
+| A compaction | 0.377 | 0.377 |
+| The same, with only key columns | 0.344 | 0.344 |
+| Twice as many new rows | 0.374 | 0.374 |
+| The same, with a fraud wave | 0.418 | 0.422 |
+
+**Cost.** A pass over a directory at the first start and at each change. A change takes 0.2 s of CPU for 60,000 rows of 20 columns, and 4 s for a million.
+
+**Open.** The hashes of a shard of over 1,048,576 rows would cost too much, so it gets an independent sample. With 1.1 million rows and 130,000 keys,
+one small new file cost an MLP 0.4% of loss, and 26 of them 1.8%.
+
+**Tests:** `tests/data/test_validation_changes.py`, and `test_best_version_is_validated_again_on_revised_rows` in `tests/protocol/test_changed_validation_rows.py`.

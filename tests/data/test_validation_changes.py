@@ -1,0 +1,123 @@
+"""The validation rows remain a sample of a directory whose files change."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import safetensors.numpy
+import xxhash
+
+from gradmesh.data.validation import split_shard
+from tests.data.test_validation import list_values, open_shard, read_values, write_values
+
+
+def apply_change(shard, source, step_index):
+    """Return the validation values after the shard has switched to its current files."""
+    for _ in range(3):
+        shard.scan_directory()
+    source.read_batch(step_index)
+    return list_values(source.validation_rows)
+
+
+@pytest.mark.parametrize("sample_row_count", [500, 2**16])
+def test_new_rows_are_validated_at_the_same_fraction(tmp_path, sample_row_count):
+    write_values(tmp_path, "a.parquet", range(1000))
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path, None, sample_row_count)
+        initial = set(list_values(validation))
+        write_values(tmp_path, "b.parquet", range(1000, 3000))
+        values = set(apply_change(shard, source, 10))
+        assert values & set(range(1000)) == initial
+        assert len(values) == 3 * len(initial)
+        assert read_values(source, range(10, 110)) == set(range(3000)) - values
+        assert source.revision == 1
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path, None, sample_row_count)
+        source.read_batch(110)
+        assert (set(list_values(validation)), source.revision) == (values, 0)
+
+
+def test_removed_rows_are_not_validated_and_return_with_their_roles(tmp_path):
+    write_values(tmp_path, "a.parquet", range(500))
+    write_values(tmp_path, "b.parquet", range(500, 1000))
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path)
+        initial = set(list_values(validation))
+        (tmp_path / "shard" / "b.parquet").unlink()
+        assert set(apply_change(shard, source, 10)) == initial & set(range(500))
+        write_values(tmp_path, "c.parquet", range(500, 1000))
+        assert set(apply_change(shard, source, 20)) == initial
+
+
+def test_corrected_labels_replace_the_validated_ones(tmp_path):
+    write_values(tmp_path, "a.parquet", values := np.arange(1000))
+    with open_shard(tmp_path) as shard:
+        source, _ = split_shard(shard, 0.1, tmp_path)
+        labels = np.where(values < 600, 1, values % 2)
+        pq.write_table(pa.table({"value": values, "label": labels}), tmp_path / "shard/a.parquet")
+        validated = apply_change(shard, source, 10)
+    assert source.validation_rows.labels.tolist() == labels[validated].tolist()
+    assert sum(value < 600 and value % 2 == 0 for value in validated) == 30
+
+
+def test_recurring_rows_are_validated_at_their_current_frequencies(tmp_path):
+    write_values(tmp_path, "a.parquet", [*range(0, 20, 2)] * 100 + [7])
+    with open_shard(tmp_path) as shard:
+        source, _ = split_shard(shard, 0.1, tmp_path)
+        write_values(tmp_path, "b.parquet", [7] * 999)
+        assert apply_change(shard, source, 10).count(7) == 100
+        assert 7 in read_values(source, range(10, 20))
+
+
+def test_a_rewrite_as_float32_validates_few_trained_rows(tmp_path):
+    values = np.random.default_rng(0).normal(size=2000)
+    (path := tmp_path / "shard" / "a.parquet").parent.mkdir()
+    pq.write_table(pa.table({"value": values, "label": values > 1}), path)
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path)
+        rounded = np.nextafter(values.astype(np.float32), np.float32(9))
+        pq.write_table(pa.table({"value": rounded, "label": values > 1}), path)
+        apply_change(shard, source, 10)
+    distances = np.abs(validation.numeric - source.validation_rows.numeric.T).min(axis=1)
+    assert source.revision == 1
+    assert distances.max() < 1e-6
+    assert len(source.validation_rows.labels) <= len(validation.labels) + 3
+
+
+def test_a_directory_above_the_tracked_size_is_sampled_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("gradmesh.data.validation._MAX_TRACKED_ROW_COUNT", 1000)
+    write_values(tmp_path, "a.parquet", range(1000))
+    with open_shard(tmp_path) as shard:
+        source, _ = split_shard(shard, 0.2, tmp_path, None, 1000)
+        write_values(tmp_path, "b.parquet", range(1000, 4000))
+        values = apply_change(shard, source, 10)
+        assert read_values(source, range(10, 140)) == set(range(4000)) - set(values)
+    assert len(values) == 200
+    assert np.mean(np.array(values) >= 1000) == pytest.approx(0.75, abs=0.1)
+
+
+def test_selection_of_an_earlier_release_gains_only_later_rows(tmp_path):
+    write_values(tmp_path, "a.parquet", range(1000))
+    with open_shard(tmp_path) as shard:
+        initial = set(list_values(split_shard(shard, 0.1, tmp_path)[1]))
+        path = tmp_path / "validation-rows.bin"
+        tensors = safetensors.numpy.load(path.read_bytes()[8:])
+        names = "rows", "numeric_count", "excluded_hashes"
+        content = safetensors.numpy.save({name: tensors[name] for name in names})
+        path.write_bytes(xxhash.xxh3_64_digest(content) + content)
+        source, _ = split_shard(shard, 0.1, tmp_path)
+        assert set(apply_change(shard, source, 10)) == initial
+        write_values(tmp_path, "b.parquet", range(1000, 2000))
+        values = set(apply_change(shard, source, 20))
+    assert (values & set(range(1000)), len(values)) == (initial, 200)
+
+
+@pytest.mark.xfail(strict=True, reason="The roles of its rows are not stored")
+def test_a_directory_above_the_tracked_size_validates_no_trained_row(tmp_path, monkeypatch):
+    monkeypatch.setattr("gradmesh.data.validation._MAX_TRACKED_ROW_COUNT", 1000)
+    write_values(tmp_path, "a.parquet", range(2000))
+    with open_shard(tmp_path) as shard:
+        source, _ = split_shard(shard, 0.2, tmp_path, None, 1000)
+        trained = read_values(source, range(40))
+        write_values(tmp_path, "b.parquet", range(2000, 2500))
+        assert trained.isdisjoint(apply_change(shard, source, 40))
