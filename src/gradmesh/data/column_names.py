@@ -22,6 +22,7 @@ _QUANTITY_NAME = re.compile(
 _ROW_NAME = re.compile(
     r"(tx|txn|trx|trans|transaction|row|record|event) ?(id|key|number|num|nbr|nr|no|ref)?"
 )
+_INDEX_NAME = re.compile(r"id|idx|index|level|uuid|guid")
 _RECURRING_NAME = re.compile(
     r"(account|acct|card|client|cust|customer|device|member|merchant|product|store|user)"
     r" ?(id|key|number|num|nbr|nr|no|name)?"
@@ -36,6 +37,11 @@ def is_recurring_name(name: str) -> bool:
 def is_row_name(name: str) -> bool:
     """Return whether `name` identifies a row, as txn_id does, and not an entity with many rows."""
     return bool(_ROW_NAME.fullmatch(_extract_words(name)))
+
+
+def is_index_name(name: str) -> bool:
+    """Return whether `name` is usual for a row's number or identifier, as index and txn_id are."""
+    return is_row_name(name) or bool(_INDEX_NAME.fullmatch(_extract_words(name)))
 
 
 def is_key_name(name: str) -> bool:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from gradmesh.data import keys
@@ -39,6 +40,11 @@ class KeyCounter:
             np.append(self._hashes, hashes), np.append(self._counts, row_counts), _CANDIDATE_COUNT
         )
         self._hashes, self._counts = hashes, counts
+
+    def find_max_row_count(self) -> int:
+        """Return the rows of the most frequent key, other than the null."""
+        is_key = self._hashes != keys.hash_keys(pa.array([""]))[0]
+        return int(self._counts[is_key].max(initial=0))
 
     def build_counts(self, modulus: int) -> KeyCounts:
         def summarize_by(labels: NDArray[np.uint64]) -> dict[int, int]:

@@ -32,13 +32,21 @@ _UNIT = "([mk]g|lbs?|oz|[mck]m|ft|mi|ml|ms|secs?|mins?|hrs?|[kmgt]i?b|kwh?|[kmg]
 _FORMATTED_DATE_PATTERN = (
     r"^(\d{1,4}[-/.]\d\d?[-/.]\d{1,4}([t ,].*)?|\d\d?:\d\d(:\d\d[.\d]*)?( ?[ap]m)?"
     rf"|([a-z]+,? )?(\d\d?[a-z.]*[- ]{_MONTH}|{_MONTH}\.? \d\d?[a-z]*)[-, ]+\d\d.*"
-    rf"|\d\d{_MONTH}\d\d(\d\d)?([: ]\d\d?:.*)?)$"
+    rf"|\d\d{_MONTH}\d\d(\d\d)?([: ]\d\d?:.*)?"
+    rf"|\d{{1,4}}[-/. ]{_MONTH}[-/. ]\d{{1,4}}([t :,].*)?"
+    r"|\d{4}-\d\d-\d\d[-_]\d\d[-.:]\d\d.*|\d{8}(t\d{4}(\d\d[.,\d]*)?(z|[-+][\d:]+)?|[t ]\d\d:.*))$"
 )
 _FORMATTED_NUMBER_PATTERN = (
     rf"^[-+\x{{2212}}('=\x22]*({_CURRENCY}\pZ|\p{{Sc}}\pZ?)?-?[.,]?\d[\d.,'\x{{2019}}\pZ]*"
     rf"(e[+-]?\d+)?({_CURRENCY}|\p{{Sc}}|%|{_UNIT}|\pZ\pL{{1,3}})?[-)\x22]?$"
 )
 _AMOUNT_PATTERN = r"^-?([\d.]*\d,\d\d?|[\d,]+,\d{3}\.\d+|\p{Sc} ?[\d.,]+|[\d.,]+ ?\p{Sc})$"
+_CURRENCY_AMOUNT_PATTERN = (
+    rf"^(({_CURRENCY}|[a-z]{{3}} |[a-z]{{1,3}}\p{{Sc}} ?)-?[\d.,]*\d[.,]\d\d"
+    r"|[\d.,]*\d[.,]\d\d[cd]r)$"
+)
+# As pandas and ISO 8601 write them.
+_DURATION_PATTERN = r"^(-?\d+ days?(,? \+?\d\d?:.*)?|p(\d+d)?t([\d.]+[hms])+)$"
 _ZERO_PADDED_PATTERN = r"^0\d+$"
 # The first matching pattern gives a string's form: in CSV, and in a column declared as strings.
 _FORM_PATTERNS = (
@@ -48,7 +56,8 @@ _FORM_PATTERNS = (
     (values.BOOLEAN_PATTERN, "boolean", "boolean"),
     (values.TIMESTAMP_PATTERN, "timestamp", "timestamp"),
     (r"^\d{1,3}(\.(0|[1-9]\d{0,2})){3}$", "text", "text"),  # IPv4 addresses
-    (rf"^{_CURRENCY}[\d.,]*\d[.,]\d\d$", "formatted_number", "formatted_number"),
+    (_CURRENCY_AMOUNT_PATTERN, "formatted_number", "formatted_number"),
+    (_DURATION_PATTERN, "formatted_number", "formatted_number"),
     # The next two patterns cannot match these values, and are slow to compile for each chunk.
     (r"^(\D*|[a-z][!-~]*)$", "text", "text"),
     (_FORMATTED_DATE_PATTERN, "formatted_date", "formatted_date"),
@@ -82,6 +91,8 @@ class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
         long_repeat_count: The number of values that repeat an earlier one of their chunk, in chunks
             that hold only integers of at least six digits.
         key_count: An estimate of the distinct values. Unlike `key_sketch`, it does not saturate.
+        decrease_count: The number of values that are below the preceding value of their chunk.
+        max_key_row_count: The rows of the most frequent key, other than the null.
     """
 
     kind: ColumnKind
@@ -93,6 +104,8 @@ class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
     key_counts: KeyCounts = msgspec.field(default_factory=KeyCounts)
     long_repeat_count: int = 0
     key_count: int = 0
+    decrease_count: int = 0
+    max_key_row_count: int = 0
 
 
 class ColumnProfiler:
@@ -108,6 +121,7 @@ class ColumnProfiler:
         self._ambiguity_errors: dict[str, InputError] = {}
         self._null_count = 0
         self._increment_count = 0
+        self._decrease_count = 0
         self._distribution = Distribution()
         self._key_sketch: tuple[int, ...] = ()
         self._chunk_key_count = 0
@@ -142,7 +156,9 @@ class ColumnProfiler:
     def build_statistics(self, location: str, max_bucket_count: int) -> ColumnStatistics:
         """Return the summary of all chunks. `location` names the shard and column in errors."""
         kind = self._infer_kind(location)
-        statistics = ColumnStatistics(kind, increment_count=self._increment_count)
+        statistics = ColumnStatistics(
+            kind, increment_count=self._increment_count, decrease_count=self._decrease_count
+        )
         if kind != "categorical":
             statistics = msgspec.structs.replace(
                 statistics,
@@ -160,6 +176,7 @@ class ColumnProfiler:
             key_count=keys.estimate_key_count(tuple(self._smallest_hashes.tolist()), 64),
             chunk_key_count=self._chunk_key_count,
             key_counts=self._key_counter.build_counts(max_bucket_count),
+            max_key_row_count=self._key_counter.find_max_row_count(),
         )
 
     def _infer_kind(self, location: str) -> ColumnKind:
@@ -224,7 +241,9 @@ class ColumnProfiler:
         return self._count_values(numbers)
 
     def _count_increments(self, numbers: NDArray[np.float64]) -> None:
-        self._increment_count += int(np.count_nonzero(np.diff(numbers) == 1))
+        differences = np.diff(numbers)
+        self._increment_count += int(np.count_nonzero(differences == 1))
+        self._decrease_count += int(np.count_nonzero(differences < 0))
 
     def _add_timestamps(self, column: Column) -> int:
         return self._count_values(values.parse_timestamps(column))

@@ -11,7 +11,12 @@ import msgspec
 
 from gradmesh.data import keys
 from gradmesh.data.children import run_in_children
-from gradmesh.data.column_names import is_quantity_name, is_recurring_name, is_row_name
+from gradmesh.data.column_names import (
+    is_index_name,
+    is_quantity_name,
+    is_recurring_name,
+    is_row_name,
+)
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile
@@ -42,6 +47,8 @@ _MIN_BUCKETS_PER_KEY = 3.5
 _MAX_BUCKET_INDEX = 2**31 - 1
 _MIN_ROW_NUMBER_COUNT = 10
 _MIN_ROW_IDENTIFIER_COUNT = 1000
+# Accidental copies of a row repeat its identifier fewer times than this.
+_MIN_RECURRING_ROW_COUNT = 5
 # Spreadsheets count days from 1900. These are the years 1982, 1908 and 2064.
 _MIN_SERIAL_DATE, _MIN_NAMED_SERIAL_DATE, _MAX_SERIAL_DATE = 30_000, 3000, 60_000
 _DATE_NAME = re.compile(r"(^|[^a-z])(date|dob)|date($|[^a-z])|birth")
@@ -234,11 +241,27 @@ def _compute_effective_row_count(
 
 
 def _is_row_number(name: str, shards: Sequence[ShardStatistics]) -> bool:
-    """Detect a saved index. As a feature, it would leak the label of a file sorted by label."""
+    """Detect a saved index. As a feature, it would leak the label of a file sorted by label.
+
+    Raises:
+        InputError: The numbers restart within a file, and `name` does not say what they are.
+    """
     owners = [shard for shard in shards if name in shard.columns]
     increment_count = sum(shard.columns[name].increment_count for shard in owners)
     pair_count = sum(shard.row_count - 1 for shard in owners)
-    return increment_count >= max(_MIN_ROW_NUMBER_COUNT, 0.98 * pair_count)
+    if increment_count < max(_MIN_ROW_NUMBER_COUNT, 0.98 * pair_count):
+        return False
+    # Concatenated tables restart their index, and sorted rows restart a count for each entity.
+    paths = [shard.path for shard in owners if shard.columns[name].decrease_count]
+    if not paths or is_index_name(name):
+        return True
+    if is_quantity_name(name):
+        return False
+    raise InputError(
+        f"{paths[0]}: column {name!r}: the values increase by 1 from row to row, but restart; add "
+        "the column to data.ignore if it numbers the rows, or else to data.numeric or "
+        "data.categorical"
+    )
 
 
 def _is_row_identifier(
@@ -250,7 +273,8 @@ def _is_row_identifier(
     a margin of four standard errors. It saturates in a large job, so shards count their keys too.
 
     Raises:
-        InputError: Each shard has the same keys once each, and `name` does not say what they are.
+        InputError: A few keys recur, or each shard has the same keys once each, and `name` does
+            not say what they are.
     """
     columns = [shard.columns[name] for shard in shards]
     row_count = sum(shard.row_count for shard in shards)
@@ -263,6 +287,16 @@ def _is_row_identifier(
         or key_count < 0.75 * row_count
     ):
         return False
+    paths = [
+        s.path for s in shards if s.columns[name].max_key_row_count >= _MIN_RECURRING_ROW_COUNT
+    ]
+    if paths and not is_index_name(name):
+        if is_recurring_name(name):
+            return False
+        raise InputError(
+            f"{paths[0]}: column {name!r}: almost every row has its own value, but a few values "
+            "recur; add the column to data.ignore if it identifies rows, or to data.categorical"
+        )
     if (job_key_count := keys.estimate_key_count(sketch)) >= 0.75 * min(
         row_count, max_digest_count
     ):

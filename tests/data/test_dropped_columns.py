@@ -1,0 +1,101 @@
+"""A column with information is a feature or is refused, also if it resembles a row identifier."""
+
+from datetime import datetime, timedelta
+
+import numpy as np
+import pytest
+
+from gradmesh.errors import InputError
+
+ROWS = np.arange(3000)
+OTHER_COLUMNS = {"x": ROWS % 7 * 1.5, "label": ROWS % 2}
+RUNNING_COUNTS = ROWS % 100
+RING_KEYS = [f"d{row}" if row % 100 else f"ring{row % 3}" for row in ROWS]
+TIMES = [datetime(2024, 1, 1) + timedelta(seconds=9973 * int(row)) for row in ROWS]
+AMOUNTS = 1.37 * (ROWS % 500)
+
+
+@pytest.fixture
+def list_features(write_file, fit_encoding):
+    def list_column_names(name, values, suffix=".csv", **options):
+        path = write_file(f"a{suffix}", {name: values, **OTHER_COLUMNS})
+        return set(fit_encoding(path, **options).get_column_names()) - {"x"}
+
+    return list_column_names
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".parquet"])
+@pytest.mark.parametrize(
+    ("name", "values"),
+    [
+        ("prior_transaction_count", RUNNING_COUNTS),
+        ("days_since_signup", RUNNING_COUNTS),
+        ("device_id", RING_KEYS),
+    ],
+)
+def test_named_feature_is_used_in_any_row_order(list_features, name, values, suffix):
+    shuffled = np.random.default_rng(0).permutation(values)
+    assert list_features(name, values, suffix) == list_features(name, shuffled, suffix) == {name}
+
+
+@pytest.mark.parametrize(
+    ("values", "role"), [(RUNNING_COUNTS, "numeric"), (RING_KEYS, "categorical")]
+)
+def test_column_with_an_ambiguous_name_must_be_declared(list_features, values, role):
+    with pytest.raises(InputError, match=rf"'v7': .*data\.ignore.*data\.{role}"):
+        list_features("v7", values)
+    assert list_features("v7", values, **{role: ("v7",)}) == {"v7"}
+
+
+@pytest.mark.parametrize(
+    ("name", "values"),
+    [
+        ("index", RUNNING_COUNTS),
+        ("row_number", RUNNING_COUNTS),
+        ("v7", ROWS + ROWS // 100),
+        ("txn_id", RING_KEYS),
+        ("uuid", RING_KEYS),
+        ("v7", [f"t{row}" if row % 100 else None for row in ROWS]),
+        ("v7", [f"t{row - (row % 100 == 1)}" for row in ROWS]),
+    ],
+)
+def test_index_with_restarts_gaps_nulls_or_copies_is_unused(list_features, name, values):
+    assert not list_features(name, values)
+
+
+def test_index_that_restarts_in_each_file_is_unused(write_file, fit_encoding):
+    for name in "ab":
+        path = write_file(f"shard/{name}.csv", {"v7": ROWS, **OTHER_COLUMNS})
+    assert fit_encoding(path.parent).get_column_names() == ["x"]
+
+
+@pytest.mark.parametrize(
+    "time_format",
+    [
+        "%Y-%m-%d-%H.%M.%S.%f",
+        "%Y-%m-%d_%H-%M-%S",
+        "%Y%m%dT%H%M%SZ",
+        "%Y%m%d %H:%M:%S",
+        "%d/%b/%Y:%H:%M:%S +0000",
+        "%d/%b/%Y",
+        "%Y-%b-%d",
+    ],
+)
+def test_timestamp_in_another_format_is_refused(list_features, time_format):
+    with pytest.raises(InputError, match="not in ISO 8601 format"):
+        list_features("v7", [time.strftime(time_format) for time in TIMES])
+
+
+@pytest.mark.parametrize(
+    "text", ["{:.0f} days 08:32:06", "PT{:.0f}S", "{:.2f}CR", "US${:.2f}", "SEK {:.2f}"]
+)
+def test_duration_or_amount_with_a_unit_is_refused(list_features, text):
+    with pytest.raises(InputError, match="or a unit"):
+        list_features("v7", [text.format(amount) for amount in AMOUNTS])
+
+
+@pytest.mark.parametrize(
+    "text", ["20240131-{:04}", "20240131_{:06}", "PT{}", "P{}M", "{}CR", "iOS 17.{}.1", "M{:05}.01"]
+)
+def test_similar_keys_are_features(list_features, text):
+    assert list_features("v7", [text.format(row % 50) for row in ROWS]) == {"v7"}
