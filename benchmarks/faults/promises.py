@@ -7,8 +7,6 @@ import json
 from collections import Counter
 from contextlib import suppress
 
-from safetensors import safe_open
-
 import gradmesh
 from benchmarks.faults.private_features import compute_model_weights
 from gradmesh.audit.replay import audit_durable_states
@@ -76,14 +74,6 @@ def audit_disks(directory):
     return audit_durable_states({i: state for i, state in states.items() if state}, indexes)
 
 
-def read_model(path):
-    """The order of a file's metadata is arbitrary, so equal models can have different files."""
-    with safe_open(path, "numpy") as file:
-        names = sorted(file.keys())
-        tensors = b"".join(file.get_tensor(name).tobytes() for name in names)
-        return tensors, frozenset(file.metadata().items())
-
-
 def check_finished_job(directory, damaged_disks=()):
     """Return the violations, the counts of checked items, and the largest error of a weight."""
     history = check_history(
@@ -100,7 +90,7 @@ def check_finished_job(directory, damaged_disks=()):
     paths = [directory / "states" / str(index) / "model.safetensors" for index in indexes]
     if absent := [index for index in indexes if not paths[index].exists()]:
         return [*violations, f"workers {absent} have no model file"], counts, 0.0
-    if len(set(map(read_model, paths))) > 1:
+    if len({path.read_bytes() for path in paths}) > 1:
         violations.append("the model files differ")
     weights = compute_model_weights(directory, paths[0])
     if not (weight_error := float(abs(weights - 1).max())) <= WEIGHT_TOLERANCE:

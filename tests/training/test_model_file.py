@@ -92,3 +92,10 @@ def test_factory_is_imported_only_if_the_user_names_it(path):
             load_model(path, trusted_factory)
     assert module_name not in sys.modules
     np.testing.assert_array_equal(load_model(path, factory).parameters, parameters)
+
+
+def test_equal_models_have_equal_files(tmp_path):
+    paths = [tmp_path / f"{index}.safetensors" for index in range(8)]
+    for path in paths:
+        write_model(path)
+    assert len({path.read_bytes() for path in paths}) == 1

@@ -18,6 +18,8 @@ from gradmesh.training.output_file import open_output_file
 from gradmesh.training.trainer import Trainer
 
 FORMAT_VERSION = "1"
+# The size of the header's length, and the alignment of the tensors.
+_LENGTH_BYTES = 8
 _KEY_PREFIX = "gradmesh."
 _VERSION_KEY = _KEY_PREFIX + "format_version"
 _MODEL_KEY = _KEY_PREFIX + "model"
@@ -64,8 +66,17 @@ def save_model(
         _ENCODING_KEY: msgspec.json.encode(encoding).decode(),
     }
     header[_CHECKSUM_KEY] = _compute_checksum(header, parameters)
+    content = safetensors.numpy.save(layout.split_vector(parameters), header)
     with open_output_file(path) as stream:
-        stream.write(safetensors.numpy.save(layout.split_vector(parameters), header))
+        stream.writelines(_sort_header(memoryview(content)))
+
+
+def _sort_header(content: memoryview) -> list[bytes | memoryview]:
+    """Return the parts of the file. The library writes the metadata in a random order."""
+    end = _LENGTH_BYTES + int.from_bytes(content[:_LENGTH_BYTES], "little")
+    header = msgspec.json.encode(msgspec.json.decode(content[_LENGTH_BYTES:end]), order="sorted")
+    header += b" " * (-len(header) % _LENGTH_BYTES)
+    return [len(header).to_bytes(_LENGTH_BYTES, "little"), header, content[end:]]
 
 
 def load_model(path: Path, trusted_factory: str | None = None) -> SavedModel:
