@@ -1,5 +1,7 @@
 """Attacks in fault files, through `train` and `simulate`."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -47,3 +49,12 @@ def test_an_unavailable_attack_is_refused_with_a_remedy(workspace, keys, message
         gradmesh.train_job("job.toml", "run", "faults.toml")
     with pytest.raises(gradmesh.InputError, match=message):
         gradmesh.simulate_job("job.toml", "faults.toml")
+
+
+def test_labels_can_be_flipped_in_a_job_with_early_stopping(workspace):
+    workspace.create_fraud_job(3, 80)
+    job_path = Path("job.toml")
+    job_path.write_text(job_path.read_text().replace("rounds =", "early_stopping = true\nrounds ="))
+    write_attack(workspace, 'kind = "label_flip"')
+    clean, attacked = (gradmesh.simulate_job(job_path, path) for path in (None, "faults.toml"))
+    assert attacked.metrics.log_loss > 1.1 * clean.metrics.log_loss

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from gradmesh.protocol import GradientSource
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.simulation.attacks.coalition import FlippedLabels
@@ -20,4 +22,7 @@ def create_job_source(
     path = job_directory / str(manifest.job.data.holdout) if index is None else find_shard(index)
     sampler, trainer = create_sampler(manifest, index or 0, path), create_checked_trainer(manifest)
     source = FlippedLabels(sampler) if is_flipped else sampler
+    # Attackers use every row, and `FlippedLabels` is no `CountedSource`.
+    training = replace(manifest.job.training, early_stopping=False, validation_fraction=0.0)
+    manifest = replace(manifest, job=replace(manifest.job, training=training))
     return create_worker_learner(manifest, trainer, source, sampler.row_count)[0]
