@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol.exchange import schedule
+from gradmesh.protocol.exchange.allowances import compute_allowance_rates
 from gradmesh.protocol.exchange.budget import Budget
 from gradmesh.protocol.exchange.prior_rates import estimate_prior_rates
 from gradmesh.protocol.exchange.rollback import (
@@ -79,6 +80,7 @@ def plan_round(
     planner = _Planner(settings, optimizer, rate_table, closed, budget)
     plan = (
         planner.plan_upgrade(progress)
+        or planner.plan_allowance(progress)
         or planner.plan_wait(progress)
         or planner.plan_rollback(progress)
         or planner.plan_step(progress)
@@ -127,6 +129,14 @@ class _Planner(NamedTuple):
         delta = Delta(prior_rates=(rates, best_rates))
         progress = replace(progress, idle_count=progress.idle_count + 1)
         return RoundPlan(delta, None, progress, parent.header.max_age + 1)
+
+    def plan_allowance(self, progress: Progress) -> RoundPlan | None:
+        """An idle version adds the deficits of allowed workers, which the savepoint lacks."""
+        if not (rates := compute_allowance_rates(self.settings, self.closed)):
+            return None
+        delta = Delta(prior_rates=rates, savepoint_action=SavepointAction.RELEASE)
+        progress = replace(progress, idle_count=progress.idle_count + 1)
+        return RoundPlan(delta, None, progress, self.closed.parent.header.max_age + 1)
 
     def plan_wait(self, progress: Progress) -> RoundPlan | None:
         """An idle version charges a wait to the late workers, and shows that the leader lives."""

@@ -200,7 +200,7 @@ class Delta(Struct, frozen=True, array_like=True):
         empty: The members that were provisioned without rows.
         medians: Those of all gradients in the step, if they predict the next round's.
         prior_rates: The rate columns of the current and the best state, if an earlier release
-            stored those without them. They apply before `times`.
+            stored those without them, or after an allowance. They apply before `times`.
         missing: The members that the parent lacks. They stay missing after `restores_best`.
         rewinds_data: Whether the data positions return to the savepoint's after `ROLL_BACK`, and
             otherwise to 0. Stored rollbacks can be without it, and their digests depend on that.
