@@ -30,7 +30,7 @@ def parse_arguments():
     parser.add_argument("--workers", nargs="+", type=int, default=[20])
     parser.add_argument("--data", nargs="+", choices=DATA_NAMES, default=[LONG_TASK])
     parser.add_argument("--placements", nargs="+", choices=PLACEMENTS)
-    parser.add_argument("--models", nargs="+", default=["logistic", "mlp"])
+    parser.add_argument("--models", nargs="+", default=["logistic", "mlp"], help="or loop")
     parser.add_argument("--seeds", nargs="+", type=int, default=[21, 22, 23])
     parser.add_argument("--undefended", action="store_true")
     parser.add_argument("--processes", type=int, default=os.cpu_count())

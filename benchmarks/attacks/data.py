@@ -20,6 +20,8 @@ from gradmesh.provisioning.preflight import check_job
 
 LONG_TASK = "long"
 LONG_TASK_ROUNDS = 256
+LOOP_MODEL = "loop"
+LOOP_TABLE = '[model]\nfactory = "benchmarks.attacks.loop_model:create_trainer"\nl2 = 5e-4\n'
 HOLDOUT_ROW_COUNT = 100_000
 SOURCE_POSITIVE_RATE = 0.2
 DATA_SEED_OFFSET = 30
@@ -129,7 +131,7 @@ def format_job(name, worker_count, model, seed, has_early_stopping):
     return (
         "".join(f'[[sites]]\nname = "site-{site}"\nworkers = {size}\n' for site, size in sizes)
         + '[data]\nshards = "shards/*"\nholdout = "holdout.parquet"\n'
-        + f'[model]\nkind = "{model}"\n'
+        + (LOOP_TABLE if model == LOOP_MODEL else f'[model]\nkind = "{model}"\n')
         + "hidden_sizes = [64, 32]\n" * (name == LONG_TASK and model == "mlp")
         + f"[training]\nrounds = {count_rounds(name, worker_count)}\nseed = {seed}\n"
         + f"batch_size = {compute_batch_size(name, worker_count)}\n"

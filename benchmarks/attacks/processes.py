@@ -26,6 +26,7 @@ from benchmarks.attacks.trials import read_commit
 TIMEOUT_SECONDS = 600
 MAX_TIME_RATIO = 2
 MAX_LOSS_RATIO = 1.05
+MESSAGE_KEYS = ("loss_rate = 0.02", "duplicate_rate = 0.01")
 ATTACK_GROUPS = ("workers", "aggregators", "roots", "protocol", "protocol")
 
 
@@ -46,11 +47,11 @@ def draw_faults(worker_count, generator):
     return faults, order[:count], attacks
 
 
-def run_job(job_path, directory, faults):
+def run_job(job_path, directory, faults, message_keys=MESSAGE_KEYS):
     """Return the report, or None if there is none, and the seconds."""
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
-    lines = ["[messages]", "loss_rate = 0.02", "duplicate_rate = 0.01"]
+    lines = ["[messages]", *message_keys]
     for fault in msgspec.to_builtins(faults):
         lines += [
             "[[faults]]",

@@ -14,13 +14,16 @@ from msgspec.structs import replace
 from benchmarks.attacks.data import (
     LONG_TASK,
     LONG_TASK_ROUNDS,
+    LOOP_MODEL,
     RowSampler,
     list_site_sizes,
     load_task,
 )
 from benchmarks.attacks.placement import find_role_seed, parse_faults, place_attackers
 from gradmesh.data.batch import Batch
-from gradmesh.protocol import InfluenceConfig, NetworkConfig, ProtocolSettings
+from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.protocol import InfluenceConfig, Member, NetworkConfig, ProtocolSettings
+from gradmesh.provisioning.profiles import describe_tensors
 from gradmesh.simulation.attacks import FlippedLabels
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import Scenario
@@ -122,8 +125,15 @@ def create_fraud_job(trial, task):
         losses = task.targets * np.log(scores) + (1 - task.targets) * np.log1p(-scores)
         return -float(losses.mean()), float(scores.mean())
 
+    settings = manifest.create_protocol_settings()
+    if trial.model == LOOP_MODEL:
+        # A job with `model.kind = "external"` has no statistics.
+        encoding = FeatureEncoding(label="", positive_rate=0.0)
+        tensors = describe_tensors(replace(manifest, encoding=encoding), trainer.layout)
+        settings = replace(settings, positive_rate=0.0, tensors=tensors)
+        members = tuple(Member(m.index, m.site, is_dialable=m.is_dialable) for m in members)
     scenario = Scenario(
-        manifest.create_protocol_settings(),
+        settings,
         manifest.sites,
         members,
         trainer.create_parameters(trial.seed),
