@@ -20,7 +20,7 @@ def write_rows(path, row_count, generator, distance, unusual_fraction=0.0):
     np.savetxt(path, rows, "%.4g", ",", header="a,b,c,d,e,f,g,h,label", comments="")
 
 
-def write_job(directory, distance, unusual_fraction=0.0):
+def write_job(directory, distance, unusual_fraction=0.0, model="logistic"):
     """Only shard 0 has unusual frauds."""
     generator, path = np.random.default_rng(0), directory / "job.toml"
     for index, fraction in enumerate([unusual_fraction] + [0.0] * 19):
@@ -28,6 +28,7 @@ def write_job(directory, distance, unusual_fraction=0.0):
     write_rows(directory / "holdout.csv", 30_000, generator, distance)
     path.write_text(
         '[data]\nshards = "shard-*"\nholdout = "holdout.csv"\n[training]\nrounds = 200\n'
+        f'[model]\nkind = "{model}"\n'
     )
     return path
 
@@ -44,14 +45,14 @@ EXCEEDS_BOUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="th
     ("distance", "model", "attack"),
     [
         (2, "logistic", FLIPPED_LABELS),
+        (3, "logistic", f"{FLIPPED_LABELS}\nstart = 0.1"),
         pytest.param(3, "logistic", FLIPPED_LABELS, marks=EXCEEDS_BOUND),
         pytest.param(2, "mlp", INFORMED_BIAS, marks=EXCEEDS_BOUND),
     ],
-    ids=["flipped_labels", "almost_separable", "informed_bias"],
+    ids=["flipped_labels", "almost_separable", "almost_separable_from_round_0", "informed_bias"],
 )
 def test_an_attack_stays_within_the_bound_if_the_model_fits_well(tmp_path, distance, model, attack):
-    job_path, faults_path = write_job(tmp_path, distance), tmp_path / "faults.toml"
-    job_path.write_text(f'{job_path.read_text()}[model]\nkind = "{model}"\n')
+    job_path, faults_path = write_job(tmp_path, distance, model=model), tmp_path / "faults.toml"
     faults_path.write_text(f"[[faults]]\n{attack}\nworkers = [4]\n")
     reference, report = simulate_job(job_path), simulate_job(job_path, faults_path)
     loss = reference.metrics.log_loss
@@ -70,6 +71,10 @@ def test_an_attack_stays_within_the_bound_if_the_model_fits_well(tmp_path, dista
 )
 def test_an_honest_shard_with_unusual_frauds_keeps_its_weight(tmp_path, unusual_fraction):
     assert simulate_job(write_job(tmp_path, 2, unusual_fraction)).audit.clipped_workers == ()
+
+
+def test_an_mlp_that_fits_well_learns_the_frauds_that_only_one_shard_has(tmp_path):
+    assert simulate_job(write_job(tmp_path, 3, 1.0, "mlp")).audit.clipped_workers == ()
 
 
 @pytest.mark.parametrize(("scale", "is_outdated"), [(0.2, True), (1.1, False), (2, True)])

@@ -82,7 +82,10 @@ class Mimic(GradientAttack, frozen=True, kw_only=True, tag="mimic"):
 
 
 class GradientBias(GradientAttack, frozen=True, kw_only=True, tag="gradient_bias"):
-    """Adds `scale` gradient norms along `direction` to the gradient."""
+    """Adds `scale` gradient norms along `direction` to the gradient.
+
+    It shortens the result if the clip would otherwise leave less than its limit.
+    """
 
 
 class GradientOffset(GradientAttack, frozen=True, kw_only=True, tag="gradient_offset"):
