@@ -12,5 +12,5 @@
 
 **Again,** in independent tests of the operator's tools and of the core: after a rollback, `export` wrote the initial model as "the model of
 round 1500" of 1,500, and `status` showed no repeat. The file now has `position` beside `round`, and both commands print the position while
-it is below the round. The discarded model is not retained, so `export` cannot return it. That test covers the position too, as does
+it is below the round. That test covers the position too, as does
 `test_status_has_a_position_only_while_the_job_repeats_rounds`.

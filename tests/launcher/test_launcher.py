@@ -10,6 +10,8 @@ from contextlib import suppress
 
 import pytest
 
+import gradmesh
+from gradmesh.client.states import read_progress
 from gradmesh.launcher.launcher import LaunchListener
 from gradmesh.launcher.train import train_job
 from gradmesh.worker.observer import Observer
@@ -49,6 +51,34 @@ def test_a_running_job_answers_status_audit_and_export(workspace):
     assert "stopped 4 running workers" in workspace.run("stop", "run")
     workspace.finish(launcher, exit_code=1)
     assert workspace.run_json("audit", "run")["mode"] == "offline"
+
+
+def test_export_has_the_model_from_before_a_rollback_until_the_repeat_passes_it(workspace):
+    def get_stored_position():
+        return read_progress(workspace.path / "run/workers/0").position
+
+    workspace.create_weight_job([2] * 4, rounds=10_000)
+    workspace.set_step_seconds(2 * HOLD_SECONDS)
+    launcher = workspace.start(*TRAIN)
+    workspace.wait_for_round(250)
+    workspace.set_step_seconds(1)
+    output_path = workspace.path / "exported.safetensors"
+    before = gradmesh.export_model(workspace.path / "run/workers/0", output_path)
+    gradmesh.remove_member(workspace.path / "run", 3)
+    workspace.run("members", "deliver", "run")
+    wait_until(lambda: get_stored_position() < 100, "the rollback")
+
+    for name in ("run", "run/workers/0"):
+        during = gradmesh.export_model(workspace.path / name, output_path)
+        assert during.round >= during.position >= before.position
+        assert workspace.read_weights(output_path.name)[3] > 0.01
+    workspace.set_step_seconds(0)
+    wait_until(lambda: get_stored_position() > during.round + 50, "the repeat")
+    after = gradmesh.export_model(workspace.path / "run", output_path)
+    assert after.position > during.position
+    assert abs(workspace.read_weights(output_path.name)[3]) < 0.01
+    workspace.run("stop", "run")
+    workspace.finish(launcher, exit_code=1)
 
 
 def test_workers_answer_during_a_long_round(workspace):

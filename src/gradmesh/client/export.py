@@ -2,11 +2,19 @@
 
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.client.states import is_state_directory, read_durable_state, read_newest_state
+from gradmesh.client.states import (
+    is_state_directory,
+    read_durable_state,
+    read_furthest_state,
+    read_newest_state,
+)
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import load_kit, read_manifest, read_membership
+from gradmesh.worker.furthest_state import FURTHEST_DIRECTORY_NAME, get_position
 from gradmesh.worker.model_output import save_trained_model
 from gradmesh.worker.publication import TrainedModel, describe_version
 
@@ -16,7 +24,8 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
 
     The output is ONNX if `output_path` ends in ".onnx", and safetensors otherwise.
 
-    Without `worker_index`, a run gives its newest durable version.
+    Without `worker_index`, a run gives its newest durable version. While the job repeats rounds,
+    the model from before the rollback is exported, until the repeat has reached its position.
     """
     run = RunDirectory(path)
     if run.is_set_up:
@@ -31,9 +40,21 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             f"{path} is not a run; name the --output-directory of `gradmesh train`, or, without "
             "--worker, the --state-directory of `gradmesh worker`"
         )
-    if (state := read_durable_state(path)) is None or not state.version.id.number:
+    state = read_durable_state(path)
+    round_number = state.version.header.progress.round if state else 0
+    if state and not state.final:
+        # A worker retains a version before it replaces that, so this order of reads misses none.
+        if run.is_set_up and worker_index is None:
+            members = load_kit(run.kits_directory).create_membership().members
+            furthest = read_furthest_state(run, members)
+        else:
+            furthest = read_durable_state(path / FURTHEST_DIRECTORY_NAME)
+        if furthest and get_position(furthest) > get_position(state):
+            state = furthest
+    if state is None or not (state.final or get_position(state)):
         raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
     trained = describe_version(state.version, state.final, read_membership(path, state.amendments))
+    trained = replace(trained, round=max(trained.round, round_number))
     save_trained_model(output_path, manifest, trained)
     return trained
 

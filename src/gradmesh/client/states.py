@@ -13,6 +13,7 @@ from gradmesh.provisioning.kit import Kit, load_kit
 from gradmesh.storage.log import scan_records
 from gradmesh.storage.segments import FILE_NAMES, CorruptLogError
 from gradmesh.worker.event_log import read_event_messages
+from gradmesh.worker.furthest_state import FURTHEST_DIRECTORY_NAME, get_position
 from gradmesh.worker.publication import WorkerProgress
 from gradmesh.worker.recovery import decode_state
 from gradmesh.worker.signer import CertificateSigner
@@ -43,14 +44,27 @@ def read_newest_state(run: RunDirectory, indexes: Iterable[int]) -> DurableState
     return select_newest_state(_read_authentic_states(run, kit, kit.create_membership(), indexes))
 
 
+def read_furthest_state(run: RunDirectory, indexes: Iterable[int]) -> DurableState | None:
+    """Return the state with the highest position that the workers have retained in rollbacks."""
+    kit = load_kit(run.kits_directory)
+    states = _read_authentic_states(
+        run, kit, kit.create_membership(), indexes, FURTHEST_DIRECTORY_NAME
+    )
+    return max(states, key=lambda state: (get_position(state), state.version.id), default=None)
+
+
 def _read_authentic_states(
-    run: RunDirectory, kit: Kit, membership: Membership, indexes: Iterable[int]
+    run: RunDirectory,
+    kit: Kit,
+    membership: Membership,
+    indexes: Iterable[int],
+    subdirectory: str = "",
 ) -> Iterator[DurableState]:
     """A forged state counts as an empty one. `membership` gets the states' amendments."""
     signer = CertificateSigner(kit.manifest.job_id, kit.credentials, membership)
     verifier = StateVerifier(kit.manifest.create_protocol_settings(), membership, signer)
     for index in sorted(indexes):
-        state = read_durable_state(run.get_state_directory(index))
+        state = read_durable_state(run.get_state_directory(index) / subdirectory)
         if state and state.owner.index == index and verifier.is_authentic(state):
             yield state
 

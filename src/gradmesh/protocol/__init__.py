@@ -49,7 +49,7 @@ from gradmesh.protocol.membership.roster import (
     list_term_members,
 )
 from gradmesh.protocol.messages import compute_max_message_bytes, decode_message, encode_message
-from gradmesh.protocol.records import DurableState, create_state, recover_state
+from gradmesh.protocol.records import Committer, DurableState, create_state, recover_state
 from gradmesh.protocol.reporting import create_status
 from gradmesh.protocol.settings import (
     MAX_ALLOWANCE,
@@ -90,6 +90,7 @@ __all__ = [
     "AmendmentConflictError",
     "AuditVerdict",
     "BufferGradient",
+    "Committer",
     "Compute",
     "ComputedTotals",
     "Counter",

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import DurableState, Membership, WorkerCore
@@ -21,6 +22,7 @@ class WorkerComponents:
     index: int
     kit: Kit
     membership: Membership
+    state_directory: Path
     commit_log: CommitLog
     event_log: EventLog
     observer: Observer

@@ -11,6 +11,7 @@ from gradmesh.errors import DivergenceError, InputError
 from gradmesh.packing import pack_payload, unpack_payload
 from gradmesh.protocol import (
     Compute,
+    DurableState,
     Persist,
     QueueName,
     Send,
@@ -24,6 +25,7 @@ from gradmesh.transport.handshake import Address
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.endpoint_driver import EndpointDriver
 from gradmesh.worker.events import ChangeDetector, describe_result, write_log
+from gradmesh.worker.furthest_state import get_position, retain_furthest_state
 from gradmesh.worker.kit_amendments import KitAmendmentWriter
 from gradmesh.worker.persistence import persist_record, report_disk_errors
 from gradmesh.worker.publication import TrainedModel, WorkerProgress, describe_version
@@ -132,7 +134,7 @@ class WorkerDriver(EndpointDriver):
             elif isinstance(action, Compute):
                 self._enqueue_computation(action)
             elif isinstance(action, Persist):
-                self._commits.submit(partial(self._write_record, action), self._finish_commit)
+                self._submit_commit(action)
             else:
                 self._write_event(action)
         self._disconnect_revoked_peers()
@@ -192,11 +194,22 @@ class WorkerDriver(EndpointDriver):
             self._start_computation(queue[0])
         self._advance_core()
 
-    def _write_record(self, action: Persist) -> None:
+    def _submit_commit(self, action: Persist) -> None:
+        durable, pending = self._core.committer.durable, self._core.committer.pending
+        # No signature vouches for an imported version.
+        is_rewound = (
+            get_position(pending) < get_position(durable) and not durable.version.header.is_imported
+        )
+        write = partial(self._write_record, action, durable if is_rewound else None)
+        self._commits.submit(write, self._finish_commit)
+
+    def _write_record(self, action: Persist, furthest_state: DurableState | None) -> None:
         self._kit_writer.write_amendments(tuple(self.components.membership.signed_amendments))
         if action.round:
             self._kit_writer.record_training()
         with report_disk_errors(self.components.index):
+            if furthest_state is not None:
+                retain_furthest_state(self.components.state_directory, furthest_state)
             persist_record(self.components.commit_log, action, self.components.observer)
 
     def _finish_commit(self, _: None) -> None:

@@ -97,6 +97,7 @@ def run_learner(
                 index=index,
                 kit=kit,
                 membership=membership,
+                state_directory=state_directory,
                 commit_log=commit_log,
                 event_log=event_log,
                 observer=observer,
