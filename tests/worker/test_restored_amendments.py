@@ -238,3 +238,20 @@ def test_an_expired_waiver_does_not_permit_a_removal_from_a_stopped_job(workspac
         gradmesh.remove_member("operator", 0)
 
     assert len(read_amendments(Path("operator"))) == 1
+
+
+def test_only_a_waiver_that_is_in_force_permits_a_removal(workspace):
+    stop_workers(workspace, start_job(workspace, 2))
+    gradmesh.waive_workers("kits", [0])
+    shutil.copy("kits/amendments.jsonl", "operator")
+    worker = start_worker(workspace, 1)
+    wait_for_status(workspace, bool, "operator")
+    with pytest.raises(gradmesh.InputError, match="cannot remove worker 0"):
+        gradmesh.remove_member("kits", 0)
+
+    gradmesh.waive_workers("kits", [0])
+    gradmesh.deliver_amendments("kits")
+    gradmesh.remove_member("kits", 0)
+
+    stop_workers(workspace, [worker])
+    stop_workers(workspace, resume_job(workspace, [1]))

@@ -1,5 +1,7 @@
 """What a removal needs if the members that remain are no quorum of an earlier membership."""
 
+from typing import NamedTuple
+
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
@@ -10,16 +12,28 @@ from gradmesh.protocol import Membership, create_mask, is_quorum_of
 from gradmesh.worker.query_handler import Query
 
 
+class _Inspection(NamedTuple):
+    """`waived_indexes` has only the waivers that are still in force."""
+
+    required_indexes: set[int]
+    has_copy: bool
+    waived_indexes: set[int]
+
+
 def plan_removal(cluster: Cluster, index: int, *, is_revocation: bool) -> tuple[int, ...]:
     """Return the workers to waive, because a remaining member has their published rounds.
 
+    A waiver of `index` that is still in force is signed again, so that it outlasts a restart.
     Raise InputError if the job would wait for a removed worker that does not run. A revocation is
     never refused.
     """
     if cluster.run is not None:
-        required, has_copy = _inspect_run(cluster, cluster.run, index)
+        required, has_copy, waived = _inspect_run(cluster, cluster.run, index)
     else:
-        required, has_copy = _inspect_deployment(cluster, index, is_revocation=is_revocation)
+        required, has_copy, waived = _inspect_deployment(
+            cluster, index, is_revocation=is_revocation
+        )
+    required -= waived
     if index in required and not (has_copy or is_revocation):
         raise InputError(
             f"cannot remove worker {index}: it may have published rounds, or a final model, that "
@@ -27,10 +41,10 @@ def plan_removal(cluster: Cluster, index: int, *, is_revocation: bool) -> tuple[
             "its state is lost, start the others and first give up those rounds with "
             f"`gradmesh members waive KITS {index}`"
         )
-    return tuple(sorted(required)) if has_copy else ()
+    return tuple(sorted((required if has_copy else set()) | waived & {index}))
 
 
-def _inspect_run(cluster: Cluster, run: RunDirectory, index: int) -> tuple[set[int], bool]:
+def _inspect_run(cluster: Cluster, run: RunDirectory, index: int) -> _Inspection:
     """The launcher stops a removed worker at once, but its log shows what it has."""
     membership = cluster.membership
     newest = read_newest_state(run, range(membership.index_count))
@@ -39,12 +53,15 @@ def _inspect_run(cluster: Cluster, run: RunDirectory, index: int) -> tuple[set[i
     has_copy = newest is None or (
         remaining is not None and remaining.version.id.number >= newest.version.id.number - 1
     )
-    return _find_required_workers(membership, index, first_version), has_copy
+    waived = membership.list_waived_workers(
+        newest.version.header.membership_version if newest else 0
+    )
+    return _Inspection(
+        _find_required_workers(membership, index, first_version), has_copy, set(waived)
+    )
 
 
-def _inspect_deployment(
-    cluster: Cluster, index: int, *, is_revocation: bool
-) -> tuple[set[int], bool]:
+def _inspect_deployment(cluster: Cluster, index: int, *, is_revocation: bool) -> _Inspection:
     """A removed worker that runs gives the members its version. They refuse a revoked one."""
     membership, addresses = cluster.membership, cluster.get_addresses()
     own_address = {index: addresses[index]} if index in addresses else {}
@@ -52,15 +69,24 @@ def _inspect_deployment(
     statuses = [a.status for a in cluster.query_members().answers if a.status.index != index]
     if (view := select_view(statuses, cluster)) is None:
         # No waiver counts, because only a member's version shows whether it has expired.
-        return _find_required_workers(membership, index, membership.version), False
+        return _Inspection(
+            _find_required_workers(membership, index, membership.version), False, set()
+        )
     required = _find_required_workers(membership, index, view.model_membership_version)
     required |= {index}.intersection(view.term.required_workers)
+    start_versions = (status.start_membership_version for status in statuses)
+    waived = set(
+        membership.list_waived_workers(max(view.model_membership_version, *start_versions))
+    )
+    waived -= set(view.term.required_workers)
     if is_revocation:
         numbers = [answer.status.audit.snapshot_index for answer in own_answers]
         is_following = view.state == "training" and view.term.wait_reason is None
-        return required, any(is_following and view.audit.snapshot_index >= n - 1 for n in numbers)
+        has_copy = any(is_following and view.audit.snapshot_index >= n - 1 for n in numbers)
+        return _Inspection(required, has_copy, waived)
     is_connected = any(m.index == index and m.state != "unreachable" for m in view.members)
-    return set() if own_answers or (is_connected and not own_address) else required, False
+    is_running = own_answers or (is_connected and not own_address)
+    return _Inspection(set() if is_running else required, False, waived)
 
 
 def _find_required_workers(membership: Membership, index: int, first_version: int) -> set[int]:
@@ -70,4 +96,4 @@ def _find_required_workers(membership: Membership, index: int, first_version: in
         members = membership.copy_version(version).members
         if not is_quorum_of(create_mask(remaining), create_mask(members)):
             required |= members.keys() - remaining
-    return required.difference(membership.list_waived_workers(first_version))
+    return required

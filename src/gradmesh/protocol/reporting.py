@@ -12,6 +12,7 @@ from gradmesh.protocol.exchange.tally import (
 )
 from gradmesh.protocol.exchange.versions import Header
 from gradmesh.protocol.exchange.weights import summarize_weights
+from gradmesh.protocol.membership.admission import get_amendment_count
 from gradmesh.protocol.membership.roster import format_term, list_indexes, list_term_members
 from gradmesh.protocol.status import (
     AuditVerdict,
@@ -51,6 +52,7 @@ def create_status(core: WorkerCore) -> WorkerStatus:
         members=members,
         clock=header.progress.position,
         model_membership_version=header.membership_version,
+        start_membership_version=get_amendment_count(core.admission.nonce),
         final_digest=header.digest if core.is_finished and not header.is_imported else b"",
         findings=core.committer.pending.list_findings(),
         term=TermStatus(

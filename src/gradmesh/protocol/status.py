@@ -97,6 +97,7 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         missing_workers: The members that were absent when this worker finished.
         clock: The cluster clock, as this worker sees it.
         model_membership_version: The number of amendments that precede its latest version.
+        start_membership_version: The amendments that it had at its start, until it has caught up.
         final_digest: That of its certified final model, once it has finished.
     """
 
@@ -114,4 +115,5 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     findings: tuple[Finding, ...] = ()
     term: TermStatus
     model_membership_version: int = 0
+    start_membership_version: int = 0
     final_digest: bytes = b""

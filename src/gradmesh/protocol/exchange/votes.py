@@ -78,7 +78,7 @@ class Votes:
         return required_mask
 
     def _find_waived_workers(self, first_version: int, reports: Sequence[Report]) -> int:
-        """A member's waiver is void if a reporter started with it.
+        """A member's waiver is void if a reporter started with it, also after a later removal.
 
         That reporter may have lost the versions that followed, and the member may have returned.
         """
@@ -87,8 +87,11 @@ class Votes:
         reports = [r for r in reports if r.index in roster.members or r.nonce & INCOMPLETE_LOG_FLAG]
         counts = sorted(get_amendment_count(report.nonce) for report in reports)
         honest_counts = counts[: len(counts) - roster.attacker_count * roster.is_defended]
-        fresh_mask = create_mask(list_waived_workers(max([first_version, *honest_counts])))
-        return fresh_mask | create_mask(list_waived_workers(first_version)) & ~roster.mask
+        waived_mask = create_mask(list_waived_workers(max([first_version, *honest_counts])))
+        member_masks = self._rosters.list_member_masks(first_version, self.term)
+        for version, member_mask in enumerate(member_masks[1:], first_version):
+            waived_mask |= create_mask(list_waived_workers(version)) & ~member_mask & ~roster.mask
+        return waived_mask
 
     def _select_authentic(self, version: Version, entries: list[Entry]) -> list[Entry]:
         """Verify them all in a term's first round: forged ones could hide a final version."""

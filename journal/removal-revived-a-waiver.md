@@ -1,0 +1,13 @@
+# A removal revived an expired waiver
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Two of three workers were waived, returned, and trained to round 3,150. With only the stale third worker running,
+`members remove` of both succeeded, and the job continued from round 224.
+
+**Cause.** A restart voided only the waivers of current members. Once a worker was removed, every waiver since the stale model counted.
+
+**Fix.** A waiver outlasts a restart only if it was signed with or after the removal. `members remove` learns from the workers' answers, or from
+a run's logs, which waivers are in force, and signs such a waiver again with the removal.
+
+**Tests:** `test_a_removal_does_not_revive_a_used_waiver` in `tests/protocol/test_recovery.py`, and `test_only_a_waiver_that_is_in_force_permits_a_removal`.
