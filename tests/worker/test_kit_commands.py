@@ -4,10 +4,11 @@ import signal
 
 import numpy as np
 
+import gradmesh
 from tests.monitoring.test_live_job import create_page, scrape_metrics
 from tests.provisioning.test_deployment import start_worker, wait_for_members
 from tests.worker.jobs import provision_weight_job, wait_for_status
-from tests.workspace import wait_until
+from tests.workspace import ENDLESS_ROUNDS, wait_until
 
 
 def read_final_weights(workspace, workers):
@@ -70,3 +71,20 @@ def test_members_change_across_a_stop_of_the_job(workspace):
     weights = read_final_weights(workspace, workers)
     np.testing.assert_allclose(weights, [0, 1 / 3, 1 / 3, 1 / 3], atol=0.006)
     assert [row[0] for row in create_page(workspace, "state/3").get_rows("workers")] == list("123")
+
+
+def test_stop_returns_after_the_exit_of_the_workers(workspace):
+    provision_weight_job(workspace, 2, rounds=ENDLESS_ROUNDS)
+    with (workspace.path / "unit_trainers.py").open("a") as file:
+        file.write(
+            "import atexit\n"
+            "atexit.register(lambda: (time.sleep(1), Path(f'exited-{os.getpid()}').touch()))\n"
+        )
+    workers = [start_worker(workspace, index) for index in range(2)]
+    wait_for_members(workspace, [0, 1])
+
+    assert gradmesh.stop_job(workspace.path / "kits") == 2
+
+    assert all((workspace.path / f"exited-{worker.pid}").exists() for worker in workers)
+    for worker in workers:
+        workspace.finish(worker)

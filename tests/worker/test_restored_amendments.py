@@ -255,3 +255,14 @@ def test_only_a_waiver_that_is_in_force_permits_a_removal(workspace):
 
     stop_workers(workspace, [worker])
     stop_workers(workspace, resume_job(workspace, [1]))
+
+
+def test_a_kit_with_a_conflicting_amendment_stops_the_workers(workspace):
+    stop_workers(workspace, start_job(workspace, 2))
+    gradmesh.allow_member("kits", 0, 2)
+    gradmesh.allow_member("operator", 1, 2)
+    workers = resume_job(workspace, range(2))
+
+    assert gradmesh.stop_job("operator") == 2
+    for worker in workers:
+        workspace.finish(worker)

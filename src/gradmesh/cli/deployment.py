@@ -118,6 +118,7 @@ def run_worker_command(
         metrics=metrics,
         thread_count=thread_count,
         accept_new_data=accept_new_data,
+        holds_port_until_exit=True,
     )
     if model_path is not None:
         print(f"model: {model_path}")

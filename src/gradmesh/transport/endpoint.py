@@ -6,6 +6,7 @@ Every method must be called on the event loop's thread. No handler method is cal
 """
 
 import asyncio
+import os
 import resource
 import ssl
 import time
@@ -141,6 +142,10 @@ class Endpoint:
                 "belongs to this machine and that no other process uses the port."
             ) from error
         return int(self._server.sockets[0].getsockname()[1])
+
+    def duplicate_listeners(self) -> list[int]:
+        """Return descriptors that keep the port open, without answers, after `close`."""
+        return [os.dup(item.fileno()) for item in self._server.sockets] if self._server else []
 
     def replace_credentials(self, credentials: Credentials) -> None:
         """Use a renewed certificate for new connections. Open connections stay open."""

@@ -1,6 +1,7 @@
 """The objects that a worker process creates at its start, and its driver uses."""
 
 from collections.abc import Callable
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,12 +18,16 @@ from gradmesh.worker.publication import TrainedModel
 
 @dataclass(frozen=True, kw_only=True)
 class WorkerComponents:
-    """`core` updates `membership`. `create_core` builds an attacker's from the same inputs."""
+    """`core` updates `membership`. `create_core` builds an attacker's from the same inputs.
+
+    `exit_stack` closes after the state directory has been released.
+    """
 
     index: int
     kit: Kit
     membership: Membership
     state_directory: Path
+    exit_stack: ExitStack
     commit_log: CommitLog
     event_log: EventLog
     observer: Observer

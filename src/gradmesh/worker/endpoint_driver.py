@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from typing import Any
@@ -38,6 +39,7 @@ class EndpointDriver(ABC):
         self._executors: dict[str, AdaptiveExecutor] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
+        self.is_stop_awaited = False
         self._membership_version = components.membership.version
 
     def create_endpoint(self, create: Callable[..., Endpoint] = Endpoint) -> Endpoint:
@@ -59,7 +61,8 @@ class EndpointDriver(ABC):
             for name, executor in self._executors.items():
                 # The state directory must stay locked until a write has ended.
                 executor.close(may_abandon=name != "commits")
-            # `gradmesh stop` takes the closed port for the end of the worker.
+            if self.is_stop_awaited:
+                self._hold_port()
             self._endpoint.close()
 
     @abstractmethod
@@ -111,6 +114,12 @@ class EndpointDriver(ABC):
             member = former
         if member and member.is_dialable and (address := host.get_listen_address(member)):
             host.report_port(await self._endpoint.listen(*address))
+
+    def _hold_port(self) -> None:
+        """`gradmesh stop` takes the closed port for the end of the worker."""
+        for descriptor in self._endpoint.duplicate_listeners():
+            if not self.components.host.holds_port_until_exit:
+                self.components.exit_stack.callback(os.close, descriptor)
 
     def _read_kit_amendments(self) -> None:
         """`gradmesh members` could not reach this worker while it loaded its shard."""

@@ -16,9 +16,11 @@ class WorkerHost:
 
     Attributes:
         metrics_address: Where the worker serves Prometheus metrics. None opens no listener.
+        holds_port_until_exit: Whether the process ends with the worker.
     """
 
     metrics_address: Address | None = None
+    holds_port_until_exit = False
 
     def __init__(
         self, listen_address: Address | None = None, metrics_address: Address | None = None

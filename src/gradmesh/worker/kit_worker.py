@@ -20,14 +20,20 @@ def run_kit_worker(
     metrics: str | int | None = None,
     thread_count: int = 1,
     accept_new_data: bool = False,
+    holds_port_until_exit: bool = False,
 ) -> Path | None:
-    """Return the path of the final model, or None if the worker ended before the job did."""
+    """Return the path of the final model, or None if the worker ended before the job did.
+
+    Args:
+        holds_port_until_exit: Make `gradmesh stop` wait for the end of this process.
+    """
     kit = load_kit(kit_directory)
     allow_factory_import(kit.manifest.job.model.factory, Path.cwd())
     host = WorkerHost(
         None if listen is None else parse_address(listen, "--listen"),
         None if metrics is None else parse_metrics_address(str(metrics)),
     )
+    host.holds_port_until_exit = holds_port_until_exit
     with preserve_stop_handlers():
         result = run_worker(
             kit,

@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -65,7 +65,10 @@ def run_learner(
             back_up_log(state_directory)
         return decode_state(records, kit.directory or state_directory)
 
-    with open_state_directory(kit, state_directory) as (commit_log, event_log):
+    with (
+        ExitStack() as exit_stack,
+        open_state_directory(kit, state_directory) as (commit_log, event_log),
+    ):
         observer, membership = create_observer(index), kit.create_membership()
         state = load_durable_state(
             commit_log,
@@ -98,6 +101,7 @@ def run_learner(
                 kit=kit,
                 membership=membership,
                 state_directory=state_directory,
+                exit_stack=exit_stack,
                 commit_log=commit_log,
                 event_log=event_log,
                 observer=observer,

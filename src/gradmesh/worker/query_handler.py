@@ -75,9 +75,10 @@ def _apply_query(driver: EndpointDriver, identity: Identity, payload: bytes) -> 
     try:
         query = decode_query(payload)
         driver.apply_amendments(query.signed_amendments)
-        if query.is_stop_request and identity.index in (None, components.index):
-            components.event_log.write_event("stop", f"requested by {identity}")
-            driver.request_stop()
     except ValueError as error:
         components.event_log.write_peer_warning("invalid_query", -1, f"{identity}: {error}")
+    if query.is_stop_request and identity.index in (None, components.index):
+        components.event_log.write_event("stop", f"requested by {identity}")
+        driver.is_stop_awaited = True
+        driver.request_stop()
     return query
