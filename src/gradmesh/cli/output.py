@@ -5,7 +5,12 @@ from typing import TYPE_CHECKING
 
 import typer
 
-from gradmesh.client.descriptions import describe_outdated_workers, describe_wait, format_indexes
+from gradmesh.client.descriptions import (
+    describe_lost_defense,
+    describe_outdated_workers,
+    describe_wait,
+    format_indexes,
+)
 
 if TYPE_CHECKING:
     from gradmesh.audit.offline import AuditReport
@@ -119,6 +124,8 @@ def print_status(status: "JobStatus") -> None:
         print(wait)
     if status.outdated_workers:
         print(describe_outdated_workers(status.outdated_workers))
+    if status.has_lost_defense:
+        print(describe_lost_defense(len(status.workers)))
 
 
 def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -> None:

@@ -7,7 +7,7 @@ from gradmesh.client.process_table import LocalHost
 from gradmesh.client.queries import QueryResult, query_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol import Membership
+from gradmesh.protocol import Membership, count_attackers
 from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, Kit, load_kit
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.host import WorkerHost
@@ -32,6 +32,15 @@ class Cluster:
             self.get_addresses(),
             query or Query(),
             lambda answer: answer.status.term.wait_reason != "quorum",
+        )
+
+    def has_lost_defense(self, member_count: int) -> bool:
+        """Return whether the job had enough members for the defense, and `member_count` is not."""
+        versions = map(self.membership.copy_version, range(self.membership.version + 1))
+        return (
+            self.kit.manifest.job.influence.enabled
+            and not count_attackers(member_count)
+            and any(count_attackers(len(version.members)) for version in versions)
         )
 
     def get_addresses(self) -> dict[int, Address]:

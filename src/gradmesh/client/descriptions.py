@@ -65,6 +65,13 @@ def describe_outdated_workers(indexes: Iterable[int]) -> str:
     )
 
 
+def describe_lost_defense(member_count: int) -> str:
+    return (
+        f"the defense against attackers is off: it needs 20 members, and {member_count} remain. "
+        "One worker can now change the model without a bound; `gradmesh members add` restores it"
+    )
+
+
 def format_indexes(indexes: Iterable[int]) -> str:
     """Return a list of ranges, such as "0-3, 7"."""
     groups = groupby(enumerate(sorted(indexes)), key=lambda pair: pair[1] - pair[0])

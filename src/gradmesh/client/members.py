@@ -7,6 +7,7 @@ each amendment to each other.
 
 import dataclasses
 import fcntl
+import logging
 import statistics
 import time
 from collections.abc import Iterable, Iterator
@@ -19,6 +20,7 @@ from msgspec.structs import replace
 
 from gradmesh.client.amendments import fetch_amendments, list_outdated_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.client.descriptions import describe_lost_defense
 from gradmesh.client.removals import plan_removal
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state
@@ -63,6 +65,8 @@ _CONFIRMATION_TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.1
 _LOCK_FILE_NAME = "members.lock"
 _UNKNOWN_SHARD = ShardStatistics(path="", row_count=0, positive_count=0, columns={})
+
+_logger = logging.getLogger(__name__)
 
 
 def add_member(
@@ -109,6 +113,8 @@ def remove_member(path: Path, index: int, action: Literal["remove", "revoke"] = 
             waived = plan_removal(cluster, index, is_revocation=action == "revoke")
             kit = _amend_kit(cluster, authority, action, member, waived_indexes=waived)
             _store_amendments(cluster, kit.signed_amendments)
+        if cluster.has_lost_defense(member_count := len(membership.members.keys() - {index})):
+            _logger.warning("%s", describe_lost_defense(member_count))
 
 
 def waive_workers(path: Path, indexes: Iterable[int]) -> None:

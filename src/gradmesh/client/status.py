@@ -62,7 +62,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     """`audit` and `term` are None if no worker answered.
 
     `outdated_workers` have answered, and lack an amendment of the kit. `repeat_position` is the
-    position in the schedule while the job repeats rounds, and None otherwise.
+    position in the schedule while the job repeats rounds, and None otherwise. `has_lost_defense`
+    is set while removals have left too few members for the defense.
     """
 
     job_id: str
@@ -73,6 +74,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     workers: list[WorkerSummary]
     outdated_workers: list[int] = []
     repeat_position: int | None = None
+    has_lost_defense: bool = False
 
 
 class _ReportedRounds(Struct, kw_only=True):
@@ -110,6 +112,7 @@ def get_job_status(path: Path) -> JobStatus:
         workers=list(workers.values()),
         outdated_workers=list_outdated_workers(cluster, result.answers),
         repeat_position=get_repeat_position(view) if view else None,
+        has_lost_defense=cluster.has_lost_defense(len(workers)),
     )
 
 
