@@ -1,11 +1,8 @@
 """Input that still gives a wrong result. README.md lists it."""
 
-from contextlib import suppress
-
 import pytest
 from sqlalchemy.orm import Session
 
-from gradmesh.errors import InputError
 from tests.data import table_writers as writers
 from tests.data.rows import read_column
 
@@ -42,12 +39,3 @@ def test_a_successful_catalog_commit_changes_no_file_of_an_iceberg_table(tmp_pat
     table.append(writers.create_rows(0, 3))
     assert read_files() == files_before_commit
     assert sorted(read_column(tmp_path / "table", "row")) == [0, 1, 2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key can also be a list of codes")
-def test_key_with_a_thousands_separator_is_equal_or_refused(write_file, fit_encoding):
-    write_file("shard/a.csv", "mcc,label\n" + "5411,0\n5812,1\n" * 5)
-    shard = write_file("shard/b.csv", "mcc,label\n" + '"5,411",0\n"5,812",1\n' * 5).parent
-    expected = fit_encoding(shard / "a.csv").bucket_count
-    with suppress(InputError):
-        assert fit_encoding(shard).bucket_count == expected

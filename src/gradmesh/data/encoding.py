@@ -6,8 +6,8 @@ from typing import Final, Literal
 import msgspec
 
 # The versions differ in the canonical text of keys. A stored encoding keeps its version.
-EncodingVersion = Literal[1, 2, 3]
-ENCODING_VERSION: Final = 3
+EncodingVersion = Literal[1, 2, 3, 4]
+ENCODING_VERSION: Final = 4
 # Sine and cosine of the phase within each period: the time of day and the time of week.
 TIMESTAMP_PERIODS_SECONDS = (86_400, 604_800)
 

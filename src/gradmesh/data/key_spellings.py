@@ -16,7 +16,9 @@ _SAMPLE_KEY_COUNT = 1 << 14
 # In a hashed column, a quarter of the keys share a bucket anyway, so a few more do no harm.
 _MAX_HASHED_MERGE_FRACTION = 0.1
 # A sign and a fraction of zeros distinguish no keys: data frames write 7 as 7.0.
-_NUMBER_PATTERN = r"^\s*[+-]?(?P<digits>\d+\.\d*[1-9]0*|\d+)(?:\.0*)?\s*$"
+_NUMBER_PATTERN = (
+    r"^\s*[+-]?(?P<digits>\d+\.\d*[1-9]0*|\d+(?:[,'\x{2019}\pZ]\d{2,3})*)(?:\.0*)?\s*$"
+)
 
 
 class SpellingChecker:
@@ -31,7 +33,7 @@ class SpellingChecker:
     def add_keys(
         self, column: Column, hashes: NDArray[np.uint64], key_indices: NDArray[np.int32]
     ) -> InputError | None:
-        """Return an error if the file has one number with different numbers of zeros.
+        """Return an error if the file has one number with different zeros or separators.
 
         Args:
             hashes: Those of the canonical texts. `key_indices` has each row's index in them.
@@ -56,8 +58,9 @@ class SpellingChecker:
         ):
             return None
         return column.build_error(
-            "the key differs from an earlier one only in leading or trailing zeros, as 0123 from "
-            "123 or 1.10 from 1.1, so both would be one key; if they are different keys, prefix "
-            "all values with a letter, and otherwise write each key in one way",
+            "the key differs from an earlier one only in leading or trailing zeros or in thousands "
+            "separators, as 0123 from 123, 1.10 from 1.1 or 5,411 from 5411, so both would be one "
+            "key; if they are different keys, prefix all values with a letter, and otherwise write "
+            "each key in one way",
             int(rows[is_different.argmax()]),
         )

@@ -26,6 +26,8 @@ ROUNDED_KEY_PROBLEM = (
 _SCIENTIFIC_PATTERN = r"^[+-]?\d(\.\d+e[+-]?|e[+-])\d{1,3}$"
 _HEXADECIMAL_PATTERN = r"^((\\\\?|0)x[0-9a-f]+|\{?[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}\}?)$"
 _DECIMAL_PATTERN = r"^([+-]?(\d+\.\d*|\.\d+|0\d+)|\+\d+|-0)$"
+# Thousands separators, also with Indian grouping. NFKD has made every kind of space an ASCII one.
+_GROUPED_PATTERN = r"^[+-]?[1-9]\d{0,2}((,\d\d)*(,\d{3})+|( \d{3})+|(['\x{2019}]\d{3})+)(\.0+)?$"
 _TIME_PATTERN = r"^\d\d:\d\d:\d\d\.\d+$"
 # Spreadsheets abbreviate numbers from this magnitude on to this many significant digits.
 _MIN_ABBREVIATED_NUMBER, _ABBREVIATED_DIGIT_COUNT = 10**11, 6
@@ -63,6 +65,8 @@ def normalize_keys(
     if is_rounded.any():
         raise column.build_error(ROUNDED_KEY_PROBLEM, int(is_rounded[key_indices].argmax()))
     text = _rewrite_matches(text, b".+-", _SCIENTIFIC_PATTERN, _expand_exponents)
+    if version > 3:
+        text = _rewrite_matches(text, b", '\xe2", _GROUPED_PATTERN, _remove_separators)
     text = _rewrite_matches(text, b".+0", _DECIMAL_PATTERN, _trim_decimals)
     if version > 2:
         _reject_truncated_keys(column, text)
@@ -143,6 +147,10 @@ def _extract_hexadecimal_digits(text: pa.Array) -> pa.Array:
     if _has_any_character(text, b"x{}"):
         text = pc.ascii_trim(pc.replace_substring(text, "0x", ""), "\\x{}")
     return pc.replace_substring(text, "-", "")
+
+
+def _remove_separators(text: pa.Array) -> pa.Array:
+    return pc.replace_substring_regex(text, r"[^-\d.]", "")
 
 
 def _trim_fractions(text: pa.Array) -> pa.Array:

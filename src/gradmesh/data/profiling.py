@@ -47,6 +47,7 @@ _CURRENCY_AMOUNT_PATTERN = (
 )
 # As pandas and ISO 8601 write them.
 _DURATION_PATTERN = r"^(-?\d+ days?(,? \+?\d\d?:.*)?|p(\d+d)?t([\d.]+[hms])+)$"
+_DOT_GROUPED_PATTERN = r"^(0|[1-9]\d{0,2}(\.\d{3}){0,2})$"
 _ZERO_PADDED_PATTERN = r"^0\d+$"
 # The first matching pattern gives a string's form: in CSV, and in a column declared as strings.
 _FORM_PATTERNS = (
@@ -130,9 +131,14 @@ class ColumnProfiler:
         self._has_all_keys = True
         self._key_error: InputError | None = None
         self._long_repeat_count = 0
+        # Whether every value so far can be an integer key with dots as thousands separators.
+        self._is_dot_grouped = self._has_key_name and role is None
+        self._has_dots = False
 
     def add_chunk(self, column: Column) -> None:
         """Summarize `column` for each kind that it can still turn out to have."""
+        if self._is_dot_grouped:
+            self._check_dots(column.values)
         if self._role == "categorical":
             self._add_keys(column)
         elif self._role is None and _has_identifiers(column, self._has_key_name):
@@ -155,6 +161,12 @@ class ColumnProfiler:
 
     def build_statistics(self, location: str, max_bucket_count: int) -> ColumnStatistics:
         """Return the summary of all chunks. `location` names the shard and column in errors."""
+        if self._is_dot_grouped and self._has_dots:
+            raise InputError(
+                f"{location}: the name is that of a key, and each dot in the values can be a "
+                "thousands separator or a decimal point; write integers without separators, or "
+                "add the column to data.categorical, data.numeric or data.ignore"
+            )
         kind = self._infer_kind(location)
         statistics = ColumnStatistics(
             kind, increment_count=self._increment_count, decrease_count=self._decrease_count
@@ -178,6 +190,15 @@ class ColumnProfiler:
             key_counts=self._key_counter.build_counts(max_bucket_count),
             max_key_row_count=self._key_counter.find_max_row_count(),
         )
+
+    def _check_dots(self, array: pa.Array) -> None:
+        self._is_dot_grouped = pa.types.is_string(array.type)
+        if self._is_dot_grouped:
+            text = values.normalize_text(array.unique())
+            self._is_dot_grouped = not pc.match_substring_regex(
+                text, _DOT_GROUPED_PATTERN
+            ).false_count
+            self._has_dots |= pc.match_substring(text, ".").true_count > 0
 
     def _infer_kind(self, location: str) -> ColumnKind:
         counts = +self._form_counts
