@@ -6,6 +6,7 @@ from gradmesh.client.members import add_member
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.errors import InputError
 from gradmesh.launcher.run_setup import open_run
+from gradmesh.provisioning.provision import provision_job
 
 
 @pytest.mark.parametrize("has_row_digests", [True, False])
@@ -36,3 +37,23 @@ def test_job_of_an_earlier_release_with_merged_keys_accepts_a_member(tmp_path, m
         with open_run(job_path, run):
             pass
     assert add_member(run.path, data_path=tmp_path / "new.csv")[0] == 1
+
+
+@pytest.mark.parametrize("has_statistics", [False, True])
+def test_an_added_shard_may_have_the_keys_of_an_earlier_release(
+    workspace, monkeypatch, has_statistics
+):
+    for name, keys in {"shard.csv": ["small", "large"], "new.csv": ["12kg", "5kg"]}.items():
+        workspace.write_file(name, "size,label\n" + f"{keys[0]},0\n{keys[1]},1\n" * 5)
+    site = f'[[sites]]\nname = "a"\nworkers = 1\naddresses = {workspace.reserve_addresses(1)}'
+    job_path = workspace.write_file("job.toml", f'[data]\nshards = "shard.csv"\n{site}')
+    kits, options = workspace.path / "kits", {"data_path": workspace.path / "new.csv"}
+    with monkeypatch.context() as patch:
+        patch.setattr("gradmesh.provisioning.preflight.compute_row_digest", lambda _: "")
+        provision_job(job_path, kits)
+    if has_statistics:
+        workspace.write_file("site.toml", '[data]\nshards = "new.csv"\ncategorical = ["size"]')
+        workspace.run("statistics", "site.toml", "new.csv", "--output", "new.json")
+        options = {"statistics_path": workspace.path / "new.json"}
+
+    assert add_member(kits, **options)[0] == 1

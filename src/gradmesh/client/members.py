@@ -343,7 +343,7 @@ def _describe_shard(
     elif cluster.run is not None:
         raise InputError("--data is missing; a run needs the path of the new worker's shard")
     elif statistics_path is not None:
-        shard = read_statistics(statistics_path, manifest.job.data)
+        shard = read_statistics(statistics_path, manifest.job.data, _list_key_columns(cluster))
         if shard.row_count and (
             names := manifest.encoding.get_column_names() - shard.columns.keys()
         ):
@@ -358,11 +358,16 @@ def _describe_shard(
 
 
 def _compute_shard_statistics(cluster: Cluster, path: Path) -> ShardStatistics:
-    """A manifest without `row_digests` is from a release that accepted merged keys."""
+    """A manifest without `row_digests` is from a release that accepted more values as keys."""
     manifest = cluster.kit.manifest
-    return compute_statistics(
-        path, manifest.job.data, allows_merged_keys=not any(manifest.row_digests)
-    )
+    if any(manifest.row_digests):
+        return compute_statistics(path, manifest.job.data)
+    config = replace(manifest.job.data, categorical=_list_key_columns(cluster))
+    return compute_statistics(path, config, allows_merged_keys=True)
+
+
+def _list_key_columns(cluster: Cluster) -> tuple[str, ...]:
+    return tuple(feature.name for feature in cluster.kit.manifest.encoding.categorical_features)
 
 
 def _check_shard_is_new(cluster: Cluster, run: RunDirectory, data_path: Path) -> None:

@@ -1,5 +1,6 @@
 """Shard statistics as a file, which a site sends to the operator instead of its rows."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -39,8 +40,14 @@ def find_statistics_files(directory: Path) -> list[Path]:
     return paths
 
 
-def read_statistics(path: Path, config: DataConfig) -> ShardStatistics:
-    """Return the statistics in `path`, with `path` as their name in later messages."""
+def read_statistics(
+    path: Path, config: DataConfig, key_names: Iterable[str] = ()
+) -> ShardStatistics:
+    """Return the statistics in `path`, with `path` as their name in later messages.
+
+    Args:
+        key_names: Columns that the statistics may declare as categorical, unlike `config`.
+    """
     try:
         content = msgspec.json.decode(path.read_bytes(), type=_StatisticsFile)
     except (OSError, ValueError) as error:
@@ -48,7 +55,8 @@ def read_statistics(path: Path, config: DataConfig) -> ShardStatistics:
             f"{path}: cannot read the statistics: {error}; name a file from `gradmesh statistics`",
             error,
         ) from None
-    if content.roles != config.get_roles():
+    key_roles = dict.fromkeys(key_names, "categorical")
+    if key_roles | content.roles != key_roles | config.get_roles():
         raise InputError(
             f"{path}: computed with the column roles {content.roles}, but the job has "
             f"{config.get_roles()}; run `gradmesh statistics` again with the current job file"
