@@ -242,7 +242,8 @@ def test_an_expired_waiver_does_not_permit_a_removal_from_a_stopped_job(workspac
 
 def test_only_a_waiver_that_is_in_force_permits_a_removal(workspace):
     stop_workers(workspace, start_job(workspace, 2))
-    gradmesh.waive_workers("kits", [0])
+    with pytest.raises(gradmesh.GradmeshError, match="no worker has confirmed"):
+        gradmesh.waive_workers("kits", [0])
     shutil.copy("kits/amendments.jsonl", "operator")
     worker = start_worker(workspace, 1)
     wait_for_status(workspace, bool, "operator")
@@ -250,7 +251,6 @@ def test_only_a_waiver_that_is_in_force_permits_a_removal(workspace):
         gradmesh.remove_member("kits", 0)
 
     gradmesh.waive_workers("kits", [0])
-    gradmesh.deliver_amendments("kits")
     gradmesh.remove_member("kits", 0)
 
     stop_workers(workspace, [worker])
@@ -259,8 +259,9 @@ def test_only_a_waiver_that_is_in_force_permits_a_removal(workspace):
 
 def test_a_kit_with_a_conflicting_amendment_stops_the_workers(workspace):
     stop_workers(workspace, start_job(workspace, 2))
-    gradmesh.allow_member("kits", 0, 2)
-    gradmesh.allow_member("operator", 1, 2)
+    for index, kit in enumerate(["kits", "operator"]):
+        with pytest.raises(gradmesh.GradmeshError, match="no worker has confirmed"):
+            gradmesh.allow_member(kit, index, 2)
     workers = resume_job(workspace, range(2))
 
     assert gradmesh.stop_job("operator") == 2
