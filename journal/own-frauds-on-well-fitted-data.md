@@ -4,6 +4,7 @@
 
 A developer's simulation of the known issue of unusual shards used the MLP. One of 20 honest shards had a fraud pattern of its own, and the median loss was about 0.002.
 That shard kept a weight of 0.16, and was named. The held-out loss was 54% higher than without the defence, and 85% with more distant frauds. More rounds did not help.
+On real processes it kept 0.16 too, and release 0.4.0 did not clip it.
 
 ## Cause
 

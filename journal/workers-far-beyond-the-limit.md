@@ -31,7 +31,7 @@ These are simulations of 200 rounds on the data of `tests/protocol/test_clip_cal
 | MLP, 0.024 and 0.0024 | The informed bias | 19%, 245% | 17%, 263% |
 
 What remains in the third row is done in the first rounds, when honest gradients are long too and the attacker is near its limit. That model is still far
-from its optimum after 200 rounds. After 600, the rises are 17% and 5%. The same attack from round 20 on stays within 13%.
+from its optimum after 200 rounds. After 600, the rises are 17% and 5%. From round 20 on, on real processes, flipped labels cost 11% instead of 28%, and 8% at ten times.
 
 ## What failed
 

@@ -135,7 +135,7 @@ def compute_clip(
     excesses = np.fmin(scores / MAX_CLIPPED_SCORE, norm_scores).clip(1)
     # The workers of a sum have been clipped one by one, and most of them are honest.
     excesses[votes > 1] = 1
-    return ClipResult((1 / (scores * excesses * excesses)).tolist(), medians)
+    return ClipResult((1 / scores / excesses / excesses).tolist(), medians)
 
 
 def _count_votes(inputs: Sequence[ClipInput], attacker_count: int) -> Doubles:
