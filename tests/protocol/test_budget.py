@@ -80,12 +80,11 @@ def run_with_flapping_worker(position):
     return simulator, index, time_ratio
 
 
-@pytest.mark.parametrize(("position", "may_be_missing"), [(145, False), (125, True)])
-def test_a_flapping_worker_does_not_double_the_time(position, may_be_missing):
-    simulator, index, time_ratio = run_with_flapping_worker(position)
+@pytest.mark.parametrize("position", [145, 125])
+def test_a_flapping_worker_does_not_double_the_time(position):
+    simulator, _, time_ratio = run_with_flapping_worker(position)
     assert 1.3 < time_ratio < 2
-    is_missing = may_be_missing and simulator.audit().missing_workers
-    assert_equal_weights(simulator, missing=[index] if is_missing else [])
+    assert_equal_weights(simulator)
 
 
 def test_a_worker_that_flaps_through_every_repair_is_named_within_the_budget():

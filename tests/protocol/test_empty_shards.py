@@ -2,7 +2,10 @@
 
 import dataclasses
 
-from gradmesh.protocol import Amendment
+import numpy as np
+import pytest
+
+from gradmesh.protocol import Amendment, Gradient
 from gradmesh.simulation.faults import Partition
 from gradmesh.simulation.weight_test import QuadraticSource
 from tests.protocol.cluster import (
@@ -14,6 +17,7 @@ from tests.protocol.cluster import (
     run_simulator,
     run_to_position,
 )
+from tests.protocol.test_rollback import create_training, get_model, run_job
 from tests.verification.test_planted_bugs import wrap_function
 
 
@@ -38,6 +42,32 @@ def test_a_late_worker_with_an_undescribed_empty_shard_causes_no_rollback():
     simulator.run_until_finished()
     assert_equal_weights(simulator, excluded=[1])
     assert get_final_header(simulator).progress.repeated_rounds == 0
+
+
+@pytest.mark.parametrize("position", [1, 60])
+def test_a_late_worker_that_has_gained_rows_has_its_fault_free_result(position):
+    options = {"training": create_training(100), "network": {"start_timeout_seconds": 0.5}}
+    simulator = create_simulator("flat", 100, has_rows={1: False}, **options)
+    isolate_workers(simulator, [1])
+    run_to_position(simulator, position)
+    isolate_workers(simulator, [])
+    simulator.run_until_finished()
+    np.testing.assert_allclose(get_model(simulator), get_model(run_job([], 100)), rtol=1e-3)
+    assert simulator.audit().verdict == "passed"
+
+
+def test_a_running_worker_that_gains_its_first_rows_has_its_full_weight(monkeypatch):
+    expected_model, positions = get_model(run_job([], 100)), {0}
+
+    def compute_gradient(original, source, task):
+        positions.add(task.position)
+        is_empty = source.center[1] and max(positions) < 60
+        return Gradient(None, 0.0, task.step_index) if is_empty else original(source, task)
+
+    wrap_function(monkeypatch, QuadraticSource, "compute_gradient", compute_gradient)
+    simulator = run_job([], 100, has_rows={1: False})
+    np.testing.assert_allclose(get_model(simulator), expected_model, rtol=1e-3)
+    assert simulator.audit().verdict == "passed"
 
 
 def test_a_worker_that_has_lost_its_rows_stays_named_after_a_rollback(monkeypatch):

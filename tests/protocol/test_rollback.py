@@ -133,6 +133,13 @@ def test_a_removal_from_a_short_job_gives_the_model_of_a_job_without_that_worker
     np.testing.assert_allclose(get_model(simulator)[:5], expected_model, rtol=1e-3)
 
 
+def test_an_early_removal_leaves_nothing_of_that_worker():
+    amendments = [(0.002, Amendment(1, "remove", Member(2, "site-0")))]
+    simulator = run_job([], 600, topology=create_topology([3]), amendments=amendments)
+    assert abs(get_model(simulator)[2]) < 1e-5 and simulator.audit().verdict == "passed"
+    assert get_final_header(simulator).progress.repeated_rounds < 12
+
+
 def test_an_absence_that_later_rounds_outweigh_repeats_nothing():
     progress = assert_fault_free_result([create_kill(1, 0.1, 0.102)], rounds=1500)
     assert progress.repeated_rounds == 0

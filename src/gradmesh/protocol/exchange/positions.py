@@ -226,8 +226,10 @@ class _Planner(NamedTuple):
         settings, (savepoint, count, is_late, is_complete) = self.settings, rollback
         remaining_rounds = settings.rounds - progress.position
         early_count = _EARLY_REPEAT_FRACTION * settings.rounds
-        if count <= early_count and find_new_members(self.closed, self.budget.tally).any():
-            # After its first step, the tally could tolerate the steps that preceded its addition.
+        is_changed = find_new_members(self.closed, self.budget.tally)
+        is_changed |= ~np.isin(np.arange(len(is_late)), list(self.closed.roster.members))
+        if count <= early_count and (is_changed & is_late).any():
+            # After a new member's first step, the tally could tolerate the earlier ones.
             return True
         is_immediate = is_complete or progress.repeated_rounds + count <= early_count
         if has_unscheduled_rates(self.optimizer):
@@ -255,7 +257,7 @@ class _Planner(NamedTuple):
         rate *= max(1, self.closed.compute_excess_weight())
         # A ratio of NaN gives the least rate.
         rate = min(max(1, rate), _MAX_RATE_SUM // self.settings.rounds)
-        return StepRates(int(rate), int(fraction * after), prior_rate)
+        return StepRates(int(rate), int(fraction * after), prior_rate, True)
 
     def _count_repeated_rounds(self, progress: Progress) -> NDArray[np.int64]:
         """Return how far the schedule goes back for each worker, without a rollback."""

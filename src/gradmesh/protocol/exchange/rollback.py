@@ -47,15 +47,15 @@ def find_repairable_rows(closed: ClosedRound) -> NDArray[np.bool_]:
 
 
 def find_new_members(closed: ClosedRound, tally: Tally) -> NDArray[np.bool_]:
-    """Select the added members that have their first gradient for a model that has steps.
+    """Select the added or formerly empty members with a first gradient for a model that has steps.
 
     No tolerance applies to those steps. Their divisor lacked all later additions, so the earlier
     members may have had any multiple of their weight.
     """
-    is_added = np.zeros(closed.row_count, bool)
-    is_added[closed.roster.membership.list_added_workers()] = tally["reported_rate"].any()
-    is_new: NDArray[np.bool_] = is_added & (tally["reported_rate"] == 0)
-    return is_new & find_repairable_rows(closed)
+    is_new: NDArray[np.bool_] = tally["is_empty"].copy()
+    is_new[closed.roster.membership.list_added_workers()] = True
+    is_new &= (tally["reported_rate"] == 0) & tally["reported_rate"].any()
+    return is_new & find_repairable_rows(closed) & np.isin(np.arange(len(tally)), [*closed.totals])
 
 
 def find_rollback(closed: ClosedRound, budget: Budget, *, can_restart: bool) -> Rollback | None:

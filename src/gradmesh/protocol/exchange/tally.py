@@ -71,11 +71,18 @@ Tally = NDArray[np.void]
 
 
 class StepRates(NamedTuple):
-    """With `prior_rate`, the rate columns start anew, after steps whose rates have that sum."""
+    """What one step adds to the rate columns.
+
+    Attributes:
+        prior_rate: If set, the columns start anew, after steps whose rates have that sum.
+        skips_empty_rows: Whether a worker without rows misses the step, which matters once it has
+            some. Stored deltas can be without it, and their digests depend on that.
+    """
 
     rate: Count
     expected_rate: Count
     prior_rate: Count | None = None
+    skips_empty_rows: bool = False
 
 
 def resize_tally(tally: Tally, row_count: int) -> Tally:
@@ -116,6 +123,8 @@ def add_rate(tally: Tally, has_reported: NDArray[np.bool_], rates: StepRates) ->
     is_settled = suffix_rates - tally["present_rate"] <= WEIGHT_TOLERANCE * suffix_rates
     is_settled |= tally["is_empty"]
     tally["settled_rate"][is_settled], tally["present_rate"][is_settled] = total_rate, 0
+    for name in ("reported_rate", "settled_rate") if rates.skips_empty_rows else ():
+        tally[name][tally["is_empty"]] = 0
     return tally
 
 
@@ -235,19 +244,22 @@ def sum_wrong_rates(
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return the rate of each row's wrong steps, and that of the suffix that contains them.
 
-    A step is wrong for a member that it lacks, and for a removed worker that it may include.
+    A step is wrong for a member that it lacks, and for a removed worker that it or an earlier step
+    includes: an adaptive optimizer learns a private key in a few steps, and may never forget it.
     """
     is_member = np.zeros(len(tally), bool)
     is_member[list(member_indexes)] = True
     suffix_rates = tally["reported_rate"].max() - tally["settled_rate"] * is_member
-    wrong_rates = np.where(is_member, suffix_rates - tally["present_rate"], tally["reported_rate"])
+    wrong_rates = np.where(
+        is_member, suffix_rates - tally["present_rate"], suffix_rates * (tally["reported_rate"] > 0)
+    )
     return wrong_rates * ~tally["is_empty"], suffix_rates
 
 
 def compute_rate_errors(tally: Tally, member_indexes: Collection[int]) -> NDArray[np.float64]:
     """Return the fraction of wrong steps that each row will have after the expected steps."""
     wrong_rates, suffix_rates = sum_wrong_rates(tally, member_indexes)
-    suffix_rates += tally["expected_rate"].max()
+    suffix_rates[list(member_indexes)] += tally["expected_rate"].max()
     return wrong_rates / suffix_rates.clip(1).astype(np.float64)
 
 
