@@ -18,6 +18,9 @@ workers in round 20 left every parameter 1.5% lower.
 **Fix.** The last row. The header already had the state's digest, which co-signers check. A flag in the version's digest keeps a relay from removing the state.
 It includes the state at the savepoint. The real job now ends within 0.1% of the one without the kill, and the exemption is gone.
 
+No number of rounds repairs a reset of Adagrad's sums: a restart in round 70 of 700 left a simulated model 26% off. The meaning of a user's state is unknown, so a
+PyTorch optimizer has it in the versions of all rounds (`test_early_restart_of_a_long_job_keeps_the_optimizers_state`).
+
 **Cost.** In those rounds, a version of `adam` has three times the bytes, and every worker holds and syncs the state.
 
 **Tests.** `tests/protocol/test_replicated_state.py`, and `test_late_failover_keeps_a_converged_model`.

@@ -38,6 +38,7 @@ OPTIMIZERS = {
     "adagrad": lambda parameters: torch.optim.Adagrad(parameters, 0.002),
     "momentum": lambda parameters: torch.optim.SGD(parameters, 0.001, momentum=0.95),
     "custom": SlowAttribute,
+    "constant_adagrad": lambda parameters: torch.optim.Adagrad(parameters, 0.002),
     "constant_adam": lambda parameters: torch.optim.Adam(parameters, 0.02),
 }
 
@@ -45,9 +46,8 @@ OPTIMIZERS = {
 def create_program(name, size):
     module = nn.ParameterList([torch.zeros(size)])
     optimizer = OPTIMIZERS[name](module.parameters())
-    schedulers = (
-        [] if name in ("custom", "constant_adam") else [CosineAnnealingLR(optimizer, ROUND_COUNT)]
-    )
+    is_constant = name.startswith(("custom", "constant"))
+    schedulers = [] if is_constant else [CosineAnnealingLR(optimizer, ROUND_COUNT)]
     return module, optimizer, schedulers
 
 
@@ -91,6 +91,13 @@ def test_late_failover_keeps_a_converged_model():
     faults = [create_kill(find_leader(simulator), 390 / 400, 391 / 400)]
     (simulator := create_job("constant_adam", 4, faults, 400)).run_until_finished()
     expected = compute_plain_model("constant_adam", 4, 400)
+    np.testing.assert_allclose(simulator.get_final_models()[0], expected, rtol=0.002)
+
+
+def test_early_restart_of_a_long_job_keeps_the_optimizers_state():
+    faults = [create_kill(index, 0.1, 0.11) for index in range(4)]
+    (simulator := create_job("constant_adagrad", 4, faults, 700)).run_until_finished()
+    expected = compute_plain_model("constant_adagrad", 4, 700)
     np.testing.assert_allclose(simulator.get_final_models()[0], expected, rtol=0.002)
 
 

@@ -90,6 +90,9 @@ class TorchRootOptimizer:
         settings: May be replaced between two steps. By default all trainable parameters are used.
     """
 
+    # No number of rounds outweighs the loss of any state, such as Adagrad's sums or a step count.
+    replicated_rounds = 2**31
+
     def __init__(
         self,
         flat_module: FlatModule,
