@@ -151,6 +151,22 @@ def test_an_amendment_renews_a_spent_budget(action):
     assert_equal_weights(simulator, excluded=[] if action == "add" else [5, 6])
 
 
+def test_an_added_worker_that_starts_during_the_repeat_has_its_weight():
+    amendments = [
+        (0.3, Amendment(1, "remove", Member(3, "site-0"))),
+        (0.5, Amendment(2, "add", Member(21, "site-0"))),
+    ]
+    options = {"network": SHORT_TIMEOUTS, "amendments": amendments, "added_worker_count": 1}
+    simulator = create_simulator(create_topology([21]), 150, **options)
+    run_until(simulator, lambda: 21 in simulator.workers)
+    simulator.inject_fault(fault := Partition(workers=(21,)))
+    run_until(simulator, lambda: get_progress(simulator).repeated_rounds > 100)
+    run_until(simulator, lambda: 50 < get_progress(simulator).position < 100)
+    simulator.remove_fault(fault)
+    simulator.run_until_finished()
+    assert_equal_weights(simulator, excluded=[3])
+
+
 def test_no_repeat_precedes_a_rollback_that_would_discard_it():
     amendments = [(0.85, Amendment(1, "add", Member(6, "site-0")))]
     simulator = run_simulator("flat", 100, amendments=amendments, added_worker_count=1)

@@ -15,17 +15,22 @@ from tests.protocol.test_rollback import create_kill, create_training, get_model
 ROUND_COUNT, HEAVY_INDEX = 1200, 4
 
 
-def run_job(heavy_weight, faults, member_count=5, **options):
+def run_job(heavy_weight, faults, member_count=5, is_private=False, **options):
     weights = dict.fromkeys(range(5), 1.0) | {HEAVY_INDEX: heavy_weight}
     topology = create_topology([member_count], None, [HEAVY_INDEX])
-    options |= {"training": create_training(ROUND_COUNT), "added_worker_count": 5 - member_count}
+    options |= {
+        "training": create_training(ROUND_COUNT, "adam" if is_private else "sgd"),
+        "added_worker_count": 5 - member_count,
+    }
     scenario = create_simulator(topology, ROUND_COUNT, faults, **options).scenario
 
     def create_learner(index):
         source, optimizer = scenario.create_learner(index)
 
         def compute_gradient(task):
-            return replace(source.compute_gradient(task), weight=weights[index])
+            gradient = source.compute_gradient(task)
+            values = gradient.values * source.center if is_private else gradient.values
+            return replace(gradient, values=values, weight=weights[index])
 
         return SimpleNamespace(compute_gradient=compute_gradient), optimizer
 
@@ -54,3 +59,10 @@ def test_an_early_addition_gives_the_model_of_a_job_that_began_with_it():
 def test_a_permanent_absence_is_named():
     simulator = run_job(196.0, [create_kill(HEAVY_INDEX, 0.5)])
     assert simulator.audit().missing_workers == (HEAVY_INDEX,)
+
+
+def test_a_permanent_absence_does_not_hide_the_deficit_of_another_worker():
+    faults = [create_kill(1, 0.3, 0.5), create_kill(2, 0.35), create_kill(HEAVY_INDEX, 0.55)]
+    simulator = run_job(996.0, faults, is_private=True)
+    np.testing.assert_allclose(get_model(simulator)[1], get_model(simulator)[0], rtol=0.02)
+    assert simulator.audit().missing_workers == (2, HEAVY_INDEX)

@@ -32,6 +32,7 @@ class Budget:
     Attributes:
         tally: That of the version, with a row for each member.
         round_seconds: The mean time of a round without waits.
+        renewed_seconds: The value of `overtime_seconds` after a renewal.
         overtime_seconds: `Progress.overtime_seconds`, after its renewal by an amendment.
         shared_seconds: What remains of the shared part.
         seconds: What each row of the tally may still cost.
@@ -48,10 +49,10 @@ class Budget:
         step_count = int(tally["total_count"].max()) - progress.repeated_rounds
         round_count = max(step_count, settings.rounds - progress.skipped_rounds)
         self._free_rounds = max(0, round_count - progress.repeated_rounds)
-        self.overtime_seconds = progress.overtime_seconds
-        if roster.membership.version > version.header.membership_version:
-            # `repeated_rounds` cannot be reset, so the used free rounds become a credit.
-            self.overtime_seconds = (self._free_rounds - round_count) * self.round_seconds
+        # `repeated_rounds` cannot be reset, so the used free rounds become a credit.
+        self.renewed_seconds = (self._free_rounds - round_count) * self.round_seconds
+        is_amended = roster.membership.version > version.header.membership_version
+        self.overtime_seconds = self.renewed_seconds if is_amended else progress.overtime_seconds
         shared_limit = max(
             _SHARED_FRACTION * self.round_seconds * round_count,
             _MIN_SHARED_START_TIMEOUTS * settings.network.start_timeout_seconds,

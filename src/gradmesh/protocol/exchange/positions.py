@@ -89,10 +89,13 @@ def plan_round(
     seconds = (
         budget.round_seconds if progress.idle_count else times.seconds - times.overtime_seconds
     )
+    # An added worker can start after other repairs have spent what its amendment renewed.
+    is_renewed = plan.step and closed.has_first_rows_of_added_worker(budget.tally)
+    overtime_seconds = budget.renewed_seconds if is_renewed else budget.overtime_seconds
     progress = replace(
         plan.progress,
         regular_seconds=progress.regular_seconds + seconds,
-        overtime_seconds=budget.overtime_seconds + charged_times.overtime_seconds,
+        overtime_seconds=overtime_seconds + charged_times.overtime_seconds,
     )
     return plan._replace(progress=progress)
 
@@ -253,11 +256,12 @@ class _Planner(NamedTuple):
         is_averaged = has_moments(self.optimizer) and not is_repeating
         averaged_rate = self.rate_table.get_averaged_rate(position) if is_averaged else 0
         rate = max(before - after, averaged_rate) * compute_rate_ratio(self.optimizer, position)
-        # An absent worker's relative error is 1, but that of the present ones can be larger.
-        rate *= max(1, self.closed.compute_excess_weight())
+        max_rate = _MAX_RATE_SUM // self.settings.rounds
         # A ratio of NaN gives the least rate.
-        rate = min(max(1, rate), _MAX_RATE_SUM // self.settings.rounds)
-        return StepRates(int(rate), int(fraction * after), prior_rate, True)
+        rate = min(max(1, rate), max_rate)
+        # An absent worker's relative error is 1, but that of the present ones can be larger.
+        excess_rate = min(rate * max(0, self.closed.compute_excess_weight() - 1), max_rate)
+        return StepRates(int(rate), int(fraction * after), prior_rate, True, int(excess_rate))
 
     def _count_repeated_rounds(self, progress: Progress) -> NDArray[np.int64]:
         """Return how far the schedule goes back for each worker, without a rollback."""

@@ -67,6 +67,13 @@ class ClosedRound:
             is_present[i] = total.weight or not (has_rows.get(i) or has_contributed[i])
         return is_present
 
+    def has_first_rows_of_added_worker(self, tally: Tally) -> bool:
+        """Return whether a step makes its `total_count` positive, which no rollback resets."""
+        added = self.roster.membership.list_added_workers()
+        entries = (self.entries.get(index) for index in added if not tally["total_count"][index])
+        totals = (entry.total for entry in entries if entry and entry.total)
+        return any(total.step_index == 0 < total.next_step_index < 2**32 for total in totals)
+
     def compute_excess_weight(self) -> float:
         """Return the absent members' weight in the objective, divided by that of the totals."""
         totals, membership = self.totals, self.roster.membership

@@ -60,7 +60,7 @@ TALLY_TYPE = np.dtype(
         ("silent_seconds", "<f4"),  # The time since it last reported, connected or disconnected.
         ("reported_rate", "<i8"),  # Of all steps up to the latest for which it reported.
         ("settled_rate", "<i8"),  # Of all steps up to the latest that left it without a deficit.
-        ("present_rate", "<i8"),  # Of the steps since then for which it reported.
+        ("present_rate", "<i8"),  # Of its steps since then, less the excess of the others.
         ("expected_rate", "<i8"),  # Of the future steps on which the job relies. Equal in all rows.
     ]
 )
@@ -77,12 +77,14 @@ class StepRates(NamedTuple):
         prior_rate: If set, the columns start anew, after steps whose rates have that sum.
         skips_empty_rows: Whether a worker without rows misses the step, which matters once it has
             some. Stored deltas can be without it, and their digests depend on that.
+        excess_rate: What the step adds to the deficit of an absent worker, beyond `rate`.
     """
 
     rate: Count
     expected_rate: Count
     prior_rate: Count | None = None
     skips_empty_rows: bool = False
+    excess_rate: Count = 0
 
 
 def resize_tally(tally: Tally, row_count: int) -> Tally:
@@ -117,7 +119,7 @@ def add_rate(tally: Tally, has_reported: NDArray[np.bool_], rates: StepRates) ->
         tally["present_rate"] = 0
     total_rate = tally["reported_rate"].max() + rates.rate
     tally["reported_rate"][has_reported] = total_rate
-    tally["present_rate"][has_reported] += rates.rate
+    tally["present_rate"] += np.where(has_reported, rates.rate, -rates.excess_rate)
     tally["expected_rate"] = rates.expected_rate
     suffix_rates = total_rate - tally["settled_rate"]
     is_settled = suffix_rates - tally["present_rate"] <= WEIGHT_TOLERANCE * suffix_rates
@@ -260,7 +262,8 @@ def compute_rate_errors(tally: Tally, member_indexes: Collection[int]) -> NDArra
     """Return the fraction of wrong steps that each row will have after the expected steps."""
     wrong_rates, suffix_rates = sum_wrong_rates(tally, member_indexes)
     suffix_rates[list(member_indexes)] += tally["expected_rate"].max()
-    return wrong_rates / suffix_rates.clip(1).astype(np.float64)
+    errors: NDArray[np.float64] = (wrong_rates / suffix_rates.clip(1)).clip(max=1.0)
+    return errors
 
 
 def compute_weight_errors(tally: Tally, member_indexes: Collection[int]) -> NDArray[np.float64]:
