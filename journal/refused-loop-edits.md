@@ -17,6 +17,10 @@
 A `float` subclass would show every use of the value, but checkpoints that contain it would not load. Leaving the loop its own outdated value would
 give a wrong rate to a group that it adds later.
 
-**Open.** A loop with its own epoch counter is refused only at an edit that differs from the job's value, and a late subtraction from the rate is taken for an assignment.
+An independent test of this fix found that the perturbation turned an integer, such as Muon's `ns_steps`, into a float, and cancelled an edit that tests `lr == 0.02`.
+Integers now stay exact, and so do short literals among the first two edits. Exempting all literals refused ordinary halving schedules. A subtraction is refused by its difference.
 
-**Tests:** `set_cyclic_rate`, and the last four tests of `tests/pytorch/test_loop_edits.py`.
+**Open.** An assignment after such a literal can be refused, and a comparison with any other value can fail. A loop with its own epoch counter is refused only at an
+edit that differs from the job's value.
+
+**Tests:** `set_cyclic_rate`, and the tests from `run_epoch_loop` on in `tests/pytorch/test_loop_edits.py`.

@@ -532,7 +532,8 @@ def run_epoch_loop(edit_rate, restart_rounds, is_at_start):
 
 @pytest.mark.parametrize("is_at_start", [False, True])
 @pytest.mark.parametrize(
-    "compute_rate", [lambda x: 1 / (1 + x), lambda x: 0.5 ** (x // 5), lambda x: 0.1 ** (x // 10)]
+    "compute_rate",
+    [lambda x: 1 / (1 + x), lambda x: 0.625 ** (x // 5), lambda x: 0.125 ** (x // 10)],
 )
 def test_rate_that_is_assigned_once_an_epoch_continues_after_restarts(compute_rate, is_at_start):
     def assign_rate(loop, position, _):
@@ -591,3 +592,48 @@ def test_restarted_loop_assigns_its_rate_after_it_has_skipped_the_edit_of_anothe
         unbroken.run_body(position)
         expected = unbroken.compute_step(position)
     assert restarted.compute_step(20) == expected
+
+
+def test_restarted_loop_sees_the_exact_values_of_literals_and_integers():
+    def edit_once(loop, position):
+        if position == 5:
+            loop.sgd.param_groups[0].update(lr=0.02, step_count=123)
+
+    unbroken, restarted = (Loop("constant", edit_once) for _ in range(2))
+    group = restarted.sgd.param_groups[0]
+    group["step_count"] = 0
+    for position in range(9):
+        unbroken.run_body(position)
+        unbroken.compute_step(position)
+    for position in range(9, 12):
+        restarted.run_body(position, unbroken.root.export_summary())
+    assert repr([group["lr"], group["step_count"]]) == "[0.02, 123]"
+
+
+def subtract_rate_once(loop, position, _):
+    if position >= 3 and not loop.edit_count:
+        loop.sgd.param_groups[0]["lr"] -= 1 / 7
+        loop.edit_count = 1
+
+
+def test_repeated_subtraction_after_a_restart_is_refused():
+    with pytest.raises(InputError, match="the job may have made that edit"):
+        run_epoch_loop(subtract_rate_once, [12], False)
+
+
+AMBIGUOUS = pytest.mark.xfail(strict=True, raises=InputError, reason="it may be a multiplication")
+
+
+@pytest.mark.parametrize("start", [pytest.param(8, marks=AMBIGUOUS), *range(16, 24)])
+def test_halved_rate_that_is_assigned_once_an_epoch_continues_after_a_restart(start):
+    def assign_rate(loop, position, _):
+        loop.sgd.param_groups[0]["lr"] = 0.5 ** (position // 5)
+
+    steps, expected = run_epoch_loop(assign_rate, [start], False)
+    assert steps == pytest.approx(expected)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its edit changes nothing")
+def test_epoch_counter_that_restarts_in_the_second_epoch_is_refused():
+    with pytest.raises(InputError, match="not from the loop's own counter"):
+        run_epoch_loop(assign_rate_by_epoch, [8], False)

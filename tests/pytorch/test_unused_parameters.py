@@ -74,8 +74,16 @@ def test_a_false_mask_hides_no_gradient_of_another_worker():
     assert intersect_masks([mask, b""]) == b""
 
 
-@pytest.mark.parametrize("none_rounds", [(), (9,), range(14)])
-def test_zeroed_gradient_of_an_unused_parameter_is_stepped(provision_kits, tmp_path, none_rounds):
+UNSEEN_CALL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the module's method")
+
+
+@pytest.mark.parametrize(
+    ("none_rounds", "calls_module"),
+    [((), False), ((9,), False), (range(14), False), pytest.param((), True, marks=UNSEEN_CALL)],
+)
+def test_zeroed_gradient_of_an_unused_parameter_is_stepped(
+    provision_kits, tmp_path, none_rounds, calls_module
+):
     provision_kits(tmp_path, 2, "rounds = 14\nlocal_steps = 1\n[network]\nreroute_rounds = 3")
 
     def create_program():
@@ -89,7 +97,7 @@ def test_zeroed_gradient_of_an_unused_parameter_is_stepped(provision_kits, tmp_p
         module, optimizer = create_program()
         with start_worker(tmp_path, index, module, optimizer) as mesh:
             while not mesh.is_finished:
-                mesh.zero_grad(set_to_none=mesh.round in none_rounds)
+                (module if calls_module else mesh).zero_grad(set_to_none=mesh.round in none_rounds)
                 compute_loss(module, index, mesh.round).backward()
                 mesh.step()
         return module

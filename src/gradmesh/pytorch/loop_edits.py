@@ -296,7 +296,13 @@ class EditRecorder:
         # A tensor has too few digits for the perturbation.
         if not isinstance(value, int | float) or None in first_values:
             return True
-        return _is_product(factor, origin.factor) or any(_is_close(value, x) for x in first_values)
+        start_value = encode_value(self._start_values.get(key))
+        difference = start_value - value if isinstance(start_value, float) and factor else None
+        return (
+            _is_product(factor, origin.factor)
+            or _is_product(difference, None)
+            or any(_is_close(value, first_value) for first_value in first_values)
+        )
 
     def _is_periodic(self, key: ItemKey) -> bool:
         earlier_interval, interval = self._compute_intervals(key)
@@ -331,7 +337,7 @@ def _is_product(factor: float | None, job_factor: float | None) -> bool:
     """Return whether an edit has multiplied a value from `perturb_latest_edit`.
 
     An assignment leaves the perturbation in `factor`. A multiplication leaves a power of the job's
-    factor, or a number with few digits, as a program has them.
+    factor, or a number with few digits, as a program has them. So does a subtraction's difference.
     """
     if factor is None or not 0 < factor < math.inf:
         return False

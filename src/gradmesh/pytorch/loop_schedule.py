@@ -36,6 +36,7 @@ _MAX_EDIT_COUNT = 2560
 _MAX_SEQUENCE_LENGTH = 4
 # It is below the tolerance of `math.isclose`, and far above the rounding error of a product.
 _PERTURBATION = 1e-10
+_MAX_STAGE_COUNT = 2
 UNKNOWN = object()
 EncodedValue = float | tuple[float, ...] | None
 
@@ -222,11 +223,18 @@ class LoopSchedule(ClockSchedule):
         return list(map(encode_value, values))
 
     def perturb_latest_edit(self, key: ItemKey) -> None:
-        """Give its value low digits that no formula of the loop has, and no earlier start had."""
-        edit_round = max(self.list_edit_rounds(key, self.round - 1), default=None)
-        if edit_round is not None and isinstance(value := self.edits[key][edit_round], float):
+        """Give its value low digits that no formula of the loop has, and no earlier start had.
+
+        An integer stays exact. So does a short literal in the first stages of a schedule, which
+        the loop may compare with that literal to find its stage.
+        """
+        rounds = self.list_edit_rounds(key, self.round - 1)
+        if not (rounds and isinstance(value := self.edits[key][rounds[-1]], float)):
+            return
+        is_stage = sum(map(bool, rounds)) <= _MAX_STAGE_COUNT and value == float(f"{value:.2g}")
+        if not (is_stage or value.is_integer()):
             offset = _PERTURBATION * (2 + math.sin(self.round))
-            self.add_edits(key, {edit_round: value * (1 - offset)})
+            self.add_edits(key, {rounds[-1]: value * (1 - offset)})
 
     def is_group_active(self, optimizer_index: int, group_index: int) -> bool:
         """Return False in a repeat of rounds before the group was added."""
