@@ -8,6 +8,9 @@ of 1,000. Their private parameters ended at 2.6 times their values, and nobody w
 **Fix.** An added worker's first gradient always causes a rollback to the initial model. Scaling the tolerance by its weight would miss a series of small
 additions. The same case now ends within 1% of the job that was rolled back in round 100.
 
-**Cost.** At most 5% of the job for each addition.
+A test of that fix found that a long warm-up still hid an addition just after 5% of the rounds: the rollback was deferred, and then tolerated.
+So it is also immediate within 5% of the rate, and if a PyTorch loop sets the rates.
 
-**Test.** `test_an_early_addition_gives_the_model_of_a_job_that_began_with_it`.
+**Cost.** The rounds before such an addition are repeated.
+
+**Tests.** `test_an_early_addition_gives_the_model_of_a_job_that_began_with_it`, and `test_an_addition_during_a_long_warmup_restarts_the_job`.

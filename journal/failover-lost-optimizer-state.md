@@ -21,6 +21,8 @@ It includes the state at the savepoint. The real job now ends within 0.1% of the
 No number of rounds repairs a reset of Adagrad's sums: a restart in round 70 of 700 left a simulated model 26% off. The meaning of a user's state is unknown, so a
 PyTorch optimizer has it in the versions of all rounds (`test_early_restart_of_a_long_job_keeps_the_optimizers_state`).
 
+A test of the fix found that an explicit rate with `width_scaling` counted as the default. The rate and the momentum are now compared too.
+
 **Cost.** In those rounds, a version of `adam` has three times the bytes, and every worker holds and syncs the state.
 
 **Tests.** `tests/protocol/test_replicated_state.py`, and `test_late_failover_keeps_a_converged_model`.

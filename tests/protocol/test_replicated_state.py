@@ -33,6 +33,15 @@ def test_a_restart_of_all_workers_keeps_the_fault_free_model(optimizer, start):
     assert get_final_header(simulator).progress.repeated_rounds == 0
 
 
+def test_an_explicit_rate_with_width_scaling_is_not_taken_for_the_default():
+    training = replace(create_training(45, "soap"), width_scaling=True)
+    models = [
+        get_model(run_simulator("flat", 45, faults, training=training))
+        for faults in ([create_restart(6, 0.3)], [])
+    ]
+    np.testing.assert_allclose(*models, rtol=1e-3)
+
+
 def test_the_cosigners_of_a_new_leader_continue_from_the_same_state():
     options = {"rounds": 45, "optimizer": "adam", "topology": create_topology([20])}
     simulator = create_simulator(options["topology"], 45, training=create_training(45, "adam"))

@@ -133,6 +133,15 @@ def test_a_removal_from_a_short_job_gives_the_model_of_a_job_without_that_worker
     np.testing.assert_allclose(get_model(simulator)[:5], expected_model, rtol=1e-3)
 
 
+def test_an_addition_during_a_long_warmup_restarts_the_job():
+    training = replace(create_training(200), schedule="linear", warmup_fraction=0.9)
+    amendments = [(0.055, Amendment(1, "add", Member(3, "site-0")))]
+    restart = {"kind": "kill", "workers": [0, 1, 2], "start": 0.055, "end": 0.055}
+    options = {"training": training, "amendments": amendments, "added_worker_count": 1}
+    model = get_model(run_simulator(create_topology([3]), 200, [restart], **options))
+    np.testing.assert_allclose(model, model[0], rtol=1e-3)
+
+
 def test_an_early_removal_leaves_nothing_of_that_worker():
     amendments = [(0.002, Amendment(1, "remove", Member(2, "site-0")))]
     simulator = run_job([], 600, topology=create_topology([3]), amendments=amendments)

@@ -29,7 +29,11 @@ from gradmesh.optimizers.moments import (
     compute_unbiased_decay,
     flush_small_values,
 )
-from gradmesh.optimizers.schedule import compute_learning_rate, compute_schedule_factor
+from gradmesh.optimizers.schedule import (
+    compute_learning_rate,
+    compute_schedule_factor,
+    has_default_optimizer,
+)
 from gradmesh.optimizers.soap import select_soap_rule, split_tiles
 from gradmesh.protocol import RootOptimizer
 
@@ -105,7 +109,7 @@ class _Optimizer:
         self._config = config
         self.has_moments = config.optimizer != "sgd"
         # Only the default rate and schedule are tuned, and tested, for a restart from the summary.
-        if (config.optimizer, config.schedule, config.width_scaling) == ("soap", "linear", True):
+        if has_default_optimizer(config):
             self.replicated_rounds = 0
         shapes = [tensor.shape for tensor in layout.tensors if tensor.name not in table_names]
         self._width_factor = compute_width_factor(config, shapes)

@@ -14,6 +14,23 @@ _DEFAULT_LEARNING_RATES: dict[OptimizerName, float] = {
     "adamw": 0.05,
     "soap": 0.35,
 }
+_SOAP_RATE_AT_ONE_ROUND = 3.0
+# Averaging the models between two validations halves the distance that they move.
+_AVERAGING_RATE_FACTOR = 2
+DEFAULT_SOAP_MOMENTUM = 0.7
+
+
+def compute_default_soap_rate(config: TrainingConfig) -> float:
+    factor = _AVERAGING_RATE_FACTOR if config.early_stopping else 1
+    rate = factor * _SOAP_RATE_AT_ONE_ROUND / math.sqrt(config.rounds)
+    return min(_DEFAULT_LEARNING_RATES["soap"], rate)
+
+
+def has_default_optimizer(config: TrainingConfig) -> bool:
+    """Return whether the optimizer has the default rule, rate, momentum and schedule."""
+    names = config.optimizer, config.schedule, config.width_scaling
+    defaults = compute_default_soap_rate(config), DEFAULT_SOAP_MOMENTUM
+    return names == ("soap", "linear", True) and (config.learning_rate, config.momentum) == defaults
 
 
 def compute_learning_rate(config: TrainingConfig, schedule_round: int) -> float:

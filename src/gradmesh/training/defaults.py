@@ -8,12 +8,13 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
-from gradmesh.optimizers.schedule import get_peak_learning_rate
+from gradmesh.optimizers.schedule import (
+    DEFAULT_SOAP_MOMENTUM,
+    compute_default_soap_rate,
+    get_peak_learning_rate,
+)
 from gradmesh.training.config import TrainingConfig
 
-_SOAP_RATE_AT_ONE_ROUND = 3.0
-# Averaging the models between two validations halves the distance that they move.
-_AVERAGING_RATE_FACTOR = 2
 # A round should have this many rows of the rarer label, within the two limits below.
 _RARE_LABEL_ROWS_PER_ROUND = 16
 _MAX_EPOCH_COUNT = 4
@@ -47,11 +48,10 @@ def resolve_training_defaults(
     )
     if config.optimizer != "soap":
         return config
-    factor = _AVERAGING_RATE_FACTOR if config.early_stopping else 1
     return set_defaults(
-        learning_rate=min(max_rate, factor * _SOAP_RATE_AT_ONE_ROUND / math.sqrt(config.rounds)),
+        learning_rate=compute_default_soap_rate(config),
         width_scaling="learning_rate" not in given_keys,
-        momentum=0.7,
+        momentum=DEFAULT_SOAP_MOMENTUM,
     )
 
 

@@ -229,9 +229,11 @@ class _Planner(NamedTuple):
         settings, (savepoint, count, is_late, is_complete) = self.settings, rollback
         remaining_rounds = settings.rounds - progress.position
         early_count = _EARLY_REPEAT_FRACTION * settings.rounds
-        is_changed = find_new_members(self.closed, self.budget.tally)
-        is_changed |= ~np.isin(np.arange(len(is_late)), list(self.closed.roster.members))
-        if count <= early_count and (is_changed & is_late).any():
+        is_new = find_new_members(self.closed, self.budget.tally) & is_late
+        is_removed = ~np.isin(np.arange(len(is_late)), list(self.closed.roster.members)) & is_late
+        if count <= early_count and (is_new | is_removed).any():
+            return True
+        if is_new.any() and self._may_outweigh_steps(progress.position):
             # After a new member's first step, the tally could tolerate the earlier ones.
             return True
         is_immediate = is_complete or progress.repeated_rounds + count <= early_count
@@ -244,6 +246,12 @@ class _Planner(NamedTuple):
         if is_immediate or remaining_rounds:
             return is_immediate
         return int(self._count_outweighing_rounds()[is_late].max()) >= remaining_rounds + count
+
+    def _may_outweigh_steps(self, position: int) -> bool:
+        """Return whether the steps so far could end within the tolerance, with a wide margin."""
+        rate = int(self.budget.tally["reported_rate"].max())
+        total_rate = rate + self.rate_table.sum_remaining_rates(position)
+        return has_unscheduled_rates(self.optimizer) or rate <= _EARLY_REPEAT_FRACTION * total_rate
 
     def _compute_rates(self, position: int) -> StepRates:
         """Expect no later step if any version can be the result, or its rate is unknown."""
