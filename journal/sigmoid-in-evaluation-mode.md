@@ -8,4 +8,6 @@
 
 **Fix.** A trainer's first evaluation also runs two rows with autograd. So `check`, `train`, `predict` and the ONNX export refuse such a module.
 
+**Limit.** A module that turns autograd off itself is not checked.
+
 **Test:** `EvaluationSigmoid` in `tests/pytorch/test_module_errors.py`.

@@ -12,6 +12,7 @@ from gradmesh.errors import InputError
 from gradmesh.provisioning.preflight import check_job, check_job_as_written
 from gradmesh.pytorch import TorchTrainer
 from gradmesh.training.config import ModelConfig
+from gradmesh.training.factory import create_example_batch
 from tests.training.problems import create_encoding
 
 
@@ -140,6 +141,28 @@ def test_onnx_graph_with_other_scores_at_another_row_count_is_refused(finish_out
 
     with pytest.raises(InputError, match="do not split the rows"):
         trace_module(Linear(finish_output=finish_output), create_encoding())
+
+
+def test_onnx_graph_is_compared_on_negative_values_and_zeros():
+    pytest.importorskip("onnxscript")
+    from gradmesh.training.pytorch.onnx_export import trace_module
+
+    module = Linear()
+    module.forward = lambda numeric, _: torch.atan2(numeric[:, 0], numeric[:, 1])
+    with pytest.raises(InputError, match="does not give its scores"):
+        trace_module(module, create_encoding())
+
+
+def test_module_that_evaluates_only_without_autograd_is_accepted():
+    def require_no_grad(logits):
+        assert not torch.is_grad_enabled()
+        return logits[:, 0]
+
+    trainer = TorchTrainer(ModelConfig(), lambda: Linear(finish_output=require_no_grad))
+    assert (
+        len(trainer.predict(trainer.create_parameters(0), create_example_batch(create_encoding())))
+        == 2
+    )
 
 
 def create_aliased_module():

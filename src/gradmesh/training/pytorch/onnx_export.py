@@ -5,10 +5,11 @@ from typing import Any
 import numpy as np
 import onnxruntime
 import torch
+from numpy.typing import NDArray
 from onnx import ModelProto, TensorProto
 from torch import Tensor, nn
 
-from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.encoding import TIMESTAMP_PERIODS_SECONDS, FeatureEncoding
 from gradmesh.errors import GradmeshError, InputError
 
 # The exporter takes a dimension of size 0 or 1 for a constant.
@@ -17,6 +18,7 @@ _MIN_TORCH_VERSION = "2.9"
 # Higher limits come from the index types of kernels, and do not change the scores.
 _MIN_ROW_COUNT_LIMIT = 1 << 24
 _TESTED_ROW_COUNTS = (1, 2, 4, 5, 6, 1000, 4099)
+_ZERO_FRACTION = 0.1
 # These allow for half precision, and for rows at a discontinuity of the module.
 _SCORE_TOLERANCE, _MAX_MISMATCH_FRACTION = 0.05, 0.002
 
@@ -102,8 +104,7 @@ def trace_module(module: nn.Module, encoding: FeatureEncoding) -> ModelProto:
 def _compare_scores(model: ModelProto, module: nn.Module, encoding: FeatureEncoding) -> None:
     session, generator = None, np.random.default_rng(0)
     for row_count in _TESTED_ROW_COUNTS:
-        numeric = generator.random((row_count, encoding.numeric_count), np.float32)
-        categorical = np.zeros((row_count, encoding.categorical_count), np.int32)
+        numeric, categorical = _generate_rows(encoding, row_count, generator)
         logits = module(torch.tensor(numeric), torch.tensor(categorical).long())
         expected = logits.reshape(-1).double().sigmoid().numpy()
         try:
@@ -122,9 +123,27 @@ def _compare_scores(model: ModelProto, module: nn.Module, encoding: FeatureEncod
             raise _create_row_error(module, f"does not give its scores for {row_count} rows")
 
 
+def _generate_rows(
+    encoding: FeatureEncoding, row_count: int, generator: np.random.Generator
+) -> tuple[NDArray[np.float32], NDArray[np.int32]]:
+    """Return valid inputs with both signs, exact zeros and all keys."""
+    numeric = generator.uniform(-1, 1, (row_count, encoding.numeric_count)).astype(np.float32)
+    numeric[generator.random(numeric.shape) < _ZERO_FRACTION] = 0
+    stop, phase_count = 0, 2 * len(TIMESTAMP_PERIODS_SECONDS)
+    layout = [(1, item.has_null_indicator) for item in encoding.numeric_features]
+    layout += [(phase_count, item.has_null_indicator) for item in encoding.timestamp_features]
+    for width, has_null_indicator in layout:
+        stop += width
+        if has_null_indicator:
+            numeric[:, stop], stop = numeric[:, stop] > 0, stop + 1
+    counts = np.array([feature.bucket_count for feature in encoding.categorical_features], int)
+    keys = counts.cumsum() - counts + generator.integers(counts, size=(row_count, len(counts)))
+    return numeric, keys.astype(np.int32)
+
+
 def _create_row_error(module: nn.Module, problem: str) -> InputError:
     return InputError(
         f"the ONNX graph of {type(module).__name__} {problem}; in its forward method, do not split "
         "the rows, combine them, branch on their number or draw random numbers unless "
-        "self.training is set"
+        "self.training is set. Otherwise PyTorch exports one of its operators wrongly"
     )

@@ -2,7 +2,7 @@
 
 import random
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
 
@@ -149,10 +149,7 @@ class TorchTrainer:
         flat_module.module.eval()
         try:
             if not self._has_evaluated:
-                # `_is_probability` needs a graph, which the module's evaluation may not support.
-                with torch.enable_grad(), suppress(RuntimeError):
-                    rows = Batch(batch.numeric[:2], batch.categorical[:2], batch.labels[:2])
-                    _compute_logits(flat_module, rows)
+                _check_evaluation_output(flat_module, batch)
                 self._has_evaluated = len(batch.numeric) > 0
             return _compute_logits(flat_module, batch).float()
         finally:
@@ -232,6 +229,17 @@ def _compute_logits(flat_module: FlatModule, batch: Batch) -> Tensor:
             "remove its final sigmoid or softmax"
         )
     return logits.reshape(row_count)
+
+
+@torch.enable_grad()
+def _check_evaluation_output(flat_module: FlatModule, batch: Batch) -> None:
+    try:
+        _compute_logits(flat_module, Batch(batch.numeric[:2], batch.categorical[:2], batch.labels))
+    except InputError:
+        raise
+    except Exception:
+        # `_is_probability` needs autograd, which the module's evaluation may not support.
+        return
 
 
 def _is_probability(output: Tensor) -> bool:
