@@ -10,4 +10,8 @@ post-hook with `zero_grad()` silently cancelled every step.
 **Fix.** A `TorchFunctionMode` replaces each parameter with its copy while a hook runs, so reads, clips and clamps have their effect in PyTorch.
 Only the roots run hooks, so a tensor that a hook updates itself, such as a moving average, would miss steps. A `TorchDispatchMode` refuses those writes.
 
-**Tests:** `test_hook_that_uses_the_module_has_its_effect_in_pytorch` and the two after it in `tests/pytorch/test_handover_state.py`.
+An independent test of this fix found hooks without effect: those that use parameters as keys, also of `optimizer.state`, global and late ones, and bound methods,
+whose owner was copied. A hook's first argument now lists the original parameters, and every step takes the program's current hooks. A rate that a hook has set overrode
+the scheduler for good. That is refused, because the schedule is a function of the round alone.
+
+**Tests:** those from `test_hook_that_uses_the_module_has_its_effect_in_pytorch` on in `tests/pytorch/test_handover_state.py`.

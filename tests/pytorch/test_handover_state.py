@@ -1,5 +1,6 @@
 """A job that changes its leader after every step gives the values of one process."""
 
+import threading
 from collections import deque
 from types import SimpleNamespace
 
@@ -8,6 +9,7 @@ import pytest
 import torch
 from torch import nn
 from torch.optim import Optimizer
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from gradmesh.errors import InputError
 from gradmesh.training.pytorch.flat_module import FlatModule
@@ -153,7 +155,21 @@ def scale_own_gradients(module, optimizer, _):
         parameter.grad.mul_(module.factor)
 
 
+def look_up_parameters(module, optimizer, _):
+    factors = {module.weight: 0.5}
+    for parameter in optimizer.param_groups[0]["params"]:
+        parameter.data.mul_(factors.get(parameter, 1))
+
+
+def average_in_state(module, optimizer, _):
+    for parameter in module.parameters():
+        average = optimizer.state[parameter].setdefault("average", torch.zeros_like(parameter))
+        parameter.data.lerp_(average.lerp_(parameter.detach(), 0.5), 0.5)
+
+
 HOOKS = [
+    look_up_parameters,
+    average_in_state,
     clamp_parameters,
     replace_gradients,
     scale_own_gradients,
@@ -189,6 +205,7 @@ def test_hook_that_uses_the_module_has_its_effect_in_pytorch(hook, phase):
     model, initial_model = flat_module.create_vector(), flat_module.create_vector()
     for position in range(3):
         model = model - root.compute_step(model, model + 1, position)
+        root.load_state(root.export_state())
         for parameter in plain.parameters():
             parameter.grad = parameter.detach() + 1
         plain_optimizer.step()
@@ -216,3 +233,58 @@ def test_hook_that_refers_to_the_original_optimizer_is_refused():
         refusal = pytest.raises(InputError, match="step hook <lambda> refers to the optimizer")
         with optimizer.register_step_pre_hook(hook), refusal:
             TorchRootOptimizer(FlatModule(module), [optimizer], [])
+
+
+class Clipper:
+    def __init__(self, module):
+        self.module, self.limit, self.lock = module, 1.0, threading.Lock()
+
+    def clip_gradients(self, *_):
+        nn.utils.clip_grad_value_(self.module.parameters(), self.limit)
+
+
+class Delegate(Optimizer):
+    def __init__(self, inner):
+        super().__init__(inner.param_groups, inner.defaults)
+        self.inner, self.param_groups = inner, inner.param_groups
+
+    def step(self):
+        self.inner.step()
+
+
+@pytest.mark.parametrize("target", ["own", "wrapped", "global"])
+def test_step_runs_the_hooks_that_the_program_has_at_that_time(target):
+    optimizer = torch.optim.SGD((module := nn.Linear(3, 2)).parameters(), 1.0)
+    outer = Delegate(optimizer) if target == "wrapped" else optimizer
+    root, clipper = TorchRootOptimizer(FlatModule(module), [outer], []), Clipper(module)
+    register = optimizer.register_step_pre_hook
+    if target == "global":
+        register = register_optimizer_step_pre_hook
+    model = np.ones(8, np.float32)
+    with register(clipper.clip_gradients):
+        for clipper.limit in (0.5, 0.25):
+            np.testing.assert_allclose(root.compute_step(model, model.copy(), 0), clipper.limit)
+        root = TorchRootOptimizer(FlatModule(module), [outer], [])
+    np.testing.assert_allclose(root.compute_step(model, model.copy(), 0), 1)
+
+
+def test_hook_that_assigns_the_data_of_a_buffer_is_refused():
+    optimizer = torch.optim.SGD((module := nn.BatchNorm1d(2)).parameters(), 1.0)
+    optimizer.register_step_post_hook(
+        lambda *_: setattr(module.running_mean, "data", module.bias.detach() / 2)
+    )
+    root = TorchRootOptimizer(flat_module := FlatModule(module), [optimizer], [])
+    with pytest.raises(InputError, match="a step hook writes to a tensor"):
+        root.compute_step(flat_module.create_vector(), flat_module.create_vector(), 0)
+
+
+def test_rate_that_a_hook_and_a_scheduler_both_set_is_refused():
+    optimizer = torch.optim.SGD((module := nn.Linear(3, 2)).parameters(), 1.0)
+    optimizer.register_step_pre_hook(lambda own, *_: own.param_groups[0].update(lr=0.5))
+    scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 2)
+    root = TorchRootOptimizer(FlatModule(module), [optimizer], [scheduler])
+    model = np.ones(8, np.float32)
+    for position in range(2):
+        np.testing.assert_allclose(root.compute_step(model, model.copy(), position), 0.5)
+    with pytest.raises(InputError, match="set it in only one"):
+        root.compute_step(model, model.copy(), 2)

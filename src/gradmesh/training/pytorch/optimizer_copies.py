@@ -9,15 +9,19 @@ from torch import Tensor, is_tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from gradmesh.training.pytorch.step_hooks import list_hook_tables
+
 Group = dict[str, Any]
 
 
 def copy_optimizer(optimizer: Optimizer, replacements: Mapping[Tensor, Tensor]) -> Optimizer:
     """Return a deep copy that has `replacements[parameter]` instead of each parameter."""
-    # `copy.deepcopy(optimizer)` would drop its hooks and a subclass's attributes. A scheduler
-    # adds the attribute "step", which is bound to the original.
+    # `copy.deepcopy(optimizer)` would drop a subclass's attributes. A scheduler adds the
+    # attribute "step", which is bound to the original.
     attributes = {name: value for name, value in vars(optimizer).items() if name != "step"}
-    memo = {id(parameter): replacement for parameter, replacement in replacements.items()}
+    memo: dict[int, Any] = {id(key): item for key, item in replacements.items()}
+    # Each step takes the hooks from the original.
+    memo |= {id(hooks): type(hooks)() for hooks in list_hook_tables(optimizer)}
     result = object.__new__(type(optimizer))
     vars(result).update(copy.deepcopy(attributes, memo))
     _replace_ids(result, {id(key): id(item) for key, item in replacements.items()}, set())

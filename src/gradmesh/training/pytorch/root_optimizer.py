@@ -17,6 +17,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.buffers import allocate_like
+from gradmesh.errors import InputError
 from gradmesh.optimizers.wrapper import OptimizerWrapper
 from gradmesh.protocol import RootOptimizer
 from gradmesh.training.pytorch.buffer_averaging import compute_buffer_step
@@ -114,7 +115,8 @@ class TorchRootOptimizer:
         self._copies = {tensor: nn.Parameter(_create_placeholder(tensor)) for tensor in tensors}
         self._codec = AttributeCodec(list(self._copies.values()))
         templates = {optimizer: copy_optimizer(optimizer, self._copies) for optimizer in optimizers}
-        self._templates = list(templates.values())
+        self._originals, self._templates = list(templates), list(templates.values())
+        self._initial_groups = list(map(copy_groups, self._templates))
         self._schedule = ClockSchedule(
             [copy_scheduler(scheduler, templates[scheduler.optimizer]) for scheduler in schedulers],
             scheduler_rounds,
@@ -229,7 +231,15 @@ class TorchRootOptimizer:
     def _step_optimizer(self, index: int, edits: Sequence[Group]) -> None:
         optimizer, groups = self._optimizers[index], list[Group]()
         for scheduled, edited in zip_longest(copy_groups(self._templates[index]), edits):
-            group = (scheduled or {}) | (edited or {}) | self._group_states[index, len(groups)]
+            group = (scheduled or {}) | (edited or {})
+            written = self._group_states[index, len(groups)]
+            initial = self._initial_groups[index][len(groups)] if scheduled else {}
+            if "lr" in written and group.get("lr") != initial.get("lr"):
+                raise InputError(
+                    f"a step hook or the optimizer has set 'lr' of parameter group {len(groups)}, "
+                    "and a scheduler or the loop changes it too; set it in only one of them"
+                )
+            group |= written
             parameters = [self._copies.get(tensor, tensor) for tensor in group["params"]]
             groups.append(group | {"params": parameters})
         optimizer.param_groups[:] = map(dict, groups)
@@ -237,13 +247,13 @@ class TorchRootOptimizer:
             for parameter in (parameter for group in groups for parameter in group["params"]):
                 if parameter.grad is not None:
                     parameter.grad = parameter.grad.to_sparse(1)
-        with redirect_step_hooks(optimizer, self._copies):
+        with redirect_step_hooks(self._originals[index], optimizer, self._copies):
             optimizer.step()
         # Some optimizers keep state in their groups, such as a step count.
         for group_index, group in enumerate(groups):
-            written = optimizer.param_groups[group_index].items()
+            items = optimizer.param_groups[group_index].items()
             self._group_states[index, group_index] |= {
-                key: value for key, value in written if value is not group.get(key)
+                key: value for key, value in items if value is not group.get(key)
             }
 
 

@@ -1,64 +1,116 @@
-"""The user's step hooks, which run where the step does: on the leader's copies."""
+"""The user's step hooks, which run where the step does: on the leader's copies.
+
+A hook sees only the module's own parameter objects, so that they work as keys. Every tensor
+operation on one of them goes to its copy.
+"""
 
 import inspect
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from functools import partial
-from typing import Any
+from types import MethodType
+from typing import Any, cast
 
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gradmesh.errors import InputError
 
+# The leader's copy of each parameter, on the thread and for the duration of its step.
+_copies: ContextVar[Mapping[Tensor, Tensor] | None] = ContextVar("copies", default=None)
+_SET_DATA = inspect.getattr_static(Tensor, "data").__set__
+
+
+def list_hook_tables(optimizer: Optimizer) -> list[dict[int, Any]]:
+    return [optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks]
+
 
 def check_step_hooks(optimizer: Optimizer) -> None:
     """Raise InputError for a hook that refers to `optimizer`, which lacks the step's state."""
-    for hooks in _list_hook_tables(optimizer):
-        for hook in filter(inspect.isfunction, hooks.values()):
-            if any(value is optimizer for value in _list_captures(hook)):
-                raise InputError(
-                    f"the step hook {hook.__name__} refers to the optimizer of this worker, but "
-                    "the leader steps a copy of it; use the hook's first argument"
-                )
+    for hook in (hook for hooks in list_hook_tables(optimizer) for hook in list(hooks.values())):
+        is_own_method = getattr(hook, "__self__", None) is optimizer
+        if not is_own_method and any(value is optimizer for value in _list_captures(hook)):
+            raise InputError(
+                f"the step hook {getattr(hook, '__name__', hook)} refers to the optimizer of this "
+                "worker, but the leader steps a copy of it; use the hook's first argument"
+            )
 
 
 @contextmanager
-def redirect_step_hooks(optimizer: Optimizer, copies: Mapping[Tensor, Tensor]) -> Iterator[None]:
-    """In this context, the hooks of `optimizer` use the value in `copies` instead of each key."""
-    tables = [(hooks, dict(hooks)) for hooks in _list_hook_tables(optimizer)]
-    for hooks, originals in tables:
-        hooks.update({key: partial(_run_hook, hook, copies) for key, hook in originals.items()})
+def redirect_step_hooks(
+    original: Optimizer, optimizer: Optimizer, copies: Mapping[Tensor, Tensor]
+) -> Iterator[None]:
+    """In this context, the copy `optimizer` runs the current hooks of `original` on `copies`."""
+    for hooks in (_global_optimizer_pre_hooks, _global_optimizer_post_hooks):
+        # For any other step, the wrapper only calls the hook.
+        hooks.update({k: _Hook(h) for k, h in list(hooks.items()) if not isinstance(h, _Hook)})
+    tables = _lend_hooks(original, optimizer)
+    token = _copies.set({key: copies[key] for key in copies if isinstance(key, nn.Parameter)})
     try:
         yield
     finally:
-        for hooks, originals in tables:
-            hooks.update({key: originals[key] for key in hooks.keys() & originals.keys()})
+        _copies.reset(token)
+        for table in tables:
+            table.clear()
 
 
-def _run_hook(
-    hook: Callable[..., Any], copies: Mapping[Tensor, Tensor], optimizer: Optimizer, *args: Any
-) -> Any:
-    parameters: dict[Tensor, Tensor] = {
-        key: item for key, item in copies.items() if isinstance(key, nn.Parameter)
-    }
-    owned = [(item, item.grad) for item in parameters.values()], list(optimizer.state.values())
-    with _WriteGuard(_collect_addresses(owned)), _Redirection(parameters):
-        return hook(optimizer, *args)
+def _lend_hooks(original: Optimizer, optimizer: Optimizer) -> list[dict[int, Any]]:
+    """Fill and return the hook tables of `optimizer`, and of the optimizers that it wraps."""
+    check_step_hooks(original)
+    tables = list_hook_tables(optimizer)
+    for table, hooks in zip(tables, list_hook_tables(original), strict=True):
+        for key, hook in list(hooks.items()):
+            is_own_method = getattr(hook, "__self__", None) is original
+            table[key] = _Hook(MethodType(hook.__func__, optimizer) if is_own_method else hook)
+    for name, value in list(vars(optimizer).items()):
+        if isinstance(value, Optimizer) and isinstance(vars(original).get(name), Optimizer):
+            tables += _lend_hooks(vars(original)[name], value)
+    return tables
+
+
+class _Hook:
+    def __init__(self, function: Callable[..., Any]) -> None:
+        self._function = function
+
+    def __call__(self, optimizer: Optimizer, *args: Any) -> Any:
+        if (copies := _copies.get()) is None:
+            return self._function(optimizer, *args)
+        owned = [(item, item.grad) for item in copies.values()], list(optimizer.state.values())
+        guard = _WriteGuard(_collect_addresses(owned))
+        _replace_parameters(optimizer, {item: key for key, item in copies.items()})
+        try:
+            with guard, _Redirection(copies, guard):
+                return self._function(optimizer, *args)
+        finally:
+            _replace_parameters(optimizer, copies)
+
+
+def _replace_parameters(optimizer: Optimizer, replacements: Mapping[Any, Tensor]) -> None:
+    for group in optimizer.param_groups:
+        group["params"][:] = [replacements.get(item, item) for item in group["params"]]
+    state = {replacements.get(key, key): value for key, value in optimizer.state.items()}
+    optimizer.state.clear()
+    optimizer.state.update(state)
 
 
 class _Redirection(TorchFunctionMode):
-    def __init__(self, copies: Mapping[Tensor, Tensor]) -> None:
+    def __init__(self, copies: Mapping[Tensor, Tensor], guard: "_WriteGuard") -> None:
         self._copies = copies
+        self._guard = guard
 
     def __torch_function__(
         self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
         args, kwargs = tree_map_only(Tensor, lambda x: self._copies.get(x, x), (args, kwargs or {}))
+        # An assignment to `data` reaches no dispatcher.
+        if func == _SET_DATA:
+            self._guard.check_write(args[0])
         return func(*args, **kwargs)
 
 
@@ -69,16 +121,18 @@ class _WriteGuard(TorchDispatchMode):
         super().__init__()  # type: ignore[no-untyped-call]
         self._addresses = addresses
 
+    def check_write(self, tensors: Any) -> None:
+        if not _collect_addresses(tensors) <= self._addresses:
+            raise InputError(
+                "a step hook writes to a tensor that is no parameter, gradient or optimizer state, "
+                "but only the leader runs it; keep that tensor in the state of the hook's first "
+                "argument, or update it in your loop"
+            )
+
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         parameters = func._schema.arguments
         values = dict(zip((item.name for item in parameters), args, strict=False)) | (kwargs or {})
-        written = [values.get(item.name) for item in parameters if item.is_write]
-        if not _collect_addresses(written) <= self._addresses:
-            raise InputError(
-                "a step hook writes to a tensor that is no parameter, gradient or "
-                "optimizer state, but only the leader runs it; keep that tensor in the state of "
-                "the hook's first argument, or update it in your loop"
-            )
+        self.check_write([values.get(item.name) for item in parameters if item.is_write])
         result = func(*args, **(kwargs or {}))
         # `torch.tensor` passes its new tensor as an argument.
         inputs = () if func is torch.ops.aten.lift_fresh.default else values
@@ -91,13 +145,15 @@ def _collect_addresses(values: Any) -> set[int]:
     return {item.untyped_storage().data_ptr() for item in tensors if item.layout == torch.strided}
 
 
-def _list_hook_tables(optimizer: Optimizer) -> list[dict[int, Any]]:
-    return [optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks]
-
-
-def _list_captures(function: Any) -> list[Any]:
-    """Return the variables that `function` reads, with their items and the attributes it names."""
+def _list_captures(hook: Any) -> list[Any]:
+    """Return the variables that `hook` reads, with their items and the attributes it names."""
+    if isinstance(hook, partial):
+        return [*hook.args, *hook.keywords.values(), *_list_captures(hook.func)]
+    function = cast(Any, hook if inspect.isroutine(hook) else hook.__call__)
+    if not hasattr(function, "__code__"):
+        return []
     values = [*map(function.__globals__.get, function.__code__.co_names)]
+    values.append(getattr(function, "__self__", None))
     values += function.__defaults__ or ()
     for cell in function.__closure__ or ():
         # The program may not have assigned the variable yet.
