@@ -256,6 +256,28 @@ def test_a_removal_does_not_end_the_wait_for_a_lost_disk():
     assert_waits_for(simulator, 0, (2,))
 
 
+@pytest.mark.parametrize("is_removed_first", [False, True])
+def test_a_removal_does_not_end_the_wait_for_a_restored_disk(is_removed_first):
+    simulator = start_job(3)
+    simulator.save_backup(DiskRollback().backup, 1)
+    stop_workers(simulator, [0])
+    run_to_position(simulator, 100)
+    stop_workers(simulator, [2])
+    stop_workers(simulator, [1], DiskRollback)
+    if is_removed_first:
+        amend_job(simulator, "remove", 2, receivers=())
+    start_workers(simulator, [0, 1])
+    run_until(simulator, lambda: len(list_cores(simulator)) == 2)
+    if not is_removed_first:
+        amend_job(simulator, "remove", 2, receivers=())
+    for index in (0, 1):
+        simulator.workers[index].apply_amendments(simulator.membership.signed_amendments)
+
+    assert_waits_for(simulator, 0, (2,))
+    start_workers(simulator, [2])
+    assert_resumes(simulator, [0, 1], 99)
+
+
 def test_members_dial_a_removed_worker_that_knows_none_of_them():
     simulator = start_job(1)
     stop_workers(simulator, [0])
@@ -375,3 +397,16 @@ def test_the_only_provisioned_worker_waits_without_its_disk_and_its_amendments()
 
     simulator.queue.run_for(1)
     assert simulator.workers[0].get_position() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker publishes before it pushes")
+def test_the_others_report_the_last_published_round_of_a_dead_worker():
+    simulator = start_job(3)
+    index = (find_leader(simulator) + 1) % 3
+    worker, previous = simulator.workers[index], simulator.workers[index].get_status().round
+    run_until(simulator, lambda: worker.get_status().round > previous)
+    published = worker.get_status().round
+    stop_workers(simulator, [index])
+    run_to_position(simulator, 100)
+
+    assert simulator.workers[(index + 1) % 3].get_status().members[index].round >= published

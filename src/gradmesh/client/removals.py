@@ -8,7 +8,7 @@ from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state
 from gradmesh.client.status import select_view
 from gradmesh.errors import InputError
-from gradmesh.protocol import Membership, create_mask, is_quorum_of
+from gradmesh.protocol import Membership, count_attackers, create_mask, is_quorum_of
 from gradmesh.worker.query_handler import Query
 
 
@@ -56,9 +56,8 @@ def _inspect_run(cluster: Cluster, run: RunDirectory, index: int) -> _Inspection
     waived = membership.list_waived_workers(
         newest.version.header.membership_version if newest else 0
     )
-    return _Inspection(
-        _find_required_workers(membership, index, first_version), has_copy, set(waived)
-    )
+    required = _find_required_workers(membership, index, first_version, may_restart=True)
+    return _Inspection(required, has_copy, set(waived))
 
 
 def _inspect_deployment(cluster: Cluster, index: int, *, is_revocation: bool) -> _Inspection:
@@ -89,11 +88,19 @@ def _inspect_deployment(cluster: Cluster, index: int, *, is_revocation: bool) ->
     return _Inspection(set() if is_running else required, False, waived)
 
 
-def _find_required_workers(membership: Membership, index: int, first_version: int) -> set[int]:
-    """Return the former members, with `index`, without which the others could not continue."""
+def _find_required_workers(
+    membership: Membership, index: int, first_version: int, *, may_restart: bool = False
+) -> set[int]:
+    """Return the former members, with `index`, without which the others could not continue.
+
+    Args:
+        may_restart: Whether all of them may restart, so that some count as restored from backups.
+    """
     remaining, required = membership.members.keys() - {index}, set()
     for version in range(first_version, membership.version + 1):
         members = membership.copy_version(version).members
-        if not is_quorum_of(create_mask(remaining), create_mask(members)):
+        restored_count = may_restart * max(1, count_attackers(len(members)))
+        trusted = sorted(members.keys() & remaining)[restored_count:]
+        if not is_quorum_of(create_mask(trusted), create_mask(members)):
             required |= members.keys() - remaining
     return required

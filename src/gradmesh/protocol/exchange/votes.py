@@ -69,10 +69,17 @@ class Votes:
         reported_mask, required_mask = create_mask(report.index for report in reports), 0
         waived_mask = self._find_waived_workers(first_version, reports)
         lost_mask = create_mask(report.index for report in reports if report.nonce & LOST_LOG_FLAG)
-        for member_mask in self._rosters.list_member_masks(first_version, self.term):
+        member_masks = self._rosters.list_member_masks(first_version, self.term)
+        # The empty log of an added worker, or of any before the first version, shows no loss.
+        trained_mask = member_masks[0] if version.id.number else 0
+        for member_mask in member_masks:
             absent_mask = member_mask & ~reported_mask & ~waived_mask
-            # Nobody expects a removed worker to return, so only a certain loss requires it.
-            distrusted_mask = distrust(member_mask) if absent_mask & self.roster.mask else lost_mask
+            distrusted_mask = distrust(member_mask)
+            if not absent_mask & self.roster.mask:
+                # Nobody expects a removed worker, so the rule after the start timeout applies.
+                restarted = [r for r in reports if (distrusted_mask & trained_mask) >> r.index & 1]
+                damaged_mask = select_damaged_workers(version, restarted, member_mask)
+                distrusted_mask = lost_mask | damaged_mask
             if not is_quorum_of(reported_mask & ~distrusted_mask, member_mask):
                 required_mask |= absent_mask
         return required_mask
