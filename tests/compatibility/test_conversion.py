@@ -126,6 +126,18 @@ def test_a_power_loss_at_any_write_leaves_the_old_log_or_the_new_one(workspace):
     assert formats == {True, False}
 
 
+@pytest.mark.parametrize("remaining_rounds", [10**6, 0])
+def test_an_export_of_an_old_log_has_the_position_of_its_model(
+    workspace, monkeypatch, remaining_rounds
+):
+    monkeypatch.setattr("gradmesh.migration.states._MIN_REMAINING_ROUNDS", remaining_rounds)
+    extract_job("fraud_run")
+
+    trained = gradmesh.export_model("run", "model.safetensors")
+
+    assert trained.position == trained.round > 0
+
+
 def test_a_worker_without_space_for_the_backup_leaves_its_log(workspace, monkeypatch):
     def fail_to_copy(*_):
         raise OSError(errno.ENOSPC, "No space left on device")

@@ -51,7 +51,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             furthest = read_durable_state(path / FURTHEST_DIRECTORY_NAME)
         if furthest and get_position(furthest) > get_position(state):
             state = furthest
-    if state is None or not (state.final or get_position(state)):
+    if state is None or not (get_position(state) or state.version.header.is_imported):
         raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
     trained = describe_version(state.version, state.final, read_membership(path, state.amendments))
     trained = replace(trained, round=max(trained.round, round_number))

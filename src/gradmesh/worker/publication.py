@@ -52,7 +52,8 @@ def describe_version(
     return TrainedModel(
         version.state.model,
         header.progress.round,
-        header.progress.position,
+        # The position of an import is that from which the upgraded job will resume.
+        header.progress.round if header.is_imported else header.progress.position,
         final is not None,
         *summarize_version(version, members),
     )
