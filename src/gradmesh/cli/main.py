@@ -1,5 +1,6 @@
 """The `gradmesh` command. Each command imports what it needs, so that `--help` is fast."""
 
+import errno
 import os
 import sys
 from typing import Annotated, Any
@@ -11,6 +12,8 @@ from gradmesh.cli import deployment, inspection, members, models, training
 from gradmesh.errors import GradmeshError, InputError, is_path_error
 from gradmesh.threads import exit_if_blocked
 
+_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
+
 
 class _ErrorReportingGroup(TyperGroup):
     def invoke(self, ctx: Any) -> Any:
@@ -19,12 +22,14 @@ class _ErrorReportingGroup(TyperGroup):
         except GradmeshError as error:
             message, exit_code = str(error), error.exit_code
         except OSError as error:
-            if error.filename is None:
+            if error.filename is None and error.errno not in _DISK_ERRORS:
                 raise
             remedy, exit_code = "the disk and its free space", GradmeshError.exit_code
             if is_path_error(error):
                 remedy, exit_code = "the path and its permissions", InputError.exit_code
-            message = f"{error.filename}: {error.strerror}; check {remedy}"
+            message = (
+                f"{error.filename or 'cannot read or write'}: {error.strerror}; check {remedy}"
+            )
         else:
             exit_if_blocked(0)
             return result

@@ -58,6 +58,10 @@ def open_replacement(path: Path, mode: int = 0o644) -> Iterator[BinaryIO]:
             yield stream
         os.fsync(descriptor)
         temporary_path.replace(path)
+    except OSError as error:
+        # A failed write or sync names no file.
+        error.filename = error.filename or str(path)
+        raise
     finally:
         os.close(descriptor)
         temporary_path.unlink(missing_ok=True)

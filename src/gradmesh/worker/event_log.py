@@ -22,6 +22,13 @@ _logger = logging.getLogger(__name__)
 _logger.addHandler(logging.NullHandler())
 
 
+class _EventFileHandler(RotatingFileHandler):
+    """Drops events on a full disk. The commit log reports that with its remedy."""
+
+    def handleError(self, record: logging.LogRecord) -> None:  # noqa: N802
+        pass
+
+
 class EventLog:
     """Also passes events to the `logging` module, except errors, which the caller raises."""
 
@@ -29,7 +36,7 @@ class EventLog:
         self._index = index
         for name in _FILE_NAMES:
             _remove_torn_lines(directory / name)
-        self._file = RotatingFileHandler(
+        self._file = _EventFileHandler(
             directory / LOG_FILE_NAME, maxBytes=MAX_LOG_FILE_BYTES, backupCount=1, encoding="utf-8"
         )
         self._interval_end = 0.0
@@ -59,7 +66,8 @@ class EventLog:
             self.write_event(event, message, logging.WARNING)
 
     def close(self) -> None:
-        self._file.close()
+        with suppress(OSError):
+            self._file.close()
 
 
 def read_event_messages(directory: Path, event: str) -> Iterator[str]:

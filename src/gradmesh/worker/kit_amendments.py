@@ -3,7 +3,7 @@
 import logging
 from contextlib import suppress
 
-from gradmesh.errors import InputError
+from gradmesh.errors import InputError, ReadError
 from gradmesh.paths import (
     path_exists,
 )
@@ -52,9 +52,9 @@ class KitAmendmentWriter:
         self._written_count = len(signed_amendments)
         try:
             update_amendments(self._directory, signed_amendments)
-        except OSError as error:
+        except (OSError, ReadError) as error:
             message = (
-                f"cannot write {self._directory / AMENDMENTS_FILE_NAME}: {error.strerror}; copy "
+                f"cannot write {self._directory / AMENDMENTS_FILE_NAME}: {error}; copy "
                 "it from the operator's kit, or a lost or restored state directory reverts this "
                 "worker to an earlier membership"
             )

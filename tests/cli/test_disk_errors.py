@@ -1,0 +1,39 @@
+"""A disk error is reported with its file, and without a traceback."""
+
+import errno
+import os
+
+import pytest
+
+from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, Kit
+from gradmesh.storage.files import write_atomically
+from gradmesh.worker.event_log import EventLog, read_event_messages
+from gradmesh.worker.kit_amendments import KitAmendmentWriter
+
+
+def test_a_failed_sync_names_the_file(tmp_path, monkeypatch):
+    def raise_error(_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    monkeypatch.setattr(os, "fsync", raise_error)
+    with pytest.raises(OSError) as error:
+        write_atomically(tmp_path / "amendments.jsonl", b"")
+    assert error.value.filename == str(tmp_path / "amendments.jsonl")
+
+
+def test_the_event_log_prints_no_traceback_on_a_full_disk(tmp_path, capsys):
+    event_log = EventLog(tmp_path, 0)
+    with open("/dev/full", "wb") as full_device:
+        os.dup2(full_device.fileno(), event_log._file.stream.fileno())
+    event_log.write_event("start", "step 0")
+    event_log.close()
+    assert "Traceback" not in capsys.readouterr().err
+
+
+def test_unreadable_amendments_do_not_end_a_running_worker(tmp_path):
+    (tmp_path / AMENDMENTS_FILE_NAME).mkdir()
+    event_log = EventLog(tmp_path, 0)
+    writer = KitAmendmentWriter(Kit(0, None, None, b"", directory=tmp_path), event_log)
+    writer.write_amendments((b"{}",))
+    event_log.close()
+    assert len(list(read_event_messages(tmp_path, "kit_outdated"))) == 1
