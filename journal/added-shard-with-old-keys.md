@@ -6,6 +6,6 @@
 
 **Cause.** The command inferred the kinds of the columns again, by the stricter rules for new jobs.
 
-**Fix.** For such a job, the keys are those of its encoding. A `--statistics` file may declare any of the encoding's keys as categorical.
+**Fix.** For such a job, the columns and keys are those of its encoding. A `--statistics` file may declare the encoding's keys as categorical, and ignore its unused columns.
 
 **Test:** `test_an_added_shard_may_have_the_keys_of_an_earlier_release`.

@@ -325,7 +325,10 @@ def _create_member(cluster: Cluster, site: str | None, address: str | None) -> M
             raise InputError("--address has no effect in a run or an undialed site; omit it")
         used = {parse_address(m.address) for m in membership.members.values() if m.address}
         if parse_address(address, "--address") in used:
-            raise InputError(f"--address: a member already has {address}; choose another port")
+            raise InputError(
+                f"--address: a member already has {address}; choose another port, or "
+                " revoke that member first"
+            )
     is_dialable = is_site_dialed and (cluster.run is not None or address is not None)
     return Member(membership.index_count, site, is_dialable, address)
 
@@ -343,7 +346,7 @@ def _describe_shard(
     elif cluster.run is not None:
         raise InputError("--data is missing; a run needs the path of the new worker's shard")
     elif statistics_path is not None:
-        shard = read_statistics(statistics_path, manifest.job.data, _list_key_columns(cluster))
+        shard = read_statistics(statistics_path, manifest.job.data, manifest.encoding)
         if shard.row_count and (
             names := manifest.encoding.get_column_names() - shard.columns.keys()
         ):
@@ -358,16 +361,16 @@ def _describe_shard(
 
 
 def _compute_shard_statistics(cluster: Cluster, path: Path) -> ShardStatistics:
-    """A manifest without `row_digests` is from a release that accepted more values as keys."""
+    """A manifest without `row_digests` is from a release that accepted more kinds of values."""
     manifest = cluster.kit.manifest
     if any(manifest.row_digests):
         return compute_statistics(path, manifest.job.data)
-    config = replace(manifest.job.data, categorical=_list_key_columns(cluster))
-    return compute_statistics(path, config, allows_merged_keys=True)
-
-
-def _list_key_columns(cluster: Cluster) -> tuple[str, ...]:
-    return tuple(feature.name for feature in cluster.kit.manifest.encoding.categorical_features)
+    key_names = tuple(feature.name for feature in manifest.encoding.categorical_features)
+    config, names = (
+        replace(manifest.job.data, categorical=key_names),
+        manifest.encoding.get_column_names(),
+    )
+    return compute_statistics(path, config, allows_merged_keys=True, column_names=names)
 
 
 def _check_shard_is_new(cluster: Cluster, run: RunDirectory, data_path: Path) -> None:

@@ -3,7 +3,7 @@
 import math
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -66,17 +66,24 @@ class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def compute_statistics(
-    path: Path, config: DataConfig, *, allows_merged_keys: bool = False
+    path: Path,
+    config: DataConfig,
+    *,
+    allows_merged_keys: bool = False,
+    column_names: Collection[str] | None = None,
 ) -> ShardStatistics:
     """Validate and summarize the shard at `path` in one streaming pass.
 
     Args:
         allows_merged_keys: Accept keys such as 1.1 and 1.10 in one file, which encode as one key.
+        column_names: Of the undeclared columns, read only these.
     """
     roles = config.get_roles()
     selection = ColumnSelection(
         required=[name for name, role in roles.items() if role != "ignore"],
-        is_optional=lambda name: name not in roles,
+        is_optional=lambda name: (
+            name not in roles and (column_names is None or name in column_names)
+        ),
     )
     profilers: dict[str, ColumnProfiler] = {}
     files_with_rows: dict[str, DataFile] = {}

@@ -1,12 +1,12 @@
 """Shard statistics as a file, which a site sends to the operator instead of its rows."""
 
-from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
 from gradmesh.data.config import DataConfig
+from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.shards import list_files
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import InputError, ReadError
@@ -41,12 +41,13 @@ def find_statistics_files(directory: Path) -> list[Path]:
 
 
 def read_statistics(
-    path: Path, config: DataConfig, key_names: Iterable[str] = ()
+    path: Path, config: DataConfig, encoding: FeatureEncoding | None = None
 ) -> ShardStatistics:
     """Return the statistics in `path`, with `path` as their name in later messages.
 
     Args:
-        key_names: Columns that the statistics may declare as categorical, unlike `config`.
+        encoding: That of an existing job. The statistics may also declare its keys as categorical,
+            and ignore the columns that it does not use.
     """
     try:
         content = msgspec.json.decode(path.read_bytes(), type=_StatisticsFile)
@@ -55,8 +56,11 @@ def read_statistics(
             f"{path}: cannot read the statistics: {error}; name a file from `gradmesh statistics`",
             error,
         ) from None
-    key_roles = dict.fromkeys(key_names, "categorical")
-    if key_roles | content.roles != key_roles | config.get_roles():
+    implied_roles = {}
+    if encoding:
+        implied_roles = dict.fromkeys(content.roles.keys() - encoding.get_column_names(), "ignore")
+        implied_roles |= {feature.name: "categorical" for feature in encoding.categorical_features}
+    if implied_roles | content.roles != implied_roles | config.get_roles():
         raise InputError(
             f"{path}: computed with the column roles {content.roles}, but the job has "
             f"{config.get_roles()}; run `gradmesh statistics` again with the current job file"
