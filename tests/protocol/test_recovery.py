@@ -7,6 +7,7 @@ from gradmesh.simulation.faults import DiskCorruption, DiskLoss, DiskRollback, K
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.verification.fuzz.checks import check_seed
 from gradmesh.verification.fuzz.recovery_cases import create_recovery_case
+from gradmesh.worker.publication import describe_version
 from tests.protocol.cluster import (
     create_simulator,
     find_leader,
@@ -410,3 +411,31 @@ def test_the_others_report_the_last_published_round_of_a_dead_worker():
     run_to_position(simulator, 100)
 
     assert simulator.workers[(index + 1) % 3].get_status().members[index].round >= published
+
+
+def finish_without_the_operator(action, index):
+    """Worker 0 gets the amendment while it is cut off, and the others finish."""
+    simulator = start_job(5, rounds=60)
+    isolate_workers(simulator, [0, 5])
+    amend_job(simulator, action, index, receivers=(0,))
+    core = simulator.workers[1].core
+    run_until(simulator, lambda: core.is_finished)
+    return simulator, core
+
+
+@pytest.mark.parametrize(("action", "index"), [("remove", 4), ("add", 5)])
+def test_a_final_model_names_a_change_that_it_lacks(action, index):
+    simulator, core = finish_without_the_operator(action, index)
+    state = core.committer.durable
+
+    assert (
+        index in describe_version(state.version, state.final, simulator.membership).missing_workers
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no message has reached that quorum")
+def test_a_quorum_that_is_cut_off_names_a_confirmed_removal():
+    _, core = finish_without_the_operator("remove", 4)
+    state = core.committer.durable
+
+    assert 4 in describe_version(state.version, state.final, core.membership).missing_workers

@@ -194,6 +194,11 @@ def _send_amendments(cluster: Cluster, path: Path) -> list[int]:
         indexes = {answer.status.index for answer in result.answers}
         if confirmed := indexes.difference(list_outdated_workers(cluster, result.answers)):
             _check_model_has_amendments(cluster, result.answers)
+            if all(answer.status.term.wait_reason == "quorum" for answer in result.answers):
+                _logger.warning(
+                    "the workers that answered have no quorum. If the others are only cut off, "
+                    "they can finish without this change"
+                )
             return sorted(confirmed)
         time.sleep(_POLL_SECONDS)
     if not result.answers and cluster.run is not None:

@@ -18,7 +18,12 @@ from gradmesh.protocol.exchange.totals import (
 )
 from gradmesh.protocol.exchange.trees import TreePlan
 from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.exchange.weights import WeightSummary, summarize_version, summarize_weights
+from gradmesh.protocol.exchange.weights import (
+    WeightSummary,
+    add_late_changes,
+    summarize_version,
+    summarize_weights,
+)
 from gradmesh.protocol.imports import import_model, select_typical_state
 from gradmesh.protocol.learning import (
     ExactStepOptimizer,
@@ -133,6 +138,7 @@ __all__ = [
     "WorkerCore",
     "WorkerStateName",
     "WorkerStatus",
+    "add_late_changes",
     "check_share",
     "check_state_size",
     "compute_digest",

@@ -5,13 +5,12 @@ import math
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.exchange.tally import (
     Presence,
-    compute_applied_weights,
     find_missing_workers,
     get_presence_mask,
     resize_tally,
 )
 from gradmesh.protocol.exchange.versions import Header
-from gradmesh.protocol.exchange.weights import summarize_weights
+from gradmesh.protocol.exchange.weights import add_late_changes, summarize_weights
 from gradmesh.protocol.membership.admission import get_amendment_count
 from gradmesh.protocol.membership.roster import format_term, list_indexes, list_term_members
 from gradmesh.protocol.status import (
@@ -30,11 +29,10 @@ def create_status(core: WorkerCore) -> WorkerStatus:
     final_members = list_term_members(core.membership, header.term)
     missing: tuple[int, ...] = ()
     if core.is_finished:
-        # Amendments after the final version have not changed its weights.
         tally, indexes = version.state.tally, core.membership.members.keys()
-        added = indexes - final_members
-        removed = compute_applied_weights(tally, final_members).keys() - indexes
-        missing = tuple(sorted(added.union(removed, find_missing_workers(tally, final_members))))
+        missing = add_late_changes(
+            find_missing_workers(tally, final_members), tally, final_members, indexes
+        )
     stalled_mask = get_presence_mask(version.state.tally, Presence.CONNECTED)
     absent = tuple(
         m.index for m in members if m.state == "unreachable" or stalled_mask >> m.index & 1

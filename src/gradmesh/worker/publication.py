@@ -9,6 +9,7 @@ from gradmesh.protocol import (
     FinalCertificate,
     Membership,
     Version,
+    add_late_changes,
     list_term_members,
     summarize_version,
 )
@@ -49,11 +50,17 @@ def describe_version(
 ) -> TrainedModel:
     header = final.header if final else version.header
     members = list_term_members(membership, header.term)
+    summary = summarize_version(version, members)
+    if final:
+        missing = add_late_changes(
+            summary.missing_workers, version.state.tally, members, membership.members
+        )
+        summary = summary._replace(missing_workers=missing)
     return TrainedModel(
         version.state.model,
         header.progress.round,
         # The position of an import is that from which the upgraded job will resume.
         header.progress.round if header.is_imported else header.progress.position,
         final is not None,
-        *summarize_version(version, members),
+        *summary,
     )

@@ -1,6 +1,6 @@
 """The weights that users see. The schedule repairs only those before clipping."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from gradmesh.protocol.exchange.tally import (
@@ -38,6 +38,18 @@ def summarize_weights(tally: Tally, member_indexes: Collection[int]) -> WeightSu
     }
     clipped = {i: fraction for i, fraction in retained.items() if fraction < 1 - WEIGHT_TOLERANCE}
     return WeightSummary(weights, missing, clipped)
+
+
+def add_late_changes(
+    missing_workers: Iterable[int],
+    tally: Tally,
+    final_indexes: Collection[int],
+    member_indexes: Collection[int],
+) -> tuple[int, ...]:
+    """Also name the workers that were added or removed after the final version with `tally`."""
+    added = set(member_indexes).difference(final_indexes)
+    removed = compute_applied_weights(tally, final_indexes).keys() - member_indexes
+    return tuple(sorted(added.union(removed, missing_workers)))
 
 
 def summarize_version(version: Version, member_indexes: Collection[int]) -> WeightSummary:

@@ -60,7 +60,12 @@ def _find_result(trial: Trial) -> tuple[TrainedModel, SignedVersion] | None:
     """Return the final model and its first proposal, unless every copy was destroyed."""
     for state in trial.simulator.read_states().values():
         if state.final:
-            result = describe_version(state.version, state.final, trial.simulator.membership)
+            # A later amendment must excuse no weight in the model.
+            header, membership = state.final.header, trial.simulator.membership
+            membership = membership.copy_version(
+                header.membership_version if header.term else membership.version
+            )
+            result = describe_version(state.version, state.final, membership)
             proposals = (version for version in trial.versions if version.header.is_proposal)
             digest = state.final.header.digest
             return result, next(p for p in proposals if p.header.digest == digest)
