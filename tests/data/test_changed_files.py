@@ -142,6 +142,53 @@ def test_restart_refuses_a_truncated_replacement(worker, row_count, has_other_fi
         worker.restart_shard()
 
 
+@pytest.mark.parametrize("is_atomic", [False, True])
+@pytest.mark.parametrize("name", ["export.csv", "export.csv.gz"])
+def test_file_that_is_overwritten_by_an_empty_one_keeps_its_rows(worker, name, is_atomic):
+    worker.append_bytes(name, HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    if is_atomic:
+        worker.append_bytes(f"_{name}", b"")
+        (worker.path / f"_{name}").replace(worker.path / name)
+    else:
+        (worker.path / name).write_bytes(b"")
+        worker.append_bytes(name, b"")
+    assert worker.read_rows(scan_count=3) == list(range(20))
+    assert worker.events == ["file_rejected"]
+    worker.append_bytes("new.csv", HEADER + format_rows(20, 30))
+    assert worker.read_rows(scan_count=3) == list(range(20))
+    with pytest.raises(InputError, match=f"{name}: the file has become empty"):
+        worker.restart_shard()
+    worker.append_bytes(name, HEADER)
+    assert worker.restart_shard() == [*range(10), *range(20, 30)]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_rotation_can_leave_an_empty_log(worker, is_copied, is_restarted):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    (shutil.copy if is_copied else shutil.move)(worker.path / "log.csv", worker.path / "log-1.csv")
+    (worker.path / "log.csv").write_bytes(b"")
+    if is_restarted:
+        worker.restart_shard()
+    worker.append_bytes("new.csv", HEADER + format_rows(20, 30))
+    assert worker.read_rows(scan_count=3) == list(range(30))
+    assert worker.restart_shard() == list(range(30))
+
+
+def test_new_file_joins_while_a_renamed_log_grows_beside_an_empty_one(worker):
+    worker.append_bytes("log.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    (worker.path / "log.csv").rename(worker.path / "log-1.csv")
+    (worker.path / "log.csv").touch()
+    worker.append_bytes("new.csv", HEADER + format_rows(20, 30))
+    for row in range(30, 34):
+        worker.append_bytes("log-1.csv", format_rows(row, row + 1))
+        rows = worker.read_rows(scan_count=1)
+    assert rows == list(range(30))
+
+
 def test_restart_after_a_compaction_takes_only_the_valid_files(worker):
     worker.append_bytes("kept.csv", HEADER + format_rows(10, 20))
     worker.restart_shard()

@@ -111,11 +111,19 @@ class FileScanner:
         self._verdicts = {key: value for key, value in self._verdicts.items() if key in files}
         accepted = {version.name: version for version in accepted_files}
         new_files = files.keys() - accepted_files
+        # A rotation has moved the rows of a shorter file, so that file may be empty.
+        replaced = {
+            version: old
+            for version in new_files
+            if (old := accepted.get(version.name))
+            if version.size >= old.size
+            or not any(_begins_with(files[new], old.size, identities[old]) for new in new_files)
+        }
         skipped_files = {
             version
             for version in new_files
             if not (version.table_digest or version in previous_files)
-            or not self._is_valid(version, files[version], accepted.get(version.name))
+            or not self._is_valid(version, files[version], replaced.get(version))
         }
         self._rewrite_scan_counts = {
             version.name: self._rewrite_scan_counts.get(version.name, 0) + 1
@@ -152,7 +160,7 @@ class FileScanner:
             elif self._rewrite_scan_counts.get(version.name, 0) > _MAX_REWRITE_SCAN_COUNT:
                 files[old] = replace(file, byte_count=old.size, is_overwritten=True)
             elif identities[old].inode != identities[version].inode:
-                self._check_file(file, old)
+                self._check_file(file, replaced.get(version))
                 files[version] = file
             else:
                 raise InputError(
@@ -225,11 +233,8 @@ class FileScanner:
             version: file for version, file in restored.items() if version not in accepted_files
         }
         for old, old_error in errors.items():
-            # After a rotation, another file begins with as many bytes of whole rows.
             if not any(
-                new.name == old.name
-                or self._has_valid_prefix(file, new.size, old.size)
-                or _read_decompressed_tail(file, old.size).endswith((b"\n", b"\r"))
+                new.name == old.name or self._is_rotation(file, old, tail_digests.get(old, 0))
                 for new, file in added.items()
             ):
                 raise old_error
@@ -255,6 +260,13 @@ class FileScanner:
             ):
                 restored[old] = replace(file, byte_count=old.size)
         return restored
+
+    def _is_rotation(self, file: DataFile, old: FileVersion, tail_digest: int) -> bool:
+        """Without `tail_digest`, it suffices that `file` begins with `old.size` bytes of rows."""
+        if tail_digest:
+            return _begins_with(file, old.size, _Identity(0, tail_digest))
+        has_prefix = self._has_valid_prefix(file, file.byte_count or 0, old.size)
+        return has_prefix or _read_decompressed_tail(file, old.size).endswith((b"\n", b"\r"))
 
     def _infer_tail_digest(self, old: FileVersion, candidates: list[DataFile]) -> int:
         """Return the digest that releases before 0.5.0 did not store, or 0 if `old` was deleted.
@@ -315,6 +327,11 @@ class FileScanner:
     def _check_file(self, file: DataFile, accepted: FileVersion | None) -> None:
         """A file with the size of its `accepted` version is not truncated, however it ends."""
         size = file.byte_count or 0
+        if accepted and accepted.size != size and _is_empty(file):
+            raise InputError(
+                f"{file}: the file has become empty, so an overwrite may have failed; write it "
+                "again, with only its header if it has no rows, or delete it"
+            )
         if not (accepted and accepted.size == size) and not _has_line_break(file, size - 1, size):
             raise InputError(
                 f"{file}: the last line has no line break, so the file may be truncated; "
@@ -357,6 +374,11 @@ def _describe_consequence(file: DataFile, error: InputError) -> str:
     if file.table_entry:
         return "No version of the table that has this file is used"
     return "The file is not used until it changes"
+
+
+def _is_empty(file: DataFile) -> bool:
+    """Return whether it has 0 bytes, after decompression."""
+    return not file.byte_count or bool(get_codec(file) and not _read_decompressed_tail(file, 1))
 
 
 def _has_line_break(file: DataFile, start: int, stop: int) -> bool:
