@@ -5,6 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 
+from gradmesh.errors import InputError
 from gradmesh.protocol import Amendment, Gradient
 from gradmesh.simulation.faults import Partition
 from gradmesh.simulation.weight_test import QuadraticSource
@@ -25,6 +26,18 @@ def test_a_worker_that_reports_none_of_its_provisioned_rows_is_named():
     simulator = run_simulator("flat", 100, empty_workers=[1], has_rows={1: True})
     assert_equal_weights(simulator, missing=[1])
     assert simulator.audit().applied_weights[1] == 0
+
+
+def test_rows_with_an_objective_weight_of_0_are_refused(monkeypatch):
+    def compute_gradient(source, task):
+        values = task.model - source.center if task.position >= 10 or not source.center[1] else None
+        return Gradient(values, 0.0, task.step_index + task.step_count, 1.0 - source.center[1])
+
+    monkeypatch.setattr(QuadraticSource, "compute_gradient", compute_gradient)
+    simulator = create_simulator("flat", 100, has_rows={1: False}, objective_weights={1: 0.0})
+    run_to_position(simulator, 8)
+    with pytest.raises(InputError, match=r"provisioned with none.*members add"):
+        simulator.run_until_finished()
 
 
 def test_an_absent_worker_that_was_provisioned_without_rows_is_not_named():

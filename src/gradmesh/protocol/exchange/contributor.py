@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.errors import DivergenceError
+from gradmesh.errors import DivergenceError, InputError
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.sketches import sketch_share
 from gradmesh.kernels.vectors import compute_magnitude
@@ -270,8 +270,14 @@ class Contributor:
         """Skip non-finite gradients. Skipping large ones would change the objective."""
         for _ in range(attempt_count):
             gradient = self._source.compute_gradient(task)
-            if gradient.values is None or gradient.weight == 0:
-                return replace(gradient, values=None)
+            if gradient.values is None:
+                return gradient
+            if gradient.weight == 0:
+                raise InputError(
+                    "this worker has rows, but was provisioned with none, so its weight "
+                    'under data.weighting = "rows" is 0; remove it with `gradmesh members remove` '
+                    "and add its shard with `gradmesh members add`, or move those rows out"
+                )
             values = np.ascontiguousarray(gradient.values, task.model.dtype)
             if is_within_limit(values, _MAX_SHIFTED_VALUE / gradient.weight):
                 return replace(gradient, values=values)
