@@ -61,7 +61,7 @@ Each is one run, against scikit-learn's Newton solver. No flag had the opposite 
 | 4 | 256 | +0.03% | -0.18 |
 | 4 | 64 | +0.23% | -0.57 |
 
-**Open.** Short jobs underweight the flags. A likely cause is the clip in the last 20 rounds, which the weight test needs.
+rare-flags-in-short-jobs.md has the later fix for the last three rows.
 
 ## A key's first positives
 

@@ -8,11 +8,12 @@ import pytest
 from gradmesh.data.reader import read_all
 from gradmesh.data.row_cache import pack_rows, unpack_rows
 from gradmesh.optimizers import create_root_optimizer
+from gradmesh.protocol import GradientTask
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.defaults import resolve_gradient_floor, resolve_local_steps
 from gradmesh.training.layout import ParameterLayout, TensorSpec
-from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner
+from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
 from tests.optimizers.test_root import create_config
 
 ROW_COUNT, GROUP_COUNT, GROUP_ROW_COUNT, GROUP_POSITIVE_COUNT = 1_000_000, 6, 1000, 4
@@ -105,6 +106,54 @@ def test_each_early_positive_of_a_key_cancels_its_negatives(positive_count):
 )
 def test_default_local_steps(positive_rate, row_counts, weighting, given_keys, expected):
     config = resolve_local_steps(TrainingConfig(), given_keys, positive_rate, row_counts, weighting)
+    assert config.min_local_steps == expected
+
+
+def predict_counts_after_short_job(tmp_path, worker_count=4):
+    """Return the predicted positives of each rare flag after 64 rounds."""
+    groups = write_job(tmp_path, False, "")
+    table, job_path = pq.read_table(tmp_path / "shard.parquet"), tmp_path / "job.toml"
+    for index in range(worker_count):
+        pq.write_table(table[index::worker_count], tmp_path / f"part-{index}.parquet")
+    job_path.write_text('data.shards = "part-*"\nmodel.l2 = 1e-7\ntraining.rounds = 64')
+    manifest = check_job(job_path).manifest
+    trainer, sources = create_checked_trainer(manifest), []
+    for index, row_count in enumerate(manifest.row_counts):
+        sampler = create_sampler(manifest, index, tmp_path / f"part-{index}.parquet")
+        source, optimizer = create_worker_learner(manifest, trainer, sampler, row_count)
+        sources.append(source)
+    model, step_count = trainer.create_parameters(0), manifest.job.training.local_steps
+    for position in range(64):
+        task = GradientTask(model, position * step_count, step_count, position)
+        gradient = np.mean([source.compute_gradient(task).values for source in sources], axis=0)
+        model -= optimizer.compute_step(model, gradient, position)
+    scores = trainer.predict(model, read_all(tmp_path / "shard.parquet", manifest.encoding))
+    return np.bincount(groups, scores)[1:]
+
+
+def test_a_short_job_inverts_no_rare_flag(tmp_path):
+    assert predict_counts_after_short_job(tmp_path).min() > 0.001 * GROUP_ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The last 20 steps are clipped")
+def test_a_short_job_scores_rare_flags_near_their_positive_rate(tmp_path):
+    mean_count = predict_counts_after_short_job(tmp_path).mean()
+    assert mean_count == pytest.approx(GROUP_POSITIVE_COUNT, rel=0.25)
+
+
+@pytest.mark.parametrize(
+    ("round_count", "worker_count", "row_count", "expected"),
+    [
+        (1000, 4, 10**8, 8),
+        (256, 4, 10**8, 31),
+        (64, 4, 10**8, 64),
+        (64, 4, 10**5, 13),
+        (64, 900, 10**8, 2),
+    ],
+)
+def test_default_local_steps_of_a_short_job(round_count, worker_count, row_count, expected):
+    config = TrainingConfig(rounds=round_count)
+    config = resolve_local_steps(config, ["rounds"], 0.001, [row_count] * worker_count, "workers")
     assert config.min_local_steps == expected
 
 

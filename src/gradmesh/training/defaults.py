@@ -15,8 +15,9 @@ from gradmesh.optimizers.schedule import (
 )
 from gradmesh.training.config import TrainingConfig
 
-# A round should have this many rows of the rarer label, within the two limits below.
+# A round and a job should have this many rows of the rarer label, within the two limits below.
 _RARE_LABEL_ROWS_PER_ROUND = 16
+_RARE_LABEL_ROWS_PER_JOB = 16_000
 _MAX_EPOCH_COUNT = 4
 _MAX_LOCAL_STEPS = 64
 # The floor is the second moment that this many rows give within its horizon, if each has the
@@ -66,8 +67,9 @@ def resolve_local_steps(
     if "local_steps" in given_keys or "batch_size" in given_keys:
         return config
     step_row_count = config.batch_size * _count_effective_workers(row_counts, weighting)
+    rare_row_count = max(_RARE_LABEL_ROWS_PER_ROUND, _RARE_LABEL_ROWS_PER_JOB / config.rounds)
     local_steps = min(
-        _RARE_LABEL_ROWS_PER_ROUND / (min(positive_rate, 1 - positive_rate) * step_row_count),
+        rare_row_count / (min(positive_rate, 1 - positive_rate) * step_row_count),
         _MAX_EPOCH_COUNT * max(row_counts) / (config.rounds * config.batch_size),
         _MAX_LOCAL_STEPS,
     )
