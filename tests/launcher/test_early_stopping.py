@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import pytest
+from safetensors import safe_open
 
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.simulation import job_simulation as simulation
@@ -29,6 +30,9 @@ def test_default_job_returns_the_model_from_before_it_overfits(job_path):
     full = train_job(job_path, "full")
     assert stopped["best_round"] < 200 and full["best_round"] is None
     assert stopped["metrics"]["log_loss"] < full["metrics"]["log_loss"] / 2
+    for name, expected in [("stopped", stopped["best_round"]), ("full", 200)]:
+        with safe_open(job_path.parent / name / "model.safetensors", "np") as model_file:
+            assert int(model_file.metadata()["position"]) == expected
 
 
 def test_run_with_the_default_penalty_can_be_resumed(job_path):

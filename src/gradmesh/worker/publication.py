@@ -51,6 +51,10 @@ def describe_version(
     header = final.header if final else version.header
     members = list_term_members(membership, header.term)
     summary = summarize_version(version, members)
+    # The position of an import is that from which the upgraded job will resume.
+    position = header.progress.round if header.is_imported else header.progress.position
+    if final and version.is_restored:
+        position = header.progress.best_position
     if final:
         missing = add_late_changes(
             summary.missing_workers, version.state.tally, members, membership.members
@@ -59,8 +63,7 @@ def describe_version(
     return TrainedModel(
         version.state.model,
         header.progress.round,
-        # The position of an import is that from which the upgraded job will resume.
-        header.progress.round if header.is_imported else header.progress.position,
+        position,
         final is not None,
         *summary,
     )
