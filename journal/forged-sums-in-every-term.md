@@ -62,6 +62,15 @@ if it was too slow for its children twice.
 - Children that can dial no higher ancestor cannot bypass.
 - A forgery that no check selects, as in the last rounds of a term, causes no penalty.
 
+Holding every sum of an aggregator that its children cannot bypass was tried, in simulated weight tests of a chain of 20, 1 and 6 workers, one run each. It
+changed no result, and was not adopted:
+
+| The middle worker | Spot checks | Every sum is held |
+|---|---|---|
+| Is honest | 3.9 s | 4.8 s, and it uploads all its inputs in every round |
+| Drops or forges its children's vectors until 95% of the rounds | Equal weights after 12 s | Equal weights after 20 to 24 s |
+| Drops them until the end | Its children are named as missing after 34 s | Unfinished after 120 s |
+
 ## Tests
 
 `tests/protocol/test_held_sums.py`.
