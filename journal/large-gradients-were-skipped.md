@@ -10,6 +10,7 @@ Which batches are large depends on their rows, so that removed those rows from t
 
 **Fix.** A total has a shift of up to 20 bits, and a parent sums shifted pushes a second time in float64. The checksums hold modulo 2**64. A finite value above
 3.4e10 raises `DivergenceError`, which names the remedy. Stored totals have no shift, and read as 0.
+Built-in models keep the limit of 32,767: an independent test of this fix found that a diverged MLP otherwise exits with 0. Injected attacks use the job's limit.
 
 **Tried and undone.** Refusing everything above 32,767 ended ordinary programs, such as a loss with `reduction="sum"`. Before that, commit 3986ea8 had a shift of up to
 48 bits, and an independent test found a silent error. A buffer's change shared a block's exponent with its layer's gradients: with a peak gradient of 5e6, batch

@@ -62,6 +62,7 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             local_steps=self.training.min_local_steps,
             validation_rounds=self.training.validation_rounds,
             validation_warmup_rounds=self.training.validation_warmup_rounds,
+            has_custom_loss=self.model.factory is not None or self.model.kind == "external",
             seed=self.training.seed,
             network=self.network,
             tracking=self.tracking,

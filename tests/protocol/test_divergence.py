@@ -6,8 +6,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gradmesh.data.config import DataConfig
 from gradmesh.errors import DivergenceError
+from gradmesh.job import Job
 from gradmesh.simulation.weight_test import QuadraticSource, create_topology
+from gradmesh.training.config import ModelConfig, TrainingConfig
 from tests.protocol.cluster import assert_equal_weights, create_settings, run_simulator
 from tests.verification.test_planted_bugs import wrap_function
 
@@ -27,13 +30,20 @@ def test_unusable_minibatches_are_skipped(monkeypatch, value):
     assert_equal_weights(run_simulator("pair", 100))
 
 
-@pytest.mark.parametrize("value", [4e10, 1e30])
-def test_a_finite_gradient_above_the_limit_is_not_skipped(monkeypatch, value):
+@pytest.mark.parametrize(
+    ("model", "value", "limit"),
+    [
+        (ModelConfig(kind="mlp"), 4e4, "32767"),
+        (ModelConfig(), 1e9, "32767"),
+        (ModelConfig(kind="external"), 4e10, r"3\.4\d+e\+10"),
+        (ModelConfig(factory="models:Model"), 1e30, r"3\.4\d+e\+10"),
+    ],
+)
+def test_a_finite_gradient_above_the_limit_is_not_skipped(monkeypatch, model, value, limit):
     replace_gradients(monkeypatch, value, lambda task: task.step_index % 14 == 0)
-    with pytest.raises(
-        DivergenceError, match=r"above the limit of 3\.4\d+e\+10; .* divide the loss"
-    ):
-        run_simulator("pair", 100)
+    job = Job(data=DataConfig(shards=()), model=model, training=TrainingConfig(rounds=100))
+    with pytest.raises(DivergenceError, match=rf"above the limit of {limit}; .* divide the loss"):
+        run_simulator("pair", settings=job.create_protocol_settings())
 
 
 def test_consecutive_unusable_gradients_stop_the_job(monkeypatch):

@@ -4,11 +4,14 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from gradmesh.protocol.defense.calibration import encode_calibration
+from gradmesh.protocol.exchange.blocks import subtract_share
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
-from tests.protocol.cluster import create_simulator, list_events
+from tests.protocol.cluster import create_settings, create_simulator, list_events
 
 ROUND_COUNT, RATE = 20, 0.05
 
@@ -24,17 +27,20 @@ class ScaledSource:
         return dataclasses.replace(gradient, values=values, loss=loss)
 
 
-def run_scaled_job(topology, get_scale, learning_rate):
+def run_scaled_job(topology, get_scale, learning_rate, faults=()):
     training = TrainingConfig(
         rounds=ROUND_COUNT, optimizer="sgd", schedule="constant", learning_rate=learning_rate
     )
-    scenario = create_simulator(topology, ROUND_COUNT, training=training).scenario
+    settings = replace(create_settings(ROUND_COUNT), has_custom_loss=True)
+    options = {"settings": settings, "training": training}
+    scenario = create_simulator(topology, faults=faults, **options).scenario
 
     def create_learner(index):
         source, optimizer = scenario.create_learner(index)
         return ScaledSource(source, get_scale(index)), optimizer
 
-    simulator = Simulator(dataclasses.replace(scenario, create_learner=create_learner))
+    scaled = dataclasses.replace(scenario, create_learner=create_learner, core_types={})
+    simulator = Simulator(scaled)
     simulator.run_until_finished()
     audit = simulator.audit()
     assert (audit.violations, audit.altered_sums, audit.relative_error) == ((), (), 0)
@@ -70,3 +76,17 @@ def test_the_defence_clips_nobody_if_all_gradients_are_large(site_sizes):
     small, large = (run_scaled_job(topology, lambda _, x=x: x, RATE / x) for x in (1, 2**34))
     assert not large.audit().clipped_workers
     np.testing.assert_allclose(large.get_final_models()[0], small.get_final_models()[0], rtol=2e-3)
+
+
+def test_an_injected_attack_scales_a_large_gradient():
+    attack = {"kind": "gradient_scale", "workers": [7], "scale": 30}
+    simulator = run_scaled_job(create_topology([20]), lambda _: 1e7, RATE / 1e7, [attack])
+    assert simulator.audit().clipped_workers == (7,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is clipped at 262,144")
+def test_the_calibration_has_a_large_zero_label_gradient():
+    gradient, zeros = np.full(64, 1e7, np.float32), np.zeros(64, np.float32)
+    shares = encode_calibration(gradient, zeros, np.zeros(0, np.intp))
+    decoded = -subtract_share(zeros, shares[: len(shares) // 2])
+    np.testing.assert_allclose(decoded, gradient, rtol=0.01)

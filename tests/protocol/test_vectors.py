@@ -8,8 +8,8 @@ from gradmesh.kernels.shares import FIXED_POINT_SCALE, decode_share
 from gradmesh.kernels.sketches import compute_checksum
 from gradmesh.protocol import MAX_WORKER_COUNT, Entry, Push, merge_pushes, sum_shares
 from gradmesh.protocol.exchange.blocks import compute_dither, encode_vector, subtract_share
-from gradmesh.protocol.exchange.contributor import MAX_GRADIENT_VALUE
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID
+from gradmesh.protocol.settings import MAX_GRADIENT_VALUE
 
 
 def create_push(values):

@@ -11,6 +11,10 @@ Quantity = Annotated[float, Meta(ge=0, le=1e15)]
 PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000_000)]
 Seconds = Annotated[float, Meta(ge=0, le=10_000_000)]
 MAX_ALLOWANCE = 1e6
+# Without a shift, the totals of the largest possible job then have a sum that fits in 64 bits.
+MAX_GRADIENT_VALUE = 2.0**15 - 1
+# A checksum has 64 bits, so with a larger shift it would not cover a total's largest values.
+MAX_TOTAL_SHIFT = 20
 
 
 class NetworkConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -72,6 +76,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         positive_rate: The job's label rate, or 0 if its `GradientSource` cannot replace labels.
         runs_all_rounds: Validation selects the result, but skips no round that a fault may name.
         accepts_imports: Whether the job may begin with a version from `import_model`.
+        has_custom_loss: Whether the user chooses the scale of the gradients.
         replicated_rounds: `apply_optimizer_traits` sets it from `get_replicated_rounds`.
         synchronous_rounds: The final rounds that reuse no total, if the last part is shorter.
     """
@@ -85,9 +90,15 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     positive_rate: float = 0.0
     runs_all_rounds: bool = False
     accepts_imports: bool = False
+    has_custom_loss: bool = False
     replicated_rounds: int = 0
     synchronous_rounds: int = 0
     seed: int = 0
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)
     influence: InfluenceConfig = field(default_factory=InfluenceConfig)
+
+    @property
+    def max_gradient_value(self) -> float:
+        """A built-in model has bounded features, so it has diverged long before a shift."""
+        return MAX_GRADIENT_VALUE * (1 << MAX_TOTAL_SHIFT if self.has_custom_loss else 1)

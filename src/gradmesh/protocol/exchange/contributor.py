@@ -34,16 +34,13 @@ from gradmesh.protocol.exchange.blocks import (
 from gradmesh.protocol.exchange.rebasing import BufferGradient, Rebaser
 from gradmesh.protocol.exchange.stopping import is_validation_due
 from gradmesh.protocol.exchange.tally import get_listed_mask
-from gradmesh.protocol.exchange.totals import MAX_TOTAL_SHIFT, EncodedTotal, Total
+from gradmesh.protocol.exchange.totals import EncodedTotal, Total
 from gradmesh.protocol.exchange.validation_offset import measure_validation_offset
 from gradmesh.protocol.exchange.versions import INITIAL_VERSION_ID, Version, VersionId
 from gradmesh.protocol.exchange.waiting import compute_max_late_seconds
 from gradmesh.protocol.learning import BlockShapes, Gradient, GradientSource, GradientTask
-from gradmesh.protocol.settings import ProtocolSettings
+from gradmesh.protocol.settings import MAX_GRADIENT_VALUE, MAX_TOTAL_SHIFT, ProtocolSettings
 
-# Without a shift, the totals of the largest possible job then have a sum that fits in 64 bits.
-MAX_GRADIENT_VALUE = 2.0**15 - 1
-_MAX_SHIFTED_VALUE = MAX_GRADIENT_VALUE * 2**MAX_TOTAL_SHIFT
 # Mixed-precision training overflows several times in a row while it finds its loss scale.
 _MAX_ATTEMPTS = 20
 # A worker may compute for this much of a typical round longer than most workers do.
@@ -279,13 +276,14 @@ class Contributor:
                     "and add its shard with `gradmesh members add`, or move those rows out"
                 )
             values = np.ascontiguousarray(gradient.values, task.model.dtype)
-            if is_within_limit(values, _MAX_SHIFTED_VALUE / gradient.weight):
+            limit = self._settings.max_gradient_value
+            if is_within_limit(values, limit / gradient.weight):
                 return replace(gradient, values=values)
             if np.isfinite(values).all():
                 raise DivergenceError(
                     f"a gradient in round {task.position} has the weighted value "
                     f"{gradient.weight * float(np.abs(values).max()):g}, above the limit of "
-                    f"{_MAX_SHIFTED_VALUE:g}; lower training.learning_rate, standardize the "
+                    f"{limit:g}; lower training.learning_rate, standardize the "
                     "features or divide the loss by a constant, and start a new job"
                 )
             task = replace(task, step_index=gradient.next_step_index)

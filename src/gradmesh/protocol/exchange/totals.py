@@ -14,14 +14,13 @@ from gradmesh.kernels.sketches import Sketch
 from gradmesh.protocol.defense.medians import WorkerMedians
 from gradmesh.protocol.exchange.versions import VersionId
 from gradmesh.protocol.membership.members import MAX_WORKER_COUNT, WorkerIndex
-from gradmesh.protocol.settings import Count, Counter, Quantity, Unsigned
+from gradmesh.protocol.settings import MAX_TOTAL_SHIFT, Count, Counter, Quantity, Unsigned
 from gradmesh.protocol.signatures import Signature, compute_digest
 
 # The encoder clips above this, so a larger sum is divided by a power of two first.
 MAX_ENCODED_BITS = 53
-# A checksum has 64 bits, so with a larger shift it would not cover a total's largest values. The
-# sum of the largest job needs up to 12 bits more than one total.
-MAX_TOTAL_SHIFT, MAX_PUSH_SHIFT = 20, 32
+# The sum of the largest job needs up to 12 bits more than one total.
+MAX_PUSH_SHIFT = MAX_TOTAL_SHIFT + 12
 # An odd number has an inverse modulo 2**64, so a checksum can be scaled exactly as its vector is.
 CLIP_DENOMINATOR = 2**16 + 1
 

@@ -7,7 +7,6 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol import Gradient, GradientSource, GradientTask
-from gradmesh.protocol.exchange.contributor import MAX_GRADIENT_VALUE
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
 from gradmesh.simulation.attacks.directions import compute_direction, compute_norm
@@ -34,7 +33,8 @@ class ForgingSource:
             if isinstance(attack, faults.GradientAttack | faults.NonFinite):
                 self.skips_smoothing |= attack.is_directed
                 values = np.zeros_like(task.model) if gradient.values is None else gradient.values
-                limit = (MAX_GRADIENT_VALUE - 1) / (weight := gradient.weight or 1.0)
+                weight = gradient.weight or 1.0
+                limit = attacker.core.settings.max_gradient_value * (1 - 2**-15) / weight
                 values = np.nan_to_num(self._forge_gradient(attack, task, values))
                 gradient = replace(gradient, values=values.clip(-limit, limit), weight=weight)
             elif isinstance(attack, faults.FalseValidation) and task.needs_validation:
