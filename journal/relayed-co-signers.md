@@ -17,5 +17,9 @@ A relay can withhold the messages, which ends the term if too few co-signers rem
 and the job exceeds the bound of 20 liveness timeouts. A faster search needs every worker to know the working dials of all others.
 A worker's own paths do not suffice: a certificate starts the lowest term that any complaint accepts, so that attackers cannot skip to a colluder.
 
+**Tried.** In that seed, a leader with too few workers waits for the whole start timeout before it resigns. If it resigns at once, the first version comes after
+11.9 s instead of 15.1 s, within the bound. We did not keep that. It saves one start timeout, and leaves the search as slow. And while hundreds of workers start,
+some required one is nearly always running but not yet in the tree, so healthy leaders would resign too. We did not measure that.
+
 **Tests.** `tests/protocol/test_tunnels.py`, and `test_a_defended_job_trains_through_a_single_allowed_dial`. Seed 710576 is an expected failure in
 `tests/verification/test_fuzz.py`.

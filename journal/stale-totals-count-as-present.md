@@ -37,4 +37,6 @@ from that many rows, the posterior mean under the true prior, has 3.1% more loss
 A lower age slows ordinary jobs. With one of ten workers at a third of the speed and one minibatch a round, ages 4, 2 and 1 took 165, 197 and 249 simulated seconds,
 against 152 without a slow worker. So the age stays 4, and the added noise stays open.
 
+Since the last 128 rounds of such a job [reuse no total](convergence-under-message-loss.md), the rise is 2.0% at 1/10 of the speed, and 3.0% at 1/100.
+
 **Test.** `tests/protocol/test_stale_totals.py`.

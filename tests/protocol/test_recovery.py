@@ -66,7 +66,9 @@ def assert_waits_for(simulator, index, expected):
 
 
 def assert_resumes(simulator, indexes, min_position):
-    """Each worker's first new version must have that many steps, including discarded ones."""
+    """Each worker's first new version must have that position, or roll back from it."""
+    versions = (state.version for state in simulator.read_states().values())
+    earlier_count = max(version.header.progress.repeated_rounds for version in versions)
     number = get_number(simulator) if list_cores(simulator) else 0
     workers = [simulator.workers[index] for index in indexes]
 
@@ -77,7 +79,9 @@ def assert_resumes(simulator, indexes, min_position):
 
     run_until(simulator, has_resumed, WAIT_SECONDS)
     progresses = [worker.core.relay.version.header.progress for worker in workers]
-    assert min(p.position + p.repeated_rounds for p in progresses) >= min_position
+    assert all(
+        p.position + max(0, p.repeated_rounds - earlier_count) >= min_position for p in progresses
+    )
 
 
 @pytest.mark.parametrize("worker_count", [3, 5, 6, 21])

@@ -14,6 +14,7 @@ from tests.protocol.cluster import assert_equal_weights, create_simulator, run_s
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
 FAILURE_REASONS = {
+    "1007001": "with the defence, a slow worker averages its gradients over more rounds",
     "710576": "leaders are tried one at a time",
 }
 

@@ -58,7 +58,8 @@ class Trial:
         self.case = case
         self.history = History()
         self._version_counts: dict[int, int] = {}
-        # By worker index: the number of disk faults that preceded its latest published round.
+        # By worker index: the number of disk faults before its latest start and published round.
+        self._started_fault_counts: Counter[int] = Counter()
         self._repaired_fault_counts: Counter[int] = Counter()
         self._amendments = list(case.scenario.amendments)
         scenario = dataclasses.replace(
@@ -120,6 +121,7 @@ class Trial:
         elif isinstance(event, RoundPublished):
             self._repaired_fault_counts[index] = len(self.simulator.disk_faults)
         elif isinstance(event, Start):
+            self._started_fault_counts[index] = len(self.simulator.disk_faults)
             self._version_counts[index] = 0
         elif isinstance(event, Write):
             self._version_counts[index] += event.version is not None
@@ -141,7 +143,7 @@ class Trial:
             self.unsafe_versions.add(header.id)
 
     def _exceeds_tolerance(self, *, has_timeout: bool) -> bool:
-        """A disk counts as damaged only until its worker has published a round again.
+        """A disk counts as damaged only from its worker's restart until that publishes a round.
 
         journal/vote-after-disk-loss.md shows why no protocol can prevent a loss in these cases.
         """
@@ -149,7 +151,7 @@ class Trial:
         faults = [
             (fault, index)
             for count, (fault, index) in enumerate(self.simulator.disk_faults)
-            if count >= self._repaired_fault_counts[index]
+            if self._repaired_fault_counts[index] <= count < self._started_fault_counts[index]
         ]
         restored = {index for fault, index in faults if isinstance(fault, DiskRollback)}
         lost = {index for _, index in faults}.union(
