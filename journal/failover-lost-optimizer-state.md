@@ -23,6 +23,6 @@ PyTorch optimizer has it in the versions of all rounds (`test_early_restart_of_a
 
 A test of the fix found that an explicit rate with `width_scaling` counted as the default. The rate and the momentum are now compared too.
 
-**Cost.** In those rounds, a version of `adam` has three times the bytes, and every worker holds and syncs the state.
+**Cost.** In those rounds, a version of `adam` has three times the bytes, or five with the defence, and every worker holds and syncs the state.
 
 **Tests.** `tests/protocol/test_replicated_state.py`, and `test_late_failover_keeps_a_converged_model`.
