@@ -63,6 +63,15 @@ Each is one run, against scikit-learn's Newton solver. No flag had the opposite 
 
 rare-flags-in-short-jobs.md has the later fix for the last three rows.
 
+We repeated the check for default jobs after the last changes of 0.5.0, with six new sets of that kind and two million held-out rows.
+Each job had to end within 2% of the solver's held-out loss, with no flag of the opposite sign. All six did.
+
+| Workers | Held-out loss, two seeds | Mean error of a flag's log odds | Inverted flags |
+|---|---|---|---|
+| 1 | +0.06%, -0.03% | -0.11, -0.10 | 0 |
+| 4 | 0.00%, +0.06% | -0.05, -0.03 | 0 |
+| 21 | +0.04%, -0.02% | -0.11, -0.09 | 0 |
+
 ## A key's first positives
 
 A table divided its positive `k` by the root of `k` squares, and the negatives around it by that of `k - 0.5`, so the third weighed 9% too little.
