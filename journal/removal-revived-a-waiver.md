@@ -10,4 +10,4 @@
 **Fix.** A waiver outlasts a restart only if it was signed with or after the removal. `members remove` learns from the workers' answers, or from
 a run's logs, which waivers are in force, and signs such a waiver again with the removal.
 
-**Tests:** `test_a_removal_does_not_revive_a_used_waiver` in `tests/protocol/test_recovery.py`, and `test_only_a_waiver_that_is_in_force_permits_a_removal`.
+**Tests:** `test_a_used_waiver_does_not_apply_again_after_a_disk_loss` in `tests/protocol/test_recovery.py`, and `test_only_a_waiver_that_is_in_force_permits_a_removal`.

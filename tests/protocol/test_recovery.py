@@ -218,20 +218,7 @@ def test_a_used_waiver_does_not_apply_again_after_a_disk_loss():
     start_workers(simulator, [0, 1])
 
     assert_waits_for(simulator, 0, (2,))
-
-
-def test_a_removal_does_not_revive_a_used_waiver():
-    simulator = start_job(3)
-    stop_workers(simulator, [0])
-    amend_job(simulator, "waive", 2, (2,))
-    run_to_position(simulator, 100)
-    stop_workers(simulator, [2])
-    stop_workers(simulator, [1], DiskLoss)
-    start_workers(simulator, [0, 1])
-    assert_waits_for(simulator, 0, (2,))
-
     amend_job(simulator, "remove", 2, receivers=(0, 1))
-
     assert_waits_for(simulator, 0, (2,))
 
 
