@@ -25,6 +25,10 @@ An MLP on two generated shards of 4,000 rows, one run each on real processes:
 
 **Cost.** A pass over a directory at the first start and at each change. A change takes 0.2 s of CPU for 60,000 rows of 20 columns, and 4 s for a million.
 
+An independent test of this fix found a regression. Release 0.4.0 stored no hashes, so all present rows count as trained. If a retention window had replaced
+the first files, no validation row remained, and an MLP ended with 78% more loss. Such a selection now stays unchanged unless half of its fraction remains,
+so that job keeps the old bug. The test is `test_selection_of_an_earlier_release_is_kept_if_most_rows_are_unknown`.
+
 **Open.** The hashes of a shard of over 1,048,576 rows would cost too much, so it gets an independent sample. With 1.1 million rows and 130,000 keys,
 one small new file cost an MLP 0.4% of loss, and 26 of them 1.8%.
 

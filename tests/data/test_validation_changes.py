@@ -96,15 +96,36 @@ def test_a_directory_above_the_tracked_size_is_sampled_again(tmp_path, monkeypat
     assert np.mean(np.array(values) >= 1000) == pytest.approx(0.75, abs=0.1)
 
 
+def downgrade_selection(directory):
+    """Keep only the tensors that release 0.4.0 stored."""
+    path = directory / "validation-rows.bin"
+    tensors = safetensors.numpy.load(path.read_bytes()[8:])
+    names = "rows", "numeric_count", "excluded_hashes"
+    content = safetensors.numpy.save({name: tensors[name] for name in names})
+    path.write_bytes(xxhash.xxh3_64_digest(content) + content)
+
+
+@pytest.mark.parametrize("later_values", [range(1000, 2000), range(800, 1800), range(4000)])
+def test_selection_of_an_earlier_release_is_kept_if_most_rows_are_unknown(tmp_path, later_values):
+    write_values(tmp_path, "a.parquet", range(1000))
+    with open_shard(tmp_path) as shard:
+        expected = list_values(split_shard(shard, 0.1, tmp_path)[1])
+    downgrade_selection(tmp_path)
+    (tmp_path / "shard" / "a.parquet").unlink()
+    write_values(tmp_path, "b.parquet", later_values)
+    with open_shard(tmp_path) as shard:
+        source, _ = split_shard(shard, 0.1, tmp_path)
+        assert read_values(source, range(10, 140)) == set(later_values) - set(expected)
+        (tmp_path / "shard" / "b.parquet").unlink()
+        write_values(tmp_path, "c.parquet", range(2000, 4000))
+        assert apply_change(shard, source, 140) == expected
+
+
 def test_selection_of_an_earlier_release_gains_only_later_rows(tmp_path):
     write_values(tmp_path, "a.parquet", range(1000))
     with open_shard(tmp_path) as shard:
         initial = set(list_values(split_shard(shard, 0.1, tmp_path)[1]))
-        path = tmp_path / "validation-rows.bin"
-        tensors = safetensors.numpy.load(path.read_bytes()[8:])
-        names = "rows", "numeric_count", "excluded_hashes"
-        content = safetensors.numpy.save({name: tensors[name] for name in names})
-        path.write_bytes(xxhash.xxh3_64_digest(content) + content)
+        downgrade_selection(tmp_path)
         source, _ = split_shard(shard, 0.1, tmp_path)
         assert set(apply_change(shard, source, 10)) == initial
         write_values(tmp_path, "b.parquet", range(1000, 2000))

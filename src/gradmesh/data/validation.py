@@ -33,6 +33,9 @@ _MAX_TRACKED_ROW_COUNT = 1 << 20
 _MAX_STORED_HASH_COUNT = 1 << 21
 # Without these last bits, most numeric inputs are unchanged by a rewrite as float32.
 _ROUNDING_BIT_COUNT = 8
+# All rows may have been trained on under an earlier release, so none can replace a removed one.
+# Its selection stays unchanged unless it still gives this part of the validation fraction.
+_MIN_UPGRADED_FRACTION = 0.5
 _NO_HASHES = np.empty(0, np.uint64)
 _MAX_REPLACEMENT_BATCHES = 64
 # A compaction of a few files has their rows twice, although the shard hardly grows.
@@ -141,6 +144,8 @@ class ShardSplit:
         except GradmeshError:
             # The shard replaces or reports unreadable files when training reaches them.
             return batch
+        if selection is self._selection:
+            return batch
         self._use_selection(selection, is_new=False)
         self._save_selection()
         self.revision += 1
@@ -162,6 +167,9 @@ class ShardSplit:
         elif previous and previous.files_digest:
             previous = None
         selection = _select_rows(source, fraction, row_count, previous, self._encoding)
+        is_too_small = len(selection.rows) < _MIN_UPGRADED_FRACTION * fraction * row_count
+        if previous and not previous.files_digest and is_too_small:
+            return previous
         return selection._replace(files_digest=digest, selected_fraction=np.array(fraction))
 
     def _use_selection(self, selection: _Selection, *, is_new: bool) -> None:
