@@ -45,11 +45,10 @@ EXCEEDS_BOUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="th
     ("distance", "model", "attack"),
     [
         (2, "logistic", FLIPPED_LABELS),
-        (3, "logistic", f"{FLIPPED_LABELS}\nstart = 0.1"),
         pytest.param(3, "logistic", FLIPPED_LABELS, marks=EXCEEDS_BOUND),
         pytest.param(2, "mlp", INFORMED_BIAS, marks=EXCEEDS_BOUND),
     ],
-    ids=["flipped_labels", "almost_separable", "almost_separable_from_round_0", "informed_bias"],
+    ids=["flipped_labels", "almost_separable", "informed_bias"],
 )
 def test_an_attack_stays_within_the_bound_if_the_model_fits_well(tmp_path, distance, model, attack):
     job_path, faults_path = write_job(tmp_path, distance, model=model), tmp_path / "faults.toml"
@@ -75,6 +74,21 @@ def test_an_honest_shard_with_unusual_frauds_keeps_its_weight(tmp_path, unusual_
 
 def test_an_mlp_that_fits_well_learns_the_frauds_that_only_one_shard_has(tmp_path):
     assert simulate_job(write_job(tmp_path, 3, 1.0, "mlp")).audit.clipped_workers == ()
+
+
+def test_a_clipped_honest_shard_does_not_lose_ever_more_weight(tmp_path):
+    """The legitimate rows of one merchant in shard 0 have the feature of a fraud."""
+    generator, job_path = np.random.default_rng(0), tmp_path / "job.toml"
+    for index in range(20):
+        labels, values = generator.random(5000) < 0.02, generator.standard_normal(5000)
+        is_own = ~labels & (generator.random(5000) < 0.3 * (index == 0))
+        keys = np.char.add("m", np.where(is_own, 50, generator.integers(50, size=5000)).astype(str))
+        rows = np.c_[keys, (values + 6 * (labels | is_own)).round(3), labels.astype(int)]
+        np.savetxt(
+            tmp_path / f"shard-{index}.csv", rows, "%s", ",", header="m,a,label", comments=""
+        )
+    job_path.write_text('[data]\nshards = "shard-*"\n[training]\nrounds = 150\n')
+    assert simulate_job(job_path).audit.applied_weights[0] > 0.05
 
 
 @pytest.mark.parametrize(("scale", "is_outdated"), [(0.2, True), (1.1, False), (2, True)])

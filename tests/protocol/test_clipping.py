@@ -61,31 +61,14 @@ def compute_factors(vectors, counts=(), zero_label=None, member=(), amendments=(
         ({"influence": InfluenceConfig(allowances={0: 2.0})}, 2 * LIMIT),
         ({"amendments": [b"signed"]}, 4 * LIMIT),
         ({"member": {"gradient_scale": 3.0}}, 3 * LIMIT),
-        ({"influence": InfluenceConfig(enabled=False)}, 25),
+        ({"influence": InfluenceConfig(enabled=False)}, 100),
     ],
 )
 def test_a_long_push_is_scaled_to_its_radius(options, expected):
     vectors = draw_vectors(12)
-    vectors[0] *= 25
+    vectors[0] *= 100
     factor, *others = compute_factors(vectors, **options)
-    assert 25 * factor == pytest.approx(expected, rel=0.1) and set(others) == {1}
-
-
-@pytest.mark.parametrize(("multiple", "expected"), [(20, 1 / 4), (100, 1 / 100)])
-def test_a_worker_far_beyond_its_radius_counts_for_less(multiple, expected):
-    vectors = np.eye(SIZE)[:12]
-    vectors[0] *= multiple * LIMIT
-    factor, *others = compute_factors(vectors)
-    assert multiple * factor == pytest.approx(expected, rel=0.01) and set(others) == {1}
-
-
-def test_a_push_within_its_radius_keeps_its_limit_however_much_it_enlarges_the_model():
-    zero_label, *vectors = draw_vectors(13)
-    factors = []
-    for value in (-1.0, -2.5):
-        vectors[0] = np.full(SIZE, value)
-        factors.append(value * compute_factors(vectors, zero_label=zero_label)[0])
-    assert factors[1] == pytest.approx(factors[0], rel=0.01)
+    assert 100 * factor == pytest.approx(expected, rel=0.1) and set(others) == {1}
 
 
 def test_a_push_of_usual_length_is_clipped_in_a_direction_that_others_hardly_use():
@@ -97,9 +80,9 @@ def test_a_push_of_usual_length_is_clipped_in_a_direction_that_others_hardly_use
 
 
 def test_a_rare_key_counts_more_than_a_frequent_one():
-    table = TensorProfile(SIZE, 1, True, 1 / 400, ((0, 1.0),))
+    table = TensorProfile(SIZE, 1, True, 1e-4, ((0, 1.0),))
     factors = compute_factors(np.eye(SIZE)[[1, 0, 0, 0]], tensors=(table,))
-    assert factors == pytest.approx([LIMIT / 20, 1, 1, 1])
+    assert factors == pytest.approx([LIMIT / 100, 1, 1, 1])
 
 
 def test_a_tensor_that_one_worker_uses_is_not_clipped():

@@ -3,10 +3,8 @@
 import numpy as np
 import pytest
 
-from gradmesh.protocol.defense.clipping import MAX_CLIPPED_SCORE
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import run_simulator
-from tests.simulation.attacked_jobs import run_attack
 
 WITHIN_CLIP_RADIUS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the clip names only gradients beyond its radius"
@@ -20,9 +18,3 @@ def test_a_worker_that_gains_weight_by_scaling_its_gradient_is_named(scale):
     model = simulator.get_final_models()[0]
     true_weight = model[4] / np.median(model)
     assert 4 in simulator.audit().clipped_workers or true_weight == pytest.approx(1, abs=0.02)
-
-
-def test_an_informed_attacker_keeps_the_influence_of_the_limit():
-    attack = "gradient_bias scale=1000"
-    simulator = run_attack(create_topology([20]), attack, attackers=(4,), is_defended=True)
-    assert 1 / MAX_CLIPPED_SCORE < simulator.audit().applied_weights[4] < 0.9

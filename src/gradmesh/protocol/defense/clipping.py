@@ -3,7 +3,6 @@
 A push may be `influence.limit` times as long as the median of the others predicts. A shard whose
 label rate differs from the job's gets more: most of it along the direction that this difference
 explains, which is that of the zero-label gradient. journal/clipping.md has the gain of each part.
-A worker that is far beyond its limit counts for less than one at the limit.
 
 The length of a sum does not show that of its workers' gradients: they cancel at the optimum, and
 add up when they resist an attacker. So each sum reports the medians of its workers, and each
@@ -41,9 +40,6 @@ _GROWTH_FACTOR = 0.3
 # A model that fits well has little curvature along itself, so shrinking it harms most. An honest
 # shard shrinks it by at most about its own loss.
 _SHRINKAGE_FACTOR = 5
-# A worker's influence falls beyond this multiple of its limit. An honest gradient times 10 stays
-# within it, so that the model keeps that worker's rows.
-MAX_CLIPPED_SCORE = 10
 _TINY = 1e-100
 
 _WorkerValues = tuple[tuple[int, float], ...]
@@ -128,14 +124,11 @@ def compute_clip(
     medians = _compute_worker_medians(inputs, measured, expected, votes)
     reports = [job_medians or report for report in measured.reports]
     radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
-    norm_scores = _score_norms(measured, expected, radii, rate) / expected.allowances
-    growth_scores = _score_growths(measured, expected, job_medians or medians, limits, rate)
-    scores = np.fmax(norm_scores, growth_scores / expected.allowances).clip(1)
-    # An honest shard that the model fits badly can have any growth score within its radius.
-    excesses = np.fmin(scores / MAX_CLIPPED_SCORE, norm_scores).clip(1)
-    # The workers of a sum have been clipped one by one, and most of them are honest.
-    excesses[votes > 1] = 1
-    return ClipResult((1 / scores / excesses / excesses).tolist(), medians)
+    scores = np.fmax(
+        _score_norms(measured, expected, radii, rate),
+        _score_growths(measured, expected, job_medians or medians, limits, rate),
+    )
+    return ClipResult((1 / np.maximum(scores / expected.allowances, 1)).tolist(), medians)
 
 
 def _count_votes(inputs: Sequence[ClipInput], attacker_count: int) -> Doubles:

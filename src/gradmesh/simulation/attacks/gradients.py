@@ -72,8 +72,7 @@ class ForgingSource:
             case faults.Mimic():
                 gradient = coalition.compute_gradient(task, self._select_outlier(task))
             case faults.GradientBias():
-                bias = scale * compute_norm(gradient) * attacker.directions[attack]
-                return attacker.bias_factors[task.has_zero_labels] * (gradient + bias)
+                return gradient + scale * compute_norm(gradient) * attacker.directions[attack]
             case faults.GradientOffset():
                 direction = attacker.directions[attack] * (-1 if scale < 0 else 1)
                 return abs(scale) * find_accepted_norm(attacker, direction, task) * direction

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.protocol import GradientTask
-from gradmesh.protocol.defense.clipping import MAX_CLIPPED_SCORE, ClipInput, compute_clip
+from gradmesh.protocol.defense.clipping import ClipInput, compute_clip
 from gradmesh.protocol.defense.metric import compute_products
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, encode_vector, subtract_share
 from gradmesh.simulation import faults
@@ -31,9 +31,7 @@ def find_accepted_norm(attacker: Attacker, direction: FloatVector, task: Gradien
     ]
     settings = replace(core.settings, influence=replace(core.settings.influence, enabled=True))
     roster = core.control.election.roster
-    factor = compute_clip(inputs, core.relay.version, roster, settings).factors[0]
-    # Beyond `MAX_CLIPPED_SCORE`, the factor falls with the cube of the length.
-    return norm * max(factor, math.cbrt(factor / MAX_CLIPPED_SCORE**2))
+    return norm * compute_clip(inputs, core.relay.version, roster, settings).factors[0]
 
 
 def disguise_direction(

@@ -82,10 +82,7 @@ class Mimic(GradientAttack, frozen=True, kw_only=True, tag="mimic"):
 
 
 class GradientBias(GradientAttack, frozen=True, kw_only=True, tag="gradient_bias"):
-    """Adds `scale` gradient norms along `direction` to the gradient.
-
-    It shortens the result if the clip would otherwise leave less than its limit.
-    """
+    """Adds `scale` gradient norms along `direction` to the gradient."""
 
 
 class GradientOffset(GradientAttack, frozen=True, kw_only=True, tag="gradient_offset"):
