@@ -124,6 +124,23 @@ def test_validated_model_is_the_mean_of_the_models_since_the_last_validation():
     np.testing.assert_allclose(models[True][-1], np.mean(models[False], axis=0), atol=1e-6)
 
 
+def test_a_state_of_the_previous_window_adds_none_of_its_steps_to_the_mean():
+    optimizer = create_root_optimizer(LAYOUT, create_config(optimizer="sgd", early_stopping=True))
+    run_steps(optimizer, create_zeros(), range(16), draw_gradient)
+    optimizer.load_state(optimizer.export_state())
+    models = run_steps(optimizer, create_zeros(), range(25, 40), lambda model, _: model * 0)
+    assert not models[-1].any()
+
+
+def test_discarding_the_momentum_keeps_the_second_moments():
+    config = create_config(optimizer="adam", schedule="constant", learning_rate=1.0, rounds=999)
+    optimizer = create_root_optimizer(LAYOUT, config)
+    run_steps(optimizer, create_zeros(), range(100), lambda model, _: np.ones_like(model))
+    optimizer.discard_momentum()
+    step = optimizer.compute_step(create_zeros(), create_zeros() - 0.01, 100)
+    np.testing.assert_allclose(step, -0.01 * (1 - config.momentum), rtol=0.02)
+
+
 @pytest.mark.parametrize(
     ("settings", "expected"),
     [({}, [0.1, 0.05, 0.025]), ({"learning_rate": 0.1}, [0.1, 0.1, 0.1])],

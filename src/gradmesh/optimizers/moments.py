@@ -36,7 +36,7 @@ class StepSettings(NamedTuple):
 
 
 class UpdateRule(Protocol):
-    """`arrays` is its whole state, in float32."""
+    """`arrays` is its whole state, in float32. The first one is the momentum."""
 
     arrays: list[FloatVector]
 

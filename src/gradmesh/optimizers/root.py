@@ -1,7 +1,7 @@
 """The `RootOptimizer` for each value of `training.optimizer`.
 
-All state is recomputable: after a failover, the leader starts with only each tensor's mean
-squared gradient. Without that, Adam's step would have full size however small the gradient is.
+A leader that has no replicated state starts with only each tensor's mean squared gradient.
+Without that, Adam's step would have full size however small the gradient is.
 Co-signers repeat every step, so its bits must not depend on the processor or on a library's build.
 journal/root-optimizer.md has the gain of each choice.
 """
@@ -157,8 +157,7 @@ class _Optimizer:
             is_penalized = self._layout.create_penalty_mask()
             step += rate * config.weight_decay * np.where(is_penalized, model, 0)
         if self._averager:
-            ends_window = (position + 1) % config.validation_rounds == 0
-            self._averager.adjust_step(step, ends_window=ends_window)
+            self._averager.adjust_step(step, position, config.validation_rounds)
         return step
 
     def get_rate_factor(self, position: int) -> float:
@@ -181,7 +180,11 @@ class _Optimizer:
                 self.load_state(None)
 
     def discard_momentum(self) -> None:
-        self.load_state(None)
+        """Keep the second moments, because each reset of them underweights rare positives."""
+        for rule in self._rules:
+            rule.arrays[0][:] = 0
+        if self._averager:
+            self._averager.clear_window()
 
     def is_reproducible(self) -> bool:
         return True

@@ -274,7 +274,8 @@ class Outbox:
 
 
 def _has_replicated_state(message: Message) -> bool:
-    return bool(message.version and message.version.optimizer_state)
+    version = message.version
+    return bool(version and (version.optimizer_state or version.ancestor_state))
 
 
 def _select_signers(link: Link, kind: str, term: int, own_mask: int, peer_mask: bytes) -> list[int]:

@@ -201,7 +201,8 @@ class Committer:
             payload = encode_payload(self._create_record(None), is_large=self._is_large)
             state = self.pending.version.state
             version_bytes = state.model.nbytes + state.tally.nbytes
-            version_bytes += len(self.pending.version.optimizer_state or b"")
+            if latest := self.pending.version.latest_optimizer_state:
+                version_bytes += len(latest.state)
             self._free_bytes = max(_MIN_SEGMENT_BYTES, _MODELS_PER_SEGMENT * version_bytes)
         self._free_bytes -= len(payload) + _RECORD_OVERHEAD_BYTES
         self._written, self._written_callbacks, self._callbacks = self.pending, self._callbacks, []

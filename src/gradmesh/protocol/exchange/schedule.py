@@ -8,11 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.exchange.tally import RECENT_DISCOUNT
-from gradmesh.protocol.exchange.versions import Progress
+from gradmesh.protocol.exchange.versions import Header, Progress
 from gradmesh.protocol.settings import ProtocolSettings
 
 # An adaptive optimizer without its state takes full-sized steps, and needs this many to converge.
 RECOVERY_ROUNDS = 16
+# A failover loses fewer gradients than this from second moments that average hundreds of rounds.
+_REPLICATION_INTERVAL_VERSIONS = 16
 _LAST_PART_FRACTION = 0.05
 _MIN_LAST_PART_ROUNDS = 32
 # At the peak learning rate, the tally's weights average over as many rounds as momentum does,
@@ -67,9 +69,14 @@ def requires_fresh_totals(settings: ProtocolSettings, position: int) -> bool:
     return is_late or is_last_part(settings, position)
 
 
-def requires_replicated_state(settings: ProtocolSettings, position: int) -> bool:
-    """Return whether too few rounds remain to outweigh a loss of the optimizer's state."""
-    return settings.rounds - position < settings.replicated_rounds
+def requires_replicated_state(settings: ProtocolSettings, parent: Header, header: Header) -> bool:
+    """Return whether that version has the optimizer's state, which its descendants then retain."""
+    progress = header.progress
+    is_periodic = header.number % _REPLICATION_INTERVAL_VERSIONS == 0 and not progress.idle_count
+    is_late = settings.rounds - progress.position < settings.replicated_rounds
+    # After a rollback, the ancestor's state has gradients of discarded steps.
+    is_due = is_periodic or is_late or has_rolled_back(parent.progress, progress)
+    return is_due and not header.is_proposal
 
 
 def requires_all_totals(settings: ProtocolSettings, progress: Progress) -> bool:

@@ -125,22 +125,30 @@ class Stepper:
         )
 
     def compute_result(self, closed: ClosedRound, inherited_state: Buffer | None) -> RootResult:
-        """A term's first round loads the parent's state, or else `inherited_state` if signed."""
+        """A term's first round loads the parent's state, or else the latest ancestor's.
+
+        `inherited_state` counts as the parent's if the previous roots have signed it.
+        """
         if closed.parent.header.term != closed.term:
             is_signed = compute_state_digest(inherited_state) == closed.parent.header.state_digest
             state = closed.parent.optimizer_state or (inherited_state if is_signed else None)
-            self.load_state(state)
+            if state:
+                self.load_state(state)
+            else:
+                self._load_ancestor_state(closed.parent)
             closed = dataclasses.replace(closed, has_inherited_state=bool(state))
         version, root_input = self.create_version(closed)
         header, parameter_count = version.header, len(version.state.model)
         if header.number <= _CHECKED_VERSION_COUNT and has_handovers(self.settings):
             check_state_size(self.optimizer.export_state(), parameter_count)
-        is_replicated = schedule.requires_replicated_state(self.settings, header.progress.position)
-        is_replicated &= not header.is_proposal
+        is_replicated = schedule.requires_replicated_state(
+            self.settings, closed.parent.header, header
+        )
         state = None
         if is_replicated or header.next_term:
             state = self._export_state(parameter_count, is_required=bool(header.next_term))
-        version = dataclasses.replace(version, optimizer_state=state if is_replicated else None)
+        if is_replicated and state:
+            version = dataclasses.replace(version, optimizer_state=state, ancestor_state=None)
         digests = {"digest": version.compute_digest(), "state_digest": compute_state_digest(state)}
         header = sign_struct(self.signer, replace(header, **digests))
         version = dataclasses.replace(version, header=header)
@@ -158,6 +166,17 @@ class Stepper:
             delta, root_input = self._add_step(delta, closed, totals, *plan.step)
         header = self._create_header(closed, totals, plan, root_input)
         return apply_delta(parent, header, delta), root_input
+
+    def _load_ancestor_state(self, parent: Version) -> None:
+        self.load_state(parent.ancestor_state.state if parent.ancestor_state else None)
+        # The inversion needs the mean of the preceding round.
+        self.inverter.previous = None
+        savepoint, saved = parent.savepoint, self.saved_state
+        if savepoint and not (saved and saved.position >= savepoint.position):
+            # The ancestor precedes the absence. With this position, a rollback discards momentum.
+            header, state = parent.header, self.optimizer.export_state() or b""
+            position, summary = header.progress.position, header.optimizer_summary
+            self.saved_state = SavedState(position, summary=summary, optimizer_state=state)
 
     def _update_saved_state(self, parent: Version, plan: RoundPlan) -> RoundPlan:
         """Save or restore the optimizer's state together with the model."""

@@ -232,7 +232,10 @@ class Snapshot(Struct, frozen=True, array_like=True):
 
 
 class EncodedVersion(Struct, frozen=True, array_like=True):
-    """Has either `delta` or the next four fields. `snapshots` has the current and best state."""
+    """A snapshot has the current and best state in `snapshots`, and a `delta` has neither.
+
+    Only `optimizer_state` can accompany a `delta`.
+    """
 
     header: Header
     delta: Delta | None = None
@@ -241,12 +244,13 @@ class EncodedVersion(Struct, frozen=True, array_like=True):
     savepoint: tuple[Counter, Snapshot] | None = None
     medians: WorkerMedians | None = None
     optimizer_state: Buffer | None = None
+    ancestor_state: Buffer | None = None
 
     @property
     def vector_bytes(self) -> int:
         shares = (self.delta.step, self.delta.calibration) if self.delta else (self.calibration,)
         snapshots = (*self.snapshots, self.savepoint[1]) if self.savepoint else self.snapshots
-        parts = (*shares, *(s.model for s in snapshots), self.optimizer_state)
+        parts = (*shares, *(s.model for s in snapshots), self.optimizer_state, self.ancestor_state)
         return sum(len(part or b"") for part in parts)
 
 
@@ -281,6 +285,13 @@ class Savepoint(NamedTuple):
     state: ModelState
 
 
+class AncestorState(NamedTuple):
+    """The `optimizer_state` of the latest ancestor that has one, and its digest."""
+
+    state: Buffer
+    digest: bytes
+
+
 @dataclass(frozen=True, eq=False)
 class Version:
     """A model, with what a leader needs to continue from it.
@@ -288,6 +299,7 @@ class Version:
     Attributes:
         delta: None if this worker did not derive the version from the previous one.
         optimizer_state: The roots' state after this version, in the rounds that replicate it.
+        ancestor_state: Set only without `optimizer_state`, and not in a proposal.
     """
 
     header: Header
@@ -298,6 +310,7 @@ class Version:
     savepoint: Savepoint | None = None
     medians: WorkerMedians | None = None
     optimizer_state: Buffer | None = None
+    ancestor_state: AncestorState | None = None
 
     @cached_property
     def id(self) -> VersionId:
@@ -309,6 +322,13 @@ class Version:
         is_best = self.best is not None and self.best.model_digest == self.state.model_digest
         return is_best and self.header.progress.best_position > 0
 
+    @property
+    def latest_optimizer_state(self) -> AncestorState | None:
+        """The `ancestor_state` of its successor."""
+        if self.optimizer_state:
+            return AncestorState(self.optimizer_state, self.header.state_digest)
+        return self.ancestor_state
+
     def compute_digest(self) -> bytes:
         states = filter(None, (self.state, self.best, self.savepoint and self.savepoint.state))
         content = b"".join(
@@ -318,6 +338,7 @@ class Version:
         content += msgpack.encode(self.medians) if self.medians else b""
         # `state_digest` covers the state's bytes. With this flag, no relay can remove them.
         content += b"\1" if self.optimizer_state else b""
+        content += self.ancestor_state.digest if self.ancestor_state else b""
         return compute_digest(content + (self.calibration.digest if self.calibration else b""))
 
     def get_step_index(self, index: int) -> int:
@@ -383,7 +404,10 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
     savepoint = _select_savepoint(parent, delta.savepoint_action)
     has_same_model = delta.step is None and state.model_digest == parent_digest
     medians = parent.medians if has_same_model else delta.medians
-    return Version(header, state, best, delta, calibration, savepoint, medians)
+    ancestor_state = None if header.is_proposal else parent.latest_optimizer_state
+    return Version(
+        header, state, best, delta, calibration, savepoint, medians, None, ancestor_state
+    )
 
 
 def _replace_rates(state: ModelState, rates: bytes) -> ModelState:
@@ -408,9 +432,8 @@ def encode_version(version: Version, receiver_id: VersionId | None) -> EncodedVe
     calibration = version.calibration.shares if version.calibration else None
     saved = version.savepoint
     savepoint = (saved.position, _encode_snapshot(saved.state)) if saved else None
-    return EncodedVersion(
-        header, None, snapshots, calibration, savepoint, version.medians, optimizer_state
-    )
+    states = optimizer_state, version.ancestor_state.state if version.ancestor_state else None
+    return EncodedVersion(header, None, snapshots, calibration, savepoint, version.medians, *states)
 
 
 def decode_version(encoded: EncodedVersion, current: Version) -> Version:
@@ -426,9 +449,13 @@ def decode_version(encoded: EncodedVersion, current: Version) -> Version:
             position, snapshot = encoded.savepoint
             savepoint = Savepoint(position, _decode_snapshot(snapshot, state.model))
         version = Version(header, state, best, None, calibration, savepoint, encoded.medians)
+    # The copies release the message that they arrived in.
     if encoded.optimizer_state:
-        # The copy releases the message that it arrived in.
-        version = replace(version, optimizer_state=bytes(encoded.optimizer_state))
+        optimizer_state = bytes(encoded.optimizer_state)
+        version = replace(version, optimizer_state=optimizer_state, ancestor_state=None)
+    elif ancestor_state := bytes(encoded.ancestor_state or b""):
+        digest = compute_digest(ancestor_state)
+        version = replace(version, ancestor_state=AncestorState(ancestor_state, digest))
     has_other_state = version.optimizer_state and (
         compute_digest(version.optimizer_state) != header.state_digest
     )
