@@ -11,6 +11,8 @@
 **Fix.** Before a worker commits a lower position, it stores its version in `before-rollback/`, unless that has a higher one. `export` takes
 the higher position of the two, with its weights and missing workers. It refuses position 0.
 
+A review of that fix found that a worker that was revoked during the repeat was not named, because the retained state has old amendments. `export` now uses the current ones.
+
 **Cost.** One checkpoint for each worker at a rollback. A worker that was absent, or lost its disk, lacks that model. Its export prints the position.
 
 **Test:** `test_export_has_the_model_from_before_a_rollback_until_the_repeat_passes_it` in `tests/launcher/test_launcher.py`.

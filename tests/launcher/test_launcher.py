@@ -11,7 +11,7 @@ from contextlib import suppress
 import pytest
 
 import gradmesh
-from gradmesh.client.states import read_progress
+from gradmesh.client.states import read_durable_state, read_progress
 from gradmesh.launcher.launcher import LaunchListener
 from gradmesh.launcher.train import train_job
 from gradmesh.worker.observer import Observer
@@ -67,9 +67,12 @@ def test_export_has_the_model_from_before_a_rollback_until_the_repeat_passes_it(
     gradmesh.remove_member(workspace.path / "run", 3)
     workspace.run("members", "deliver", "run")
     wait_until(lambda: get_stored_position() < 100, "the rollback")
+    gradmesh.remove_member(workspace.path / "run", 2)
+    wait_until(lambda: len(read_durable_state(workspace.path / "run/workers/0").amendments) == 2)
 
     for name in ("run", "run/workers/0"):
         during = gradmesh.export_model(workspace.path / name, output_path)
+        assert 2 in during.missing_workers
         assert during.round >= during.position >= before.position
         assert workspace.read_weights(output_path.name)[3] > 0.01
     workspace.set_step_seconds(0)

@@ -42,6 +42,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
         )
     state = read_durable_state(path)
     round_number = state.version.header.progress.round if state else 0
+    amendments = state.amendments if state else ()
     if state and not state.final:
         # A worker retains a version before it replaces that, so this order of reads misses none.
         if run.is_set_up and worker_index is None:
@@ -53,7 +54,8 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             state = furthest
     if state is None or not (get_position(state) or state.version.header.is_imported):
         raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
-    trained = describe_version(state.version, state.final, read_membership(path, state.amendments))
+    membership = read_membership(path, max(amendments, state.amendments, key=len))
+    trained = describe_version(state.version, state.final, membership)
     trained = replace(trained, round=max(trained.round, round_number))
     save_trained_model(output_path, manifest, trained)
     return trained

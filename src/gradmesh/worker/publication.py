@@ -55,15 +55,13 @@ def describe_version(
     position = header.progress.round if header.is_imported else header.progress.position
     if final and version.is_restored:
         position = header.progress.best_position
-    if final:
-        missing = add_late_changes(
-            summary.missing_workers, version.state.tally, members, membership.members
-        )
-        summary = summary._replace(missing_workers=missing)
+    missing = add_late_changes(
+        summary.missing_workers, version.state.tally, members, membership.members
+    )
     return TrainedModel(
         version.state.model,
         header.progress.round,
         position,
         final is not None,
-        *summary,
+        *summary._replace(missing_workers=missing),
     )

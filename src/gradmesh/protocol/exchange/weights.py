@@ -43,12 +43,12 @@ def summarize_weights(tally: Tally, member_indexes: Collection[int]) -> WeightSu
 def add_late_changes(
     missing_workers: Iterable[int],
     tally: Tally,
-    final_indexes: Collection[int],
+    term_indexes: Collection[int],
     member_indexes: Collection[int],
 ) -> tuple[int, ...]:
-    """Also name the workers that were added or removed after the final version with `tally`."""
-    added = set(member_indexes).difference(final_indexes)
-    removed = compute_applied_weights(tally, final_indexes).keys() - member_indexes
+    """Also name the workers that were added or removed after the version with `tally`."""
+    added = set(member_indexes).difference(term_indexes)
+    removed = compute_applied_weights(tally, term_indexes).keys() - member_indexes
     return tuple(sorted(added.union(removed, missing_workers)))
 
 
