@@ -222,6 +222,23 @@ def test_a_used_waiver_does_not_apply_again_after_a_disk_loss():
     assert_waits_for(simulator, 0, (2,))
 
 
+def test_a_waiver_of_the_remaining_worker_voids_the_earlier_waivers():
+    simulator = start_job(3)
+    stop_workers(simulator, [0, 1])
+    amend_job(simulator, "waive", 0, (0, 1), receivers=(2,))
+    isolate_workers(simulator, [2])
+    start_workers(simulator, [0, 1])
+    run_until(simulator, lambda: len(list_cores(simulator)) == 3)
+    amend_job(simulator, "waive", 2, (2,), receivers=(0, 1))
+    run_to_position(simulator, 100)
+    stop_workers(simulator, [0, 1])
+
+    for index in (0, 1):
+        amend_job(simulator, "remove", index, receivers=(2,))
+
+    assert_waits_for(simulator, 2, (0, 1))
+
+
 def test_lost_disks_and_late_workers_do_not_start_the_job_again():
     simulator = create_simulator(create_topology([7]), 10_000, network=NETWORK)
     stop_workers(simulator, [5, 6])
@@ -430,3 +447,18 @@ def test_a_quorum_that_is_cut_off_names_a_confirmed_removal():
     state = core.committer.durable
 
     assert 4 in describe_version(state.version, state.final, core.membership).missing_workers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no message shows their return")
+def test_a_waiver_ends_if_its_workers_train_out_of_reach():
+    simulator = start_job(3)
+    isolate_workers(simulator, [2])
+    amend_job(simulator, "waive", 0, (0, 1))
+    run_to_position(simulator, 100)
+    stop_workers(simulator, [0, 1])
+
+    for index in (0, 1):
+        amend_job(simulator, "remove", index, receivers=(2,))
+
+    simulator.queue.run_for(WAIT_SECONDS / 5)
+    assert simulator.workers[2].core.relay.version.header.membership_version == 0

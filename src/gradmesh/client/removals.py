@@ -75,7 +75,10 @@ def _inspect_deployment(cluster: Cluster, index: int, *, is_revocation: bool) ->
     required |= {index}.intersection(view.term.required_workers)
     start_versions = (status.start_membership_version for status in statuses)
     waived = set(
-        membership.list_waived_workers(max(view.model_membership_version, *start_versions))
+        membership.list_waived_workers(
+            max(view.model_membership_version, *start_versions),
+            {status.index for status in statuses},
+        )
     )
     waived -= set(view.term.required_workers)
     if is_revocation:

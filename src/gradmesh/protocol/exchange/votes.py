@@ -94,7 +94,10 @@ class Votes:
         reports = [r for r in reports if r.index in roster.members or r.nonce & INCOMPLETE_LOG_FLAG]
         counts = sorted(get_amendment_count(report.nonce) for report in reports)
         honest_counts = counts[: len(counts) - roster.attacker_count * roster.is_defended]
-        waived_mask = create_mask(list_waived_workers(max([first_version, *honest_counts])))
+        reporters = {report.index for report in reports}
+        waived_mask = create_mask(
+            list_waived_workers(max([first_version, *honest_counts]), reporters)
+        )
         member_masks = self._rosters.list_member_masks(first_version, self.term)
         for version, member_mask in enumerate(member_masks[1:], first_version):
             waived_mask |= create_mask(list_waived_workers(version)) & ~member_mask & ~roster.mask

@@ -1,6 +1,6 @@
 """Who belongs to a job, and who may dial whom."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -140,8 +140,14 @@ class Membership:
         """Return the members that an amendment has added."""
         return sorted(self.members.keys() - {member.index for member in self._history[0][0]})
 
-    def list_waived_workers(self, version: int) -> list[int]:
-        """Return the workers that the amendments after the first `version` have waived."""
+    def list_waived_workers(self, version: int, reporters: Collection[int] = ()) -> list[int]:
+        """Return the workers that the amendments after the first `version` have waived.
+
+        A waiver of one of `reporters` voids earlier ones, since the job may have left it behind.
+        """
+        for number, indexes in enumerate(self._waivers):
+            if any(index in reporters for index in indexes):
+                version = max(version, number)
         return [index for indexes in self._waivers[version:] for index in indexes]
 
     def copy_version(self, version: int) -> "Membership":
