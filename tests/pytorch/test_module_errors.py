@@ -139,8 +139,11 @@ def test_onnx_graph_with_other_scores_at_another_row_count_is_refused(finish_out
     pytest.importorskip("onnxscript")
     from gradmesh.training.pytorch.onnx_export import trace_module
 
+    module = Linear(finish_output=finish_output)
+    # Small weights change the scores by only about 1%.
+    module.layer.weight.data, module.layer.bias.data = 0.1 * torch.eye(2, 3), torch.zeros(2)
     with pytest.raises(InputError, match="do not split the rows"):
-        trace_module(Linear(finish_output=finish_output), create_encoding())
+        trace_module(module, create_encoding())
 
 
 def test_onnx_graph_is_compared_on_negative_values_and_zeros():

@@ -19,8 +19,9 @@ _MIN_TORCH_VERSION = "2.9"
 _MIN_ROW_COUNT_LIMIT = 1 << 24
 _TESTED_ROW_COUNTS = (1, 2, 4, 5, 6, 1000, 4099)
 _ZERO_FRACTION = 0.1
-# These allow for half precision, and for rows at a discontinuity of the module.
-_SCORE_TOLERANCE, _MAX_MISMATCH_FRACTION = 0.05, 0.002
+_SCORE_TOLERANCE, _HALF_PRECISION_TOLERANCE = 0.002, 0.05
+# A row can be at a discontinuity of the module.
+_MAX_MISMATCH_FRACTION = 0.002
 
 
 class _ScoringModule(nn.Module):
@@ -89,19 +90,22 @@ def trace_module(module: nn.Module, encoding: FeatureEncoding) -> ModelProto:
         is_long = isinstance(end, int) and _TESTED_ROW_COUNTS[-2] < end < _MIN_ROW_COUNT_LIMIT
         if is_long and isinstance(source.meta["val"].shape[dimension], torch.SymInt):
             raise _create_row_error(module, f"would have a fixed chunk that ends at row {end}")
-    if any(
-        item.type.tensor_type.elem_type == TensorProto.BFLOAT16 for item in model.graph.value_info
-    ):
+    value_types = {item.type.tensor_type.elem_type for item in model.graph.value_info}
+    if TensorProto.BFLOAT16 in value_types:
         raise InputError(
             f"{type(module).__name__} computes in bfloat16, which ONNX Runtime cannot load on a "
             "CPU; pass enabled=self.training to torch.autocast, or export to .safetensors"
         )
-    _compare_scores(model, module, encoding)
+    is_half = TensorProto.FLOAT16 in value_types
+    tolerance = _HALF_PRECISION_TOLERANCE if is_half else _SCORE_TOLERANCE
+    _compare_scores(model, module, encoding, tolerance)
     return model
 
 
 @torch.no_grad()
-def _compare_scores(model: ModelProto, module: nn.Module, encoding: FeatureEncoding) -> None:
+def _compare_scores(
+    model: ModelProto, module: nn.Module, encoding: FeatureEncoding, tolerance: float
+) -> None:
     session, generator = None, np.random.default_rng(0)
     for row_count in _TESTED_ROW_COUNTS:
         numeric, categorical = _generate_rows(encoding, row_count, generator)
@@ -117,7 +121,7 @@ def _compare_scores(model: ModelProto, module: nn.Module, encoding: FeatureEncod
                 f"rows; change its forward method, or export to .safetensors: {error}"
             ) from error
         if scores.shape != expected.shape or (
-            np.mean(~np.isclose(scores, expected, _SCORE_TOLERANCE, 1e-12, equal_nan=True))
+            np.mean(~np.isclose(scores, expected, tolerance, 1e-12, equal_nan=True))
             > _MAX_MISMATCH_FRACTION
         ):
             raise _create_row_error(module, f"does not give its scores for {row_count} rows")
