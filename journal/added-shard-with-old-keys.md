@@ -6,6 +6,6 @@
 
 **Cause.** The command inferred the kinds of the columns again, by the stricter rules for new jobs.
 
-**Fix.** For such a job, the columns and keys are those of its encoding. A `--statistics` file may declare the encoding's keys as categorical, and ignore its unused columns.
+**Fix.** For such a job, the columns, keys and numbers are those of its encoding. A `--statistics` file may declare the encoding's keys and numbers, and ignore its unused columns.
 
 **Test:** `test_an_added_shard_may_have_the_keys_of_an_earlier_release`.

@@ -43,8 +43,12 @@ def test_job_of_an_earlier_release_with_merged_keys_accepts_a_member(tmp_path, m
 def test_an_added_shard_may_have_the_keys_of_an_earlier_release(
     workspace, monkeypatch, has_statistics
 ):
-    workspace.write_file("shard.csv", "size,unused,label\n" + "small,,0\nlarge,,1\n" * 5)
-    workspace.write_file("new.csv", "size,unused,label\n" + "12kg,31JAN2024,0\n5kg,,1\n" * 5)
+    workspace.write_file(
+        "shard.csv", "size,unused,tax_code,label\n" + "small,,1.5,0\nlarge,,2.5,1\n" * 5
+    )
+    workspace.write_file(
+        "new.csv", "size,unused,tax_code,label\n" + "12kg,31JAN2024,1.100,0\n5kg,,2.500,1\n" * 5
+    )
     site = f'[[sites]]\nname = "a"\nworkers = 1\naddresses = {workspace.reserve_addresses(1)}'
     job_path = workspace.write_file("job.toml", f'[data]\nshards = "shard.csv"\n{site}')
     kits, options = workspace.path / "kits", {"data_path": workspace.path / "new.csv"}
@@ -53,7 +57,9 @@ def test_an_added_shard_may_have_the_keys_of_an_earlier_release(
         provision_job(job_path, kits)
     if has_statistics:
         workspace.write_file(
-            "site.toml", '[data]\nshards = "new.csv"\ncategorical = ["size"]\nignore = ["unused"]'
+            "site.toml",
+            '[data]\nshards = "new.csv"\ncategorical = ["size"]\n'
+            'ignore = ["unused"]\nnumeric = ["tax_code"]',
         )
         workspace.run("statistics", "site.toml", "new.csv", "--output", "new.json")
         options = {"statistics_path": workspace.path / "new.json"}

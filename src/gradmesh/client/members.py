@@ -370,9 +370,10 @@ def _compute_shard_statistics(cluster: Cluster, path: Path) -> ShardStatistics:
     manifest = cluster.kit.manifest
     if any(manifest.row_digests):
         return compute_statistics(path, manifest.job.data)
+    numeric_names = tuple(feature.name for feature in manifest.encoding.numeric_features)
     key_names = tuple(feature.name for feature in manifest.encoding.categorical_features)
     config, names = (
-        replace(manifest.job.data, categorical=key_names),
+        replace(manifest.job.data, categorical=key_names, numeric=numeric_names),
         manifest.encoding.get_column_names(),
     )
     return compute_statistics(path, config, allows_merged_keys=True, column_names=names)

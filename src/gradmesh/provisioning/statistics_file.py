@@ -46,7 +46,7 @@ def read_statistics(
     """Return the statistics in `path`, with `path` as their name in later messages.
 
     Args:
-        encoding: That of an existing job. The statistics may also declare its keys as categorical,
+        encoding: That of an existing job. The statistics may also declare its keys and numbers,
             and ignore the columns that it does not use.
     """
     try:
@@ -60,6 +60,7 @@ def read_statistics(
     if encoding:
         implied_roles = dict.fromkeys(content.roles.keys() - encoding.get_column_names(), "ignore")
         implied_roles |= {feature.name: "categorical" for feature in encoding.categorical_features}
+        implied_roles |= {feature.name: "numeric" for feature in encoding.numeric_features}
     if implied_roles | content.roles != implied_roles | config.get_roles():
         raise InputError(
             f"{path}: computed with the column roles {content.roles}, but the job has "
