@@ -8,3 +8,6 @@
 **Fix.** They are refused with the remedy, as the other formats are. `20240131_134500` stays a key, because batch numbers have that form.
 
 **Test.** `tests/data/test_dropped_columns.py`.
+
+**Regression.** A review found that the categories `30 days` and `Mac 10.15` were refused. A duration now needs its time of day, and an amount one of about 40 currency codes.
+The test is `test_similar_keys_are_features`.

@@ -95,7 +95,18 @@ def test_duration_or_amount_with_a_unit_is_refused(list_features, text):
 
 
 @pytest.mark.parametrize(
-    "text", ["20240131-{:04}", "20240131_{:06}", "PT{}", "P{}M", "{}CR", "iOS 17.{}.1", "M{:05}.01"]
+    "text",
+    [
+        "20240131-{:04}",
+        "20240131_{:06}",
+        "PT{}",
+        "P{}M",
+        "{}CR",
+        "iOS 17.{}.1",
+        "Mac {}.15",
+        "{} days",
+        "M{:05}.01",
+    ],
 )
 def test_similar_keys_are_features(list_features, text):
     assert list_features("v7", [text.format(row % 50) for row in ROWS]) == {"v7"}

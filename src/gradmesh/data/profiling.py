@@ -27,6 +27,10 @@ ColumnKind = Literal["empty", "boolean", "numeric", "timestamp", "categorical"]
 
 _MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
 _CURRENCY = r"(usd|eur|gbp|chf|jpy|cny|inr|cad|aud|kr|r\$)"
+_CURRENCY_CODE = (
+    "(aed|ars|aud|brl|cad|chf|clp|cny|cop|czk|dkk|egp|eur|gbp|hkd|huf|idr|ils|inr|jpy|kes|krw|mxn"
+    "|myr|ngn|nok|nzd|pkr|pln|ron|rub|sar|sek|sgd|thb|try|twd|uah|usd|vnd|zar)"
+)
 # No unit has one letter, or only hexadecimal digits, because `12G` and `12cc` are ordinary keys.
 _UNIT = "([mk]g|lbs?|oz|[mck]m|ft|mi|ml|ms|secs?|mins?|hrs?|[kmgt]i?b|kwh?|[kmg]?hz|[km]ph)"
 _FORMATTED_DATE_PATTERN = (
@@ -42,11 +46,11 @@ _FORMATTED_NUMBER_PATTERN = (
 )
 _AMOUNT_PATTERN = r"^-?([\d.]*\d,\d\d?|[\d,]+,\d{3}\.\d+|\p{Sc} ?[\d.,]+|[\d.,]+ ?\p{Sc})$"
 _CURRENCY_AMOUNT_PATTERN = (
-    rf"^(({_CURRENCY}|[a-z]{{3}} |[a-z]{{1,3}}\p{{Sc}} ?)-?[\d.,]*\d[.,]\d\d"
+    rf"^(({_CURRENCY}|{_CURRENCY_CODE} |[a-z]{{1,3}}\p{{Sc}} ?)-?[\d.,]*\d[.,]\d\d"
     r"|[\d.,]*\d[.,]\d\d[cd]r)$"
 )
 # As pandas and ISO 8601 write them.
-_DURATION_PATTERN = r"^(-?\d+ days?(,? \+?\d\d?:.*)?|p(\d+d)?t([\d.]+[hms])+)$"
+_DURATION_PATTERN = r"^(-?\d+ days?,? \+?\d\d?:.*|p(\d+d)?t([\d.]+[hms])+)$"
 _DOT_GROUPED_PATTERN = r"^(0|[1-9]\d{0,2}(\.\d{3}){0,2})$"
 _ZERO_PADDED_PATTERN = r"^0\d+$"
 # The first matching pattern gives a string's form: in CSV, and in a column declared as strings.
