@@ -12,3 +12,5 @@ The test also showed that a restart took any new file for that rotation if it ha
 **Cost.** After a log is moved out of the shard and left at 0 bytes, other changes wait until it has a header or is deleted.
 
 **Tests:** `test_file_that_is_overwritten_by_an_empty_one_keeps_its_rows` and `test_rotation_can_leave_an_empty_log` in `tests/data/test_changed_files.py`.
+
+**Again,** in a review of that fix: `echo "$result" > file.csv` leaves one line break. Any file without a header now counts as empty, and the same test covers it.

@@ -144,15 +144,16 @@ def test_restart_refuses_a_truncated_replacement(worker, row_count, has_other_fi
 
 @pytest.mark.parametrize("is_atomic", [False, True])
 @pytest.mark.parametrize("name", ["export.csv", "export.csv.gz"])
-def test_file_that_is_overwritten_by_an_empty_one_keeps_its_rows(worker, name, is_atomic):
+@pytest.mark.parametrize("content", [b"", b"\n"])
+def test_file_that_is_overwritten_by_an_empty_one_keeps_its_rows(worker, name, is_atomic, content):
     worker.append_bytes(name, HEADER + format_rows(10, 20))
     worker.restart_shard()
     if is_atomic:
-        worker.append_bytes(f"_{name}", b"")
+        worker.append_bytes(f"_{name}", content)
         (worker.path / f"_{name}").replace(worker.path / name)
     else:
         (worker.path / name).write_bytes(b"")
-        worker.append_bytes(name, b"")
+        worker.append_bytes(name, content)
     assert worker.read_rows(scan_count=3) == list(range(20))
     assert worker.events == ["file_rejected"]
     worker.append_bytes("new.csv", HEADER + format_rows(20, 30))

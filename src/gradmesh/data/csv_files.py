@@ -133,6 +133,12 @@ def _parse_escaped_blocks(
             row_offset += len(rows)
 
 
+def is_blank(file: DataFile) -> bool:
+    """Return whether `file` has only white space, and so no header."""
+    with _translate_encoding_errors(file), _open_text(file) as stream:
+        return not any(block.strip() for block in iter(lambda: stream.read(_BLOCK_BYTES), ""))
+
+
 def _find_header(file: DataFile, required: Collection[str]) -> _Header | None:
     """Return the line and delimiter that give the most `required` names; None if no row exists."""
     csv.field_size_limit(max(csv.field_size_limit(), 2 * _BLOCK_BYTES))

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import xxhash
 from msgspec.structs import replace
 
-from gradmesh.data.csv_files import get_codec, open_decompressed
+from gradmesh.data.csv_files import get_codec, is_blank, open_decompressed
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.file_history import (
@@ -377,8 +377,9 @@ def _describe_consequence(file: DataFile, error: InputError) -> str:
 
 
 def _is_empty(file: DataFile) -> bool:
-    """Return whether it has 0 bytes, after decompression."""
-    return not file.byte_count or bool(get_codec(file) and not _read_decompressed_tail(file, 1))
+    """Return whether it has not even a header."""
+    with translate_read_errors(file.path):
+        return not file.byte_count or (not is_parquet(file.path) and is_blank(file))
 
 
 def _has_line_break(file: DataFile, start: int, stop: int) -> bool:

@@ -272,8 +272,9 @@ class Contributor:
             if gradient.weight == 0:
                 raise InputError(
                     "this worker has rows, but was provisioned with none, so its weight "
-                    'under data.weighting = "rows" is 0; remove it with `gradmesh members remove` '
-                    "and add its shard with `gradmesh members add`, or move those rows out"
+                    'under data.weighting = "rows" is 0; move those rows out and start it. To '
+                    "train on them, then run `gradmesh members remove` for it, and "
+                    "`gradmesh members add` with its shard"
                 )
             values = np.ascontiguousarray(gradient.values, task.model.dtype)
             limit = self._settings.max_gradient_value
