@@ -60,7 +60,8 @@ def open_replacement(path: Path, mode: int = 0o644) -> Iterator[BinaryIO]:
         temporary_path.replace(path)
     except OSError as error:
         # A failed write or sync names no file.
-        error.filename = error.filename or str(path)
+        if error.errno and error.filename is None:
+            error.filename = str(path)
         raise
     finally:
         os.close(descriptor)
