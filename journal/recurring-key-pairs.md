@@ -14,6 +14,10 @@ The same job ends at 0.007. Duplicated rows with two key columns are now withhel
 
 **Cost.** Key rows with random numbers of duplicates, as a join makes, now count as recurring, as in 0.4.0.
 
+An independent test of this fix had one row a month for each pair. Twelve copies of every row make a narrow peak too, and the loss was 0.31.
+More than three copies of the majority label's rows now count as periodic, and the loss is 0.016. So four or more exports of key rows overfit, as in 0.4.0.
+The test is `test_key_pairs_that_recur_monthly_are_trained_on`.
+
 ## Is there a simpler rule?
 
 We looked for one rule that discards a later version only if every reading of equal rows supports that, and that does not overfit on duplicates. None exists.

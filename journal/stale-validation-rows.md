@@ -23,13 +23,21 @@ An MLP on two generated shards of 4,000 rows, one run each on real processes:
 | Twice as many new rows | 0.374 | 0.374 |
 | The same, with a fraud wave | 0.418 | 0.422 |
 
-**Cost.** A pass over a directory at the first start and at each change. A change takes 0.2 s of CPU for 60,000 rows of 20 columns, and 4 s for a million.
+**Cost.** A pass over a directory at the first start and at each change. A change takes 0.2 s of CPU for 60,000 rows of 20 columns, and 5 s and 260 MB for a million.
 
 An independent test of this fix found a regression. Release 0.4.0 stored no hashes, so all present rows count as trained. If a retention window had replaced
 the first files, no validation row remained, and an MLP ended with 78% more loss. Such a selection now stays unchanged unless half of its fraction remains,
 so that job keeps the old bug. The test is `test_selection_of_an_earlier_release_is_kept_if_most_rows_are_unknown`.
 
-**Open.** The hashes of a shard of over 1,048,576 rows would cost too much, so it gets an independent sample. With 1.1 million rows and 130,000 keys,
+The same test found two more. After an export with one recomputed column, every row looked new, so trained rows were validated and the loss rose by 20%.
+A row now also keeps its role if one half of its inputs is unique and unchanged. A chance match is harmless, because it passes on both roles at their usual rates.
+The loss is 0.39 again, with no trained row validated. The test is `test_rows_with_a_recomputed_column_keep_their_roles`.
+
+If files arrived faster than a selection took, the worker validated the best version again without end. Both validations of a step now use the same rows,
+and scans pause for four times a selection's duration. With 900,000 rows and a file each second, the job continues at about 50 rounds a second.
+The tests are `test_validations_at_one_step_use_the_same_rows_while_files_arrive` and `test_no_periodic_scan_runs_during_a_pause`.
+
+**Open.** A rewrite that edits both halves still makes rows look new. The hashes of a shard of over 1,048,576 rows would cost too much, so it gets an independent sample. With 1.1 million rows and 130,000 keys,
 one small new file cost an MLP 0.4% of loss, and 26 of them 1.8%.
 
 **Tests:** `tests/data/test_validation_changes.py`, and `test_best_version_is_validated_again_on_revised_rows` in `tests/protocol/test_changed_validation_rows.py`.

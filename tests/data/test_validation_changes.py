@@ -1,14 +1,23 @@
 """The validation rows remain a sample of a directory whose files change."""
 
+from threading import Event
+from types import SimpleNamespace
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import safetensors.numpy
 import xxhash
+from msgspec.structs import replace
 
+from gradmesh.data.encoding import NumericFeature
 from gradmesh.data.validation import split_shard
-from tests.data.test_validation import list_values, open_shard, read_values, write_values
+from gradmesh.protocol import GradientTask
+from gradmesh.training.config import TrainingConfig
+from gradmesh.training.learner import create_gradient_source
+from tests.data import test_validation
+from tests.data.test_validation import ENCODING, list_values, open_shard, read_values, write_values
 
 
 def apply_change(shard, source, step_index):
@@ -142,3 +151,45 @@ def test_a_directory_above_the_tracked_size_validates_no_trained_row(tmp_path, m
         trained = read_values(source, range(40))
         write_values(tmp_path, "b.parquet", range(2000, 2500))
         assert trained.isdisjoint(apply_change(shard, source, 40))
+
+
+@pytest.mark.parametrize("changed_name", ["value", "age"])
+def test_rows_with_a_recomputed_column_keep_their_roles(tmp_path, monkeypatch, changed_name):
+    features = tuple(NumericFeature(name=name) for name in ("value", "age"))
+    monkeypatch.setattr(test_validation, "ENCODING", replace(ENCODING, numeric_features=features))
+    values = np.arange(1000)
+    columns = {"value": values, "age": values * 7, "label": values % 2}
+    (path := tmp_path / "shard" / "a.parquet").parent.mkdir()
+    pq.write_table(pa.table(columns), path)
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path)
+        pq.write_table(pa.table(columns | {changed_name: columns[changed_name] + 0.5}), path)
+        assert set(apply_change(shard, source, 10)) == set(list_values(validation))
+        assert source.revision == 1
+
+
+def test_validations_at_one_step_use_the_same_rows_while_files_arrive(tmp_path):
+    trainer = SimpleNamespace(compute_gradient=lambda model, batch: (0.0, model.copy()))
+    write_values(tmp_path, "a.parquet", range(1000))
+    with open_shard(tmp_path) as shard:
+        source = create_gradient_source(
+            trainer, shard, 1.0, TrainingConfig(validation_fraction=0.1)
+        )
+        revisions = []
+        for index, step_index in enumerate([10, 10, 10, 20]):
+            write_values(tmp_path, f"{index}.parquet", [1000 + index])
+            shard.scan_directory()
+            shard.scan_directory()
+            task = GradientTask(np.zeros(1, np.float32), step_index, 1, 20, needs_validation=True)
+            revisions.append(source.compute_gradient(task).validation_revision)
+    assert revisions == [1, 1, 1, 4]
+
+
+def test_no_periodic_scan_runs_during_a_pause(tmp_path, monkeypatch):
+    write_values(tmp_path, "a.parquet", range(10))
+    with open_shard(tmp_path) as shard:
+        monkeypatch.setattr(shard, "scan_directory", (has_scanned := Event()).set)
+        with shard.pause_scanning():
+            shard.start_scanning(0.001)
+            assert not has_scanned.wait(0.05)
+        assert has_scanned.wait(60)

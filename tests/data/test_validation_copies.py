@@ -259,6 +259,13 @@ def test_recurring_key_pairs_are_trained_on(write_file, seed, export_count):
     assert validation and validation <= training
 
 
+def test_key_pairs_that_recur_monthly_are_trained_on(write_file):
+    combinations = np.random.default_rng(0).choice(100 * 200, 1500, replace=False)
+    pairs, rows = np.transpose(np.divmod(combinations, 200)), np.arange(1500).repeat(12)
+    training, _ = split_key_shard(write_file, pairs[rows], rows % 10 == 0)
+    assert len(training) == 1500
+
+
 def test_key_pairs_that_recur_outside_the_sample_are_trained_on(write_file):
     generator = np.random.default_rng(0)
     pairs = np.transpose(np.divmod(generator.choice(300 * 300, 5000, replace=False), 300))

@@ -9,10 +9,12 @@ the sets of earlier steps after a rollback, and if one of them cannot be loaded 
 """
 
 import logging
+import math
 import shutil
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Event, Lock, Thread
 from typing import NamedTuple
@@ -33,6 +35,8 @@ from gradmesh.errors import GradmeshError
 
 _HISTORY_FILE_NAME = "shard-files.json"
 _MAX_LISTED_NAMES = 5
+# A pause continues for this multiple of its duration, so that training keeps most of the time.
+_PAUSE_EXTENSION_FACTOR = 3
 
 # Takes the name of an event, its message and its level.
 EventWriter = Callable[[str, str, int], None]
@@ -85,6 +89,7 @@ class GrowingShard:
         self._selected_steps = range(0)
         self._step_index = 0
         self._scan_problem = ""
+        self._scan_resume_time = -math.inf
         self._cancellation = Event()
 
     @property
@@ -137,10 +142,21 @@ class GrowingShard:
 
         def scan_periodically() -> None:
             while not self._closed.wait(interval_seconds):
-                self.scan_directory()
+                if time.monotonic() >= self._scan_resume_time:
+                    self.scan_directory()
 
         self._thread = Thread(target=scan_periodically, name="scanner")
         self._thread.start()
+
+    @contextmanager
+    def pause_scanning(self) -> Iterator[None]:
+        """Skip the periodic scans while, and after, the caller processes a change."""
+        start_time, self._scan_resume_time = time.monotonic(), math.inf
+        try:
+            yield
+        finally:
+            now = time.monotonic()
+            self._scan_resume_time = now + _PAUSE_EXTENSION_FACTOR * (now - start_time)
 
     def scan_directory(self) -> None:
         """Prepare a changed file set, which the next `read_batch` starts to use."""

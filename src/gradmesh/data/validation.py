@@ -30,7 +30,7 @@ DEFAULT_SAMPLE_ROW_COUNT = 1 << 16
 # A directory with at most this many rows is read in full at each selection.
 _MAX_TRACKED_ROW_COUNT = 1 << 20
 # The hashes of removed rows are kept up to this total, because a rewrite can return those rows.
-_MAX_STORED_HASH_COUNT = 1 << 21
+_MAX_STORED_HASH_COUNT = 1 << 22
 # Without these last bits, most numeric inputs are unchanged by a rewrite as float32.
 _ROUNDING_BIT_COUNT = 8
 # All rows may have been trained on under an earlier release, so none can replace a removed one.
@@ -53,6 +53,8 @@ _MIN_OVERSAMPLED_FRACTION = 0.05
 _MIN_OVERSAMPLED_ROW_COUNT = 10
 # All copies are duplicates if a smaller fraction of the majority label's rows recurs by chance.
 _MAX_RECURRING_FRACTION = 0.02
+# More copies of each majority row indicate periodic rows, such as monthly ones, and not exports.
+_MAX_EXPORT_COUNT = 3
 
 
 class CountedSource(BatchSource, Protocol):
@@ -74,6 +76,7 @@ class _Selection(NamedTuple):
         selected_fraction: The part of the shard that is selected, if the sample was all of it.
         trained_hashes: The rounded hashes of the training rows that chance did not repeat.
         withheld_hashes: `excluded_hashes`, and those of the earlier selections.
+            Both arrays also have each hash of half of a row's columns that no other row has.
     """
 
     rows: Rows
@@ -140,7 +143,8 @@ class ShardSplit:
         if not is_changed or _hash_files(files) == self._selection.files_digest:
             return batch
         try:
-            selection = self._create_selection(sampler, files, self._selection)
+            with self._shard.pause_scanning():
+                selection = self._create_selection(sampler, files, self._selection)
         except GradmeshError:
             # The shard replaces or reports unreadable files when training reaches them.
             return batch
@@ -286,14 +290,22 @@ def _select_rows(
     numeric_hashes, labels = np.empty(sample_size, np.uint64), np.empty(sample_size, np.bool_)
     keys = np.empty((sample_size, first_batch.categorical.shape[1]), np.int32)
     multipliers = generate_integers(0, parts[0].shape[1])
-    rounded_hashes, was_withheld = np.empty_like(hashes), np.zeros(sample_size, np.bool_)
-    masks = np.where(np.arange(len(multipliers)) < numeric_count, -1 << _ROUNDING_BIT_COUNT, -1)
+    was_withheld = np.zeros(sample_size, np.bool_)
+    # Each half of the inputs has the label too. One half survives the change of a column.
+    columns, half_hashes = np.arange(len(multipliers)), np.empty((sample_size, 2), np.uint64)
+    is_first_half = columns < len(columns) // 2
+    half_multipliers = multipliers[:, None] * np.c_[is_first_half, ~is_first_half]
+    half_multipliers[-1], rounded_hashes = multipliers[-1], np.empty_like(hashes)
+    masks = np.where(columns < numeric_count, -1 << _ROUNDING_BIT_COUNT, -1)
     index = None
     if previous and len(previous.excluded_hashes):
         index = RowIndex(_find_excluded_rows(previous)[0], encoding)
     for positions, rows in read_sample():
         hashes[positions] = _hash_rows(rows, multipliers)
-        rounded_hashes[positions] = _hash_rows(rows & masks.astype(np.int32), multipliers)
+        rounded_hashes[positions] = _hash_rows(
+            rounded := rows & masks.astype(np.int32), multipliers
+        )
+        half_hashes[positions] = _hash_rows(rounded, half_multipliers)
         if index:
             was_withheld[positions][index.find_matches(unpack_rows(rows, numeric_count))[0]] = True
         numeric_hashes[positions] = _hash_rows(rows[:, :numeric_count], multipliers[:numeric_count])
@@ -313,14 +325,19 @@ def _select_rows(
         is_record[has_label] &= counts[has_label] <= _limit_copies(counts[has_label], sample_size)
     is_unrepeated, rounded_hashes = is_identified | (counts == 1), rounded_hashes[first]
     has_role, was_withheld = np.zeros(len(first), np.bool_), was_withheld[first]
-    original_row_count = shard.known_row_count
+    original_row_count, half_hashes = shard.known_row_count, half_hashes[first]
+    is_unique_half = np.column_stack([_count_equal_values(half) == 1 for half in half_hashes.T])
     if previous:
         original_row_count = int(previous.shard_row_count or original_row_count)
         was_withheld |= _find_hashes(hashes[first], previous.withheld_hashes)
         # An earlier release did not record its training rows.
-        was_trained = is_unrepeated
+        was_trained = is_unrepeated.copy()
         if previous.files_digest:
             was_trained = _find_hashes(rounded_hashes, previous.trained_hashes)
+        is_matchable = is_unique_half & ~(was_withheld | was_trained)[:, None]
+        indexes, halves = np.nonzero(is_matchable)[0], half_hashes[is_matchable]
+        was_withheld[indexes[_find_hashes(halves, previous.withheld_hashes)]] = True
+        was_trained[indexes[_find_hashes(halves, previous.trained_hashes)]] = True
         copy_limit = _limit_temporary_copies(sample_size, original_row_count)
         has_role = (was_withheld | was_trained) & (is_identified | (counts <= copy_limit))
         is_record |= is_identified & was_withheld
@@ -340,7 +357,11 @@ def _select_rows(
     is_excluded = np.bincount(inverse, repeat_counts, len(first)) > 0
     is_excluded &= np.bincount(inverse, is_selected, len(first)) == counts
     is_excluded |= is_record & is_selected[first]
-    excluded, trained = hashes[first][is_excluded], rounded_hashes[is_unrepeated & ~is_excluded]
+    excluded, is_trained = hashes[first][is_excluded], is_unrepeated & ~is_excluded
+    trained = np.append(
+        rounded_hashes[is_trained], half_hashes[is_unique_half & is_trained[:, None]]
+    )
+    withheld = np.append(excluded, half_hashes[is_unique_half & is_excluded[:, None]])
     return _Selection(
         np.concatenate(parts),
         np.array(numeric_count),
@@ -349,7 +370,7 @@ def _select_rows(
         record_hashes,
         trained_hashes=_merge_hashes(trained, previous.trained_hashes if previous else _NO_HASHES),
         withheld_hashes=_merge_hashes(
-            excluded, previous.withheld_hashes if previous else _NO_HASHES
+            withheld, previous.withheld_hashes if previous else _NO_HASHES
         ),
     )
 
@@ -360,8 +381,8 @@ def _merge_hashes(hashes: NDArray[np.uint64], earlier: NDArray[np.uint64]) -> ND
 
 def _find_hashes(hashes: NDArray[np.uint64], known: NDArray[np.uint64]) -> NDArray[np.bool_]:
     """Return `np.isin(hashes, known)`, which takes seconds for a million distinct values."""
-    known = np.sort(known)
-    return np.asarray(known.searchsorted(hashes, "right") > known.searchsorted(hashes))
+    known, (values, inverse) = np.sort(known), np.unique(hashes, return_inverse=True)
+    return np.asarray(known.searchsorted(values, "right") > known.searchsorted(values))[inverse]
 
 
 def _sample_strata(strata: NDArray[np.integer], fraction: float, seed: int) -> NDArray[np.bool_]:
@@ -399,6 +420,8 @@ def _find_duplicated_rows(
     factors = factors[labels.astype(np.intp)]
     is_recurring, is_majority = counts > factors, labels == (labels.mean() > 0.5)
     recurring_fraction = np.average(is_recurring[is_majority], weights=counts[is_majority])
+    if factors[is_majority].max() > _MAX_EXPORT_COUNT:
+        return np.zeros(len(counts), np.bool_)
     if recurring_fraction < _MAX_RECURRING_FRACTION * sample_fraction:
         return np.ones(len(counts), np.bool_)
     return np.asarray(~is_recurring & (factors > 1))

@@ -153,10 +153,15 @@ class _ValidatingSource:
         self._trainer = trainer
         self._split = split
         self._batch_size = batch_size
+        self._rows, self._revision, self._step_index = split.validation_rows, split.revision, -1
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
         gradient = self._source.compute_gradient(task)
-        rows, batch_size = self._split.validation_rows, self._batch_size
+        if task.needs_validation and task.step_index != self._step_index:
+            # The best and the current version are validated at one step, and need the same rows.
+            self._rows, self._revision = self._split.validation_rows, self._split.revision
+            self._step_index = task.step_index
+        rows, batch_size = self._rows, self._batch_size
         if not (task.needs_validation and len(rows.labels)):
             return gradient
         parts = [slice(i, i + batch_size) for i in range(0, len(rows.labels), batch_size)]
@@ -166,7 +171,7 @@ class _ValidatingSource:
         losses = [self._compute_loss(model, batch) for batch in batches]
         loss = np.average(losses, weights=[len(batch.labels) for batch in batches])
         return dataclasses.replace(
-            gradient, validation_loss=float(loss), validation_revision=self._split.revision
+            gradient, validation_loss=float(loss), validation_revision=self._revision
         )
 
     @np.errstate(over="ignore", invalid="ignore")

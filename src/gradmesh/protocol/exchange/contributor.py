@@ -237,12 +237,12 @@ class Contributor:
                 gradient = self._compute_gradient(zeroed, attempt_count=1)
                 calibration = self._encode_total(gradient, task, number, horizon)
         gradient, local_steps = self._compute_gradient(first_task), self._settings.local_steps
-        while task.needs_validation and gradient.validation_revision > self._validation_revision:
+        if task.needs_validation and gradient.validation_revision > self._validation_revision:
             self._validation_revision = gradient.validation_revision
             self._validation_offset = measure_validation_offset(
                 self._source, first_task, version, self._index
             )
-            # The rows may have changed again, and only a later gradient shows that.
+            # A source can keep state for its latest gradient only.
             gradient = self._compute_gradient(first_task)
         progress = version.header.progress
         if progress.repeated_rounds != self._repeated_rounds and not progress.is_repeating:
