@@ -30,7 +30,6 @@ def list_features(write_file, fit_encoding):
     [
         ("prior_transaction_count", RUNNING_COUNTS),
         ("days_since_signup", RUNNING_COUNTS),
-        ("device_id", RING_KEYS),
     ],
 )
 def test_named_feature_is_used_in_any_row_order(list_features, name, values, suffix):
@@ -39,12 +38,18 @@ def test_named_feature_is_used_in_any_row_order(list_features, name, values, suf
 
 
 @pytest.mark.parametrize(
-    ("values", "role"), [(RUNNING_COUNTS, "numeric"), (RING_KEYS, "categorical")]
+    ("name", "values", "role"),
+    [
+        ("v7", RUNNING_COUNTS, "numeric"),
+        ("v7", RING_KEYS, "categorical"),
+        ("device_id", RING_KEYS, "categorical"),
+        ("customer_name", [f"c{row}" if row % 200 else "guest" for row in ROWS], "categorical"),
+    ],
 )
-def test_column_with_an_ambiguous_name_must_be_declared(list_features, values, role):
-    with pytest.raises(InputError, match=rf"'v7': .*data\.ignore.*data\.{role}"):
-        list_features("v7", values)
-    assert list_features("v7", values, **{role: ("v7",)}) == {"v7"}
+def test_ambiguous_column_must_be_declared(list_features, name, values, role):
+    with pytest.raises(InputError, match=rf"'{name}': .*data\.ignore.*data\.{role}"):
+        list_features(name, values)
+    assert list_features(name, values, **{role: (name,)}) == {name}
 
 
 @pytest.mark.parametrize(
@@ -52,6 +57,8 @@ def test_column_with_an_ambiguous_name_must_be_declared(list_features, values, r
     [
         ("index", RUNNING_COUNTS),
         ("row_number", RUNNING_COUNTS),
+        ("row_index", RUNNING_COUNTS),
+        ("transaction_hash", RING_KEYS),
         ("v7", ROWS + ROWS // 100),
         ("txn_id", RING_KEYS),
         ("uuid", RING_KEYS),

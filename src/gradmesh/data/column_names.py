@@ -19,10 +19,9 @@ _QUANTITY_NAME = re.compile(
     r"|(^| )(amount|amt|balance|price|cents|count|total|bytes|at|ts|dt|ms)$"
     r"|(time|timestamp|date|epoch|seconds|population)$"
 )
-_ROW_NAME = re.compile(
-    r"(tx|txn|trx|trans|transaction|row|record|event) ?(id|key|number|num|nbr|nr|no|ref)?"
-)
-_INDEX_NAME = re.compile(r"id|idx|index|level|uuid|guid")
+_ROW = "(tx|txn|trx|trans|transaction|row|record|event)"
+_ROW_NAME = re.compile(rf"{_ROW} ?(id|key|number|num|nbr|nr|no|ref)?")
+_INDEX_NAME = re.compile(rf"({_ROW} ?)?(id|idx|index|level|uuid|guid|hash)")
 _RECURRING_NAME = re.compile(
     r"(account|acct|card|client|cust|customer|device|member|merchant|product|store|user)"
     r" ?(id|key|number|num|nbr|nr|no|name)?"

@@ -298,11 +298,10 @@ def _is_row_identifier(
         s.path for s in shards if s.columns[name].max_key_row_count >= _MIN_RECURRING_ROW_COUNT
     ]
     if paths and not is_index_name(name):
-        if is_recurring_name(name):
-            return False
         raise InputError(
             f"{paths[0]}: column {name!r}: almost every row has its own value, but a few values "
-            "recur; add the column to data.ignore if it identifies rows, or to data.categorical"
+            "recur; add the column to data.ignore if those are placeholders or copies, or else to "
+            "data.categorical"
         )
     if (job_key_count := keys.estimate_key_count(sketch)) >= 0.75 * min(
         row_count, max_digest_count
