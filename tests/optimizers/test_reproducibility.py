@@ -15,7 +15,7 @@ from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.test_root import create_config
 
 # Workers with another digest cannot co-sign with these. Change it only together with a step rule.
-EXPECTED_DIGEST = "e02aa667fab66b9afcf2f70e1909cc29"
+EXPECTED_DIGEST = "2d8c48d478d4da09108df52cfdc66bc2"
 SHAPES = [(), (5,), (131, 70), (1, 7), (4, 2, 3), (128, 33), (5000, 3), (9001,)]
 LAYOUT = ParameterLayout(TensorSpec(f"tensor{index}", shape) for index, shape in enumerate(SHAPES))
 SETTINGS = [

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.optimizers import create_root_optimizer
+from gradmesh.optimizers.handover import decode_step_count
 from gradmesh.protocol import Gradient
 from gradmesh.protocol.defense.smoothing import split_state
 from gradmesh.protocol.exchange.root_state import decode_root_state
@@ -92,7 +93,7 @@ def assert_rollback_keeps_second_moments(simulator, fault):
     simulator.remove_fault(fault)
     run_until(simulator, lambda: get_version().header.progress.repeated_rounds)
     state, _ = decode_root_state(get_version().latest_optimizer_state.state)
-    step_count = int.from_bytes(split_state(state)[1][:4])
+    step_count = decode_step_count(split_state(state)[1])
     assert 30 <= step_count <= get_version().header.progress.position < 44
     assert not list_events(simulator, "refused_version")
 

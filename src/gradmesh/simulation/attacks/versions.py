@@ -9,6 +9,7 @@ import numpy as np
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.kernels.shares import MAX_SHARE_VALUE
+from gradmesh.optimizers.handover import decode_arrays, decode_step_count, encode_state
 from gradmesh.protocol import RootOptimizer, Version
 from gradmesh.protocol.exchange.versions import (
     EncodedVersion,
@@ -22,8 +23,6 @@ from gradmesh.simulation.attacks.attacker import Attacker
 from gradmesh.simulation.attacks.directions import compute_norm
 from gradmesh.simulation.attacks.gradients import delay_vector
 
-# An exported state begins with its step count, which stays valid.
-_STATE_HEADER_BYTES = 4
 # Just under the fraction of a step that a co-signer tolerates with a user's optimizer.
 _STEP_TOLERANCE = 0.99 * 2.0**-6
 
@@ -82,18 +81,18 @@ class ForgingOptimizer:
     def export_state(self) -> Buffer | None:
         state = self._optimizer.export_state()
         for attack in self._attacker.iterate_attacks(faults.PoisonedState):
-            state = state and _scale_state(bytes(state), attack.scale)
+            state = state and _scale_state(state, attack.scale)
         return state
 
 
 @np.errstate(all="ignore")
-def _scale_state(state: bytes, scale: float) -> bytes:
+def _scale_state(state: Buffer, scale: float) -> Buffer:
     """Multiply the values of a built-in optimizer's state. Any other format is corrupted."""
-    halves = np.frombuffer(
-        state, "<u2", (len(state) - _STATE_HEADER_BYTES) // 2, _STATE_HEADER_BYTES
-    )
-    values = np.nan_to_num((halves.astype(np.uint32) << 16).view(np.float32) * scale)
-    return state[:_STATE_HEADER_BYTES] + bytes((values.view(np.uint32) >> 16).astype("<u2"))
+    try:
+        arrays = [np.nan_to_num(array * scale) for array in decode_arrays(state)]
+    except ValueError:
+        return bytes(len(state))
+    return encode_state(decode_step_count(state), arrays)
 
 
 class VersionForger:
