@@ -38,6 +38,7 @@ class Cosigner:
         self._pulled_id = inherited.id
         self._copies = Copies(reviewer.signer)
         self._decided_number = 0
+        self._leader_nonce: int | None = None
         self._own_push: Push | None = None
         self._leader_result: LeaderResult | None = None
         self._is_active = True
@@ -62,6 +63,8 @@ class Cosigner:
 
     def receive_message(self, link: Link, message: Message) -> None:
         is_leader = link.peer == self._reviewer.leader
+        if is_leader and message.state.term == self._term:
+            self._check_leader_nonce(message.nonce)
         copies = [p for p in message.copies if is_leader or p.entries[0].index == link.peer]
         # Only a peer's last copy for each sender is retained, so only those may keep the message.
         copies = list({push.entries[0].index: push for push in copies}.values())
@@ -71,6 +74,12 @@ class Cosigner:
             link.needs_answer |= not self._receive_decision(message.decision)
         if is_leader and message.leader_result:
             self._receive_result(message.leader_result)
+
+    def _check_leader_nonce(self, nonce: int) -> None:
+        """A leader that restarts without its log can resume the term with another first round."""
+        if self._decided_number and nonce != self._leader_nonce:
+            self._withdraw()
+        self._leader_nonce = nonce
 
     def _receive_copy(self, peer: int, push: Push) -> None:
         own = push.entries[0]
