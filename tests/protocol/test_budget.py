@@ -4,10 +4,10 @@ import dataclasses
 
 import pytest
 
-from gradmesh.protocol import Amendment, Member
+from gradmesh.protocol import Amendment, Gradient, Member
 from gradmesh.protocol.exchange.versions import RoundTimes
 from gradmesh.simulation.faults import Partition, Stall
-from gradmesh.simulation.weight_test import create_topology
+from gradmesh.simulation.weight_test import QuadraticSource, create_topology
 from tests.protocol.cluster import (
     assert_equal_weights,
     create_simulator,
@@ -19,6 +19,7 @@ from tests.protocol.cluster import (
     run_to_position,
     run_until,
 )
+from tests.verification.test_planted_bugs import wrap_function
 
 TWENTY = create_topology([20])
 # The job is then long enough for its own time to set the budget.
@@ -133,12 +134,7 @@ def test_steady_faults_share_their_repeats():
     assert_equal_weights(simulator)
 
 
-@pytest.mark.parametrize("action", ["add", "remove"])
-def test_an_amendment_renews_a_spent_budget(action):
-    amendments, member = [], Member(6 if action == "add" else 5, "site-0")
-    simulator = create_simulator(
-        "flat", 150, network=SHORT_TIMEOUTS, amendments=amendments, added_worker_count=1
-    )
+def exhaust_budget(simulator):
     run_to_position(simulator, 10)
     for _ in range(5):
         simulator.inject_fault(fault := Partition(workers=(4,)))
@@ -146,6 +142,29 @@ def test_an_amendment_renews_a_spent_budget(action):
         simulator.remove_fault(fault)
         run_until(simulator, lambda: not 110 <= get_progress(simulator).position < 140)
     assert get_progress(simulator).position >= 140, "the budget must not cover this rollback"
+
+
+def test_the_first_rows_of_an_empty_shard_renew_a_spent_budget(monkeypatch):
+    def compute_gradient(original, source, task):
+        is_empty = source.center[1] and not has_rows
+        return Gradient(None, 0.0, task.step_index) if is_empty else original(source, task)
+
+    has_rows = False
+    wrap_function(monkeypatch, QuadraticSource, "compute_gradient", compute_gradient)
+    simulator = create_simulator(TWENTY, 150, network=SHORT_TIMEOUTS, has_rows={1: False})
+    exhaust_budget(simulator)
+    has_rows = True
+    simulator.run_until_finished()
+    assert_equal_weights(simulator)
+
+
+@pytest.mark.parametrize("action", ["add", "remove"])
+def test_an_amendment_renews_a_spent_budget(action):
+    amendments, member = [], Member(6 if action == "add" else 5, "site-0")
+    simulator = create_simulator(
+        "flat", 150, network=SHORT_TIMEOUTS, amendments=amendments, added_worker_count=1
+    )
+    exhaust_budget(simulator)
     amendments.append((0.0, Amendment(1, action, member)))
     simulator.run_until_finished()
     assert_equal_weights(simulator, excluded=[] if action == "add" else [5, 6])

@@ -89,8 +89,8 @@ def plan_round(
     seconds = (
         budget.round_seconds if progress.idle_count else times.seconds - times.overtime_seconds
     )
-    # An added worker can start after other repairs have spent what its amendment renewed.
-    is_renewed = plan.step and closed.has_first_rows_of_added_worker(budget.tally)
+    # An added or empty worker's first rows can arrive after other repairs have spent the budget.
+    is_renewed = plan.step and closed.has_first_rows_of_new_member(budget.tally)
     overtime_seconds = budget.renewed_seconds if is_renewed else budget.overtime_seconds
     progress = replace(
         plan.progress,

@@ -52,8 +52,7 @@ def find_new_members(closed: ClosedRound, tally: Tally) -> NDArray[np.bool_]:
     No tolerance applies to those steps. Their divisor lacked all later additions, so the earlier
     members may have had any multiple of their weight.
     """
-    is_new: NDArray[np.bool_] = tally["is_empty"].copy()
-    is_new[closed.roster.membership.list_added_workers()] = True
+    is_new = closed.select_added_or_empty_rows(tally)
     is_new &= (tally["reported_rate"] == 0) & tally["reported_rate"].any()
     return is_new & find_repairable_rows(closed) & np.isin(np.arange(len(tally)), [*closed.totals])
 

@@ -67,10 +67,15 @@ class ClosedRound:
             is_present[i] = total.weight or not (has_rows.get(i) or has_contributed[i])
         return is_present
 
-    def has_first_rows_of_added_worker(self, tally: Tally) -> bool:
+    def select_added_or_empty_rows(self, tally: Tally) -> NDArray[np.bool_]:
+        is_selected: NDArray[np.bool_] = tally["is_empty"].copy()
+        is_selected[self.roster.membership.list_added_workers()] = True
+        return is_selected
+
+    def has_first_rows_of_new_member(self, tally: Tally) -> bool:
         """Return whether a step makes its `total_count` positive, which no rollback resets."""
-        added = self.roster.membership.list_added_workers()
-        entries = (self.entries.get(index) for index in added if not tally["total_count"][index])
+        is_new = self.select_added_or_empty_rows(tally) & (tally["total_count"] == 0)
+        entries = map(self.entries.get, np.flatnonzero(is_new).tolist())
         totals = (entry.total for entry in entries if entry and entry.total)
         return any(total.step_index == 0 < total.next_step_index < 2**32 for total in totals)
 
