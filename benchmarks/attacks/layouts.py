@@ -1,6 +1,6 @@
-"""Run each attack in each firewall layout on real processes, with 5% attackers.
+"""Run each attack in each firewall layout, with 5% attackers, on real processes or simulated.
 
-Usage: python -m benchmarks.attacks.layouts DIRECTORY [--layouts NAME...] [--attacks ATTACK...]
+Usage: python -m benchmarks.attacks.layouts DIRECTORY [options]
 
 The MLP trains for 200 rounds on the data of `gradmesh generate`, and the last workers attack. The
 loss is relative to the job without an attack. Exits with 1 if it rises by more than 13%, if an
@@ -11,6 +11,7 @@ import argparse
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -63,14 +64,24 @@ def write_job(directory, sites):
     return job_path
 
 
-def iterate_results(directory, layout, attacks):
+def iterate_results(arguments, layout):
     """Print a row for each job, and yield whether it passed."""
-    job_path = write_job(directory / layout, LAYOUTS[layout])
-    count = sum(count for count, _ in LAYOUTS[layout].values())
-    for attack in ["", *attacks]:
+    sites = LAYOUTS[layout]
+    count = sum(size for size, _ in sites.values())
+    factor = (arguments.workers or count) / count
+    sites = {name: (round(size * factor), dials) for name, (size, dials) in sites.items()}
+    count = sum(size for size, _ in sites.values())
+    job_path = write_job(arguments.directory.absolute() / f"{layout}-{count}", sites)
+    attacks = ["", *arguments.attacks]
+
+    def run_attack(attack):
         attackers = list(range(count - count // 20, count)) if attack else []
+        directory = job_path.parent / f"output-{attacks.index(attack)}"
         faults = parse_faults(attack, attackers)
-        report, seconds = run_job(job_path, job_path.parent / "output", faults, message_keys=())
+        return attack, attackers, *run_job(job_path, directory, faults, (), arguments.simulate)
+
+    executor = ThreadPoolExecutor(len(attacks) if arguments.simulate else 1)
+    for attack, attackers, report, seconds in executor.map(run_attack, attacks):
         loss, verdict = report["metrics"]["log_loss"], report["audit"]["verdict"]
         if not attack:
             baseline_loss = loss
@@ -85,9 +96,10 @@ def run_benchmark():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--layouts", nargs="+", choices=LAYOUTS, default=list(LAYOUTS))
     parser.add_argument("--attacks", nargs="+", default=ATTACKS, help='as in "alie scale=3"')
+    parser.add_argument("--workers", type=int, help="scale each layout to about this size")
+    parser.add_argument("--simulate", action="store_true")
     arguments = parser.parse_args()
-    directory, attacks = arguments.directory.absolute(), arguments.attacks
-    results = [r for name in arguments.layouts for r in iterate_results(directory, name, attacks)]
+    results = [r for name in arguments.layouts for r in iterate_results(arguments, name)]
     return int(not all(results))
 
 

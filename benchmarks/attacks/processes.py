@@ -22,6 +22,7 @@ from benchmarks.attacks.data import LONG_TASK, LONG_TASK_ROUNDS, format_job, loa
 from benchmarks.attacks.placement import parse_faults
 from benchmarks.attacks.suite import GROUPS
 from benchmarks.attacks.trials import read_commit
+from benchmarks.local_runs import COMMAND
 
 TIMEOUT_SECONDS = 600
 MAX_TIME_RATIO = 2
@@ -47,7 +48,7 @@ def draw_faults(worker_count, generator):
     return faults, order[:count], attacks
 
 
-def run_job(job_path, directory, faults, message_keys=MESSAGE_KEYS):
+def run_job(job_path, directory, faults, message_keys=MESSAGE_KEYS, is_simulated=False):
     """Return the report, or None if there is none, and the seconds."""
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
@@ -58,8 +59,11 @@ def run_job(job_path, directory, faults, message_keys=MESSAGE_KEYS):
             *(f"{k} = {json.dumps(v)}" for k, v in fault.items() if v is not None),
         ]
     (directory / "faults.toml").write_text("\n".join(lines))
-    command = ["timeout", str(TIMEOUT_SECONDS), sys.executable, "-m", "gradmesh", "train", job_path]
-    options = ["--output-directory", "run", "--faults", "faults.toml", "--json"]
+    if is_simulated:
+        command = [*COMMAND, "simulate"]
+    else:
+        command = ["timeout", str(TIMEOUT_SECONDS), *COMMAND, "train", "--output-directory", "run"]
+    options = [job_path, "--faults", "faults.toml", "--json"]
     started_at = time.monotonic()
     process = subprocess.run([*command, *options], cwd=directory, capture_output=True, text=True)
     (directory / "output.txt").write_text(process.stdout + process.stderr)
