@@ -2,19 +2,24 @@
 
 import errno
 import os
+import sys
+from types import SimpleNamespace
 
 import pytest
 
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.launcher import processes
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, Kit
 from gradmesh.storage.files import write_atomically
 from gradmesh.worker.event_log import EventLog, read_event_messages
 from gradmesh.worker.kit_amendments import KitAmendmentWriter
 
 
-def test_a_failed_sync_names_the_file(tmp_path, monkeypatch):
-    def raise_error(_):
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+def raise_error(_):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
+
+def test_a_failed_sync_names_the_file(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "fsync", raise_error)
     with pytest.raises(OSError) as error:
         write_atomically(tmp_path / "amendments.jsonl", b"")
@@ -37,3 +42,13 @@ def test_unreadable_amendments_do_not_end_a_running_worker(tmp_path):
     writer.write_amendments((b"{}",))
     event_log.close()
     assert len(list(read_event_messages(tmp_path, "kit_outdated"))) == 1
+
+
+def test_a_worker_that_cannot_write_its_error_records_its_exit_code(tmp_path, monkeypatch):
+    run = RunDirectory(tmp_path)
+    run.process_table.clear_row(0)
+    with monkeypatch.context() as patch, pytest.raises(OSError):
+        patch.setattr(processes, "_redirect_output", raise_error)
+        patch.setattr(sys, "stderr", SimpleNamespace(write=raise_error))
+        processes.run_local_worker(run, 0, None, None)
+    assert run.process_table.rows[0]["exit_code"] == 1

@@ -117,7 +117,7 @@ def run_local_worker(
     table = ProcessTable(run.path)
     if not table.register_worker(index):
         return 0
-    row, exit_code = table.rows[index], 0
+    row, exit_code, message = table.rows[index], 0, ""
     try:
         _redirect_output(run.get_output_path(index))
         kit = load_kit(get_worker_kit_directory(run.kits_directory, index))
@@ -134,15 +134,15 @@ def run_local_worker(
             create_driver=create_driver,
         )
     except GradmeshError as error:
-        print(error, file=sys.stderr)
         # The lock of a killed process can outlast its entry in the process table briefly.
         is_transient = isinstance(error, DirectoryLockedError)
         row["is_fatal"] = isinstance(error, InputError | DivergenceError) and not is_transient
-        exit_code = error.exit_code
+        exit_code, message = error.exit_code, f"{error}\n"
     except Exception:
-        traceback.print_exc()
-        exit_code = 1
+        exit_code, message = 1, traceback.format_exc()
+    # The exit code comes first, because the message cannot be written to a full disk.
     row["exit_code"] = exit_code
+    sys.stderr.write(message)
     return exit_code
 
 
