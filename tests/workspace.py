@@ -138,10 +138,10 @@ class Workspace:
     def find_pids(self):
         """Return the processes that were started from this workspace, and their descendants."""
         pids = []
-        for link in Path("/proc").glob("[0-9]*/cwd"):
+        for name in filter(str.isdigit, os.listdir("/proc")):
             with suppress(OSError):
-                if link.readlink() == self.path.resolve():
-                    pids.append(int(link.parent.name))
+                if Path("/proc", name, "cwd").readlink() == self.path.resolve():
+                    pids.append(int(name))
         return [pid for pid in pids if pid != os.getpid()]
 
     def kill_everything(self):

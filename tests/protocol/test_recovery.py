@@ -68,7 +68,7 @@ def assert_waits_for(simulator, index, expected):
 def assert_resumes(simulator, indexes, min_position):
     """Each worker's first new version must have that position, or roll back from it."""
     versions = (state.version for state in simulator.read_states().values())
-    earlier_count = max(version.header.progress.repeated_rounds for version in versions)
+    earlier_count = max((v.header.progress.repeated_rounds for v in versions), default=0)
     number = get_number(simulator) if list_cores(simulator) else 0
     workers = [simulator.workers[index] for index in indexes]
 
