@@ -11,7 +11,8 @@
 **Fix.** Before a worker commits a lower position, it stores its version in `before-rollback/`, unless that has a higher one. `export` takes
 the higher position of the two, with its weights and missing workers. It refuses position 0.
 
-A review of that fix found that a worker that was revoked during the repeat was not named, because the retained state has old amendments. `export` now uses the current ones.
+A review of that fix found that a worker that was revoked during the repeat was not named, because the retained state has old amendments. `export` now uses the current ones. An independent test of that change found the same
+for a stopped run, whose newest amendments are only in its kit (`test_export_names_a_worker_that_was_removed_from_a_stopped_run`).
 
 **Cost.** One checkpoint for each worker at a rollback. A worker that was absent, or lost its disk, lacks that model. Its export prints the position.
 

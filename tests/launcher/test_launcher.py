@@ -84,6 +84,20 @@ def test_export_has_the_model_from_before_a_rollback_until_the_repeat_passes_it(
     workspace.finish(launcher, exit_code=1)
 
 
+def test_export_names_a_worker_that_was_removed_from_a_stopped_run(workspace):
+    workspace.create_weight_job([2] * 3, rounds=ENDLESS_ROUNDS)
+    workspace.set_step_seconds(HOLD_SECONDS)
+    launcher = workspace.start(*TRAIN)
+    workspace.wait_for_round(5)
+    workspace.run("stop", "run")
+    workspace.finish(launcher, exit_code=1)
+
+    gradmesh.remove_member(workspace.path / "run", 2)
+
+    exported = gradmesh.export_model(workspace.path / "run", workspace.path / "model.safetensors")
+    assert 2 in exported.missing_workers
+
+
 def test_workers_answer_during_a_long_round(workspace):
     workspace.create_weight_job([2] * 2)
     workspace.set_step_seconds(3600)

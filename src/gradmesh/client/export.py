@@ -29,11 +29,12 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
     """
     run = RunDirectory(path)
     if run.is_set_up:
-        manifest = read_manifest(run.kits_directory)
+        kit = load_kit(run.kits_directory)
+        manifest, kit_amendments = kit.manifest, kit.signed_amendments
         allow_factory_import(manifest.job.model.factory, Path(run.read_record().job_directory))
         path = _select_state_directory(run, worker_index)
     elif is_state_directory(path) and worker_index is None:
-        manifest = read_manifest(path)
+        manifest, kit_amendments = read_manifest(path), ()
         allow_factory_import(manifest.job.model.factory, Path.cwd())
     else:
         raise InputError(
@@ -46,7 +47,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
     if state and not state.final:
         # A worker retains a version before it replaces that, so this order of reads misses none.
         if run.is_set_up and worker_index is None:
-            members = load_kit(run.kits_directory).create_membership().members
+            members = kit.create_membership().members
             furthest = read_furthest_state(run, members)
         else:
             furthest = read_durable_state(path / FURTHEST_DIRECTORY_NAME)
@@ -54,7 +55,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             state = furthest
     if state is None or not (get_position(state) or state.version.header.is_imported):
         raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
-    membership = read_membership(path, max(amendments, state.amendments, key=len))
+    membership = read_membership(path, max(amendments, state.amendments, kit_amendments, key=len))
     trained = describe_version(state.version, state.final, membership)
     trained = replace(trained, round=max(trained.round, round_number))
     save_trained_model(output_path, manifest, trained)
