@@ -12,6 +12,7 @@ from gradmesh.client.states import (
     read_newest_state,
 )
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.protocol import restore_best_version
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import load_kit, read_manifest, read_membership
 from gradmesh.worker.furthest_state import FURTHEST_DIRECTORY_NAME, get_position
@@ -41,7 +42,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             f"{path} is not a run; name the --output-directory of `gradmesh train`, or, without "
             "--worker, the --state-directory of `gradmesh worker`"
         )
-    state = read_durable_state(path)
+    state = current_state = read_durable_state(path)
     round_number = state.version.header.progress.round if state else 0
     amendments = state.amendments if state else ()
     if state and not state.final:
@@ -56,7 +57,11 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
     if state is None or not (get_position(state) or state.version.header.is_imported):
         raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
     membership = read_membership(path, max(amendments, state.amendments, kit_amendments, key=len))
-    trained = describe_version(state.version, state.final, membership)
+    version = state.version
+    if state is not current_state:
+        # A job that overfits rolls back from its last position, before it selects its best version.
+        version = restore_best_version(manifest.create_protocol_settings(), version, membership)
+    trained = describe_version(version, state.final, membership)
     trained = replace(trained, round=max(trained.round, round_number))
     save_trained_model(output_path, manifest, trained)
     return trained

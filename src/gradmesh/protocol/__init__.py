@@ -6,6 +6,7 @@ from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, check_share, compute
 from gradmesh.protocol.exchange.contributor import ComputedTotals
 from gradmesh.protocol.exchange.rebasing import BufferGradient
 from gradmesh.protocol.exchange.root_state import check_state_size, has_handovers
+from gradmesh.protocol.exchange.stopping import restore_best_version
 from gradmesh.protocol.exchange.summing import is_conserved, merge_pushes, sum_shares
 from gradmesh.protocol.exchange.tally import (
     WEIGHT_TOLERANCE,
@@ -160,6 +161,7 @@ __all__ = [
     "list_term_members",
     "merge_pushes",
     "recover_state",
+    "restore_best_version",
     "select_typical_state",
     "sum_shares",
     "summarize_version",

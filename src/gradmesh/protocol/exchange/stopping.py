@@ -8,14 +8,16 @@ that is worse by more than noise. journal/early-stopping.md compares the alterna
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradmesh.protocol.exchange.budget import Budget
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.schedule import RECOVERY_ROUNDS
-from gradmesh.protocol.exchange.tally import find_missing_workers, restore_tally
-from gradmesh.protocol.exchange.versions import Delta, Progress
-from gradmesh.protocol.membership.roster import create_mask, encode_mask
+from gradmesh.protocol.exchange.tally import Tally, find_missing_workers, restore_tally
+from gradmesh.protocol.exchange.versions import Delta, Progress, Version, apply_delta
+from gradmesh.protocol.membership.members import Membership
+from gradmesh.protocol.membership.roster import Roster, Rosters, create_mask, encode_mask
 from gradmesh.protocol.settings import ProtocolSettings
 
 # After this many validations without a better loss, each further one halves the remaining rounds.
@@ -58,9 +60,7 @@ def judge_version(settings: ProtocolSettings, closed: ClosedRound, budget: Budge
     change, outlier_change = _compare_losses(settings, closed, budget, losses, weights)
     tolerance = settings.validation_tolerance
     if not remaining_rounds:
-        # With these workers, a later version might have been better than the best one.
-        missing_mask = create_mask(find_missing_workers(budget.tally, closed.roster.members))
-        missing = encode_mask(missing_mask & closed.member_mask)
+        missing = _encode_missing_members(budget.tally, closed.roster)
         is_worse = change + outlier_change > tolerance
         return Validation(Delta(losses.tobytes(), restores_best=is_worse, missing=missing))
     # A barely trained version wins by chance if the validation rows have few positives.
@@ -72,6 +72,29 @@ def judge_version(settings: ProtocolSettings, closed: ClosedRound, budget: Budge
         return Validation(delta)
     skippable_rounds = max(0, remaining_rounds - RECOVERY_ROUNDS)
     return Validation(delta, skippable_rounds // (2 * interval) * interval)
+
+
+def restore_best_version(
+    settings: ProtocolSettings, version: Version, membership: Membership
+) -> Version:
+    """Return an unsigned copy with the best model, if the latest validation was worse than that."""
+    header, best, tally = version.header, version.best, version.state.tally
+    if best is None or not header.progress.best_position:
+        return version
+    rosters = Rosters(membership, settings.seed, is_defended=settings.influence.enabled)
+    roster = rosters.get_roster(header.term)
+    weights = [membership.objective_weights.get(index, 1.0) for index in range(len(tally))]
+    changes = sum_loss_changes(
+        tally["validation_loss"].astype(float),
+        _pad_losses(best.tally, len(tally)),
+        roster.attacker_count * roster.is_defended,
+        np.array(weights),
+    )
+    if sum(changes) <= settings.validation_tolerance:
+        return version
+    progress = replace(header.progress, position=header.progress.best_position)
+    delta = Delta(restores_best=True, missing=_encode_missing_members(tally, roster))
+    return apply_delta(version, replace(header, progress=progress), delta)
 
 
 @np.errstate(invalid="ignore")
@@ -98,6 +121,17 @@ def sum_loss_changes(
         float((weights * changes.clip(-x, x)).sum()) for x in (limit, outlier_limit)
     )
     return change, wide_change - change if limit < outlier_limit else 0.0
+
+
+def _encode_missing_members(tally: Tally, roster: Roster) -> bytes:
+    """With these workers, a later version might have been better than the best one."""
+    return encode_mask(create_mask(find_missing_workers(tally, roster.members)) & roster.mask)
+
+
+def _pad_losses(tally: Tally, row_count: int) -> NDArray[np.float64]:
+    losses = np.full(row_count, np.nan)
+    losses[: len(tally)] = tally["validation_loss"]
+    return losses
 
 
 @np.errstate(over="ignore")
@@ -128,8 +162,7 @@ def _compare_losses(
         closed.compute_error_ratios(rows, is_final=progress.position == settings.rounds) > 1
         for rows in (tally, restore_tally(tally, best.tally))
     )
-    best_losses = np.full(len(tally), np.nan)
-    best_losses[: len(best.tally)] = best.tally["validation_loss"]
+    best_losses = _pad_losses(best.tally, len(tally))
     is_neglected = is_best_off[0] & np.isnan(best_losses) & (budget.count_affordable_rounds() == 0)
     if is_neglected.sum() > attacker_count and not is_off[0].any():
         # The best version lacks an honest worker for good, and was judged by the others alone.
