@@ -35,4 +35,8 @@ fraction of all rounds. Cells are relative to the run without a failover, in loc
 | 16 | 0.0% | -0.6% | -0.3%, -0.7% | -3.6%, -7.5% |
 | 60 | -0.1% | -3.7% | | |
 
+**Tried.** A leaky bucket in the roots' state put that state in every version after the third loss within 256 rounds. In the test's simulated job, the scores
+were then at most 3.9% too low with 1 to 80 restarts, instead of up to 31%. With 256 such versions after every loss, they were at most 1.6% too low.
+We kept neither rule: large versions can exclude a worker behind a slow link, and their timeouts would cause more of them.
+
 **Tests.** `tests/protocol/test_repeated_failovers.py`, where 20 restarts in 600 rounds are an expected failure. They left the scores 49% and 71% too low before the fix, and leave 5% and 3%.
