@@ -11,7 +11,7 @@ import safetensors.numpy
 import xxhash
 from msgspec.structs import replace
 
-from gradmesh.data.encoding import NumericFeature
+from gradmesh.data.encoding import CategoricalFeature, NumericFeature
 from gradmesh.data.validation import split_shard
 from gradmesh.protocol import GradientTask
 from gradmesh.training.config import TrainingConfig
@@ -142,6 +142,18 @@ def test_selection_of_an_earlier_release_gains_only_later_rows(tmp_path):
     assert (values & set(range(1000)), len(values)) == (initial, 200)
 
 
+def test_selection_of_an_earlier_release_is_kept_above_the_tracked_size(tmp_path, monkeypatch):
+    monkeypatch.setattr("gradmesh.data.validation._MAX_TRACKED_ROW_COUNT", 1000)
+    write_values(tmp_path, "a.parquet", range(2000))
+    with open_shard(tmp_path) as shard:
+        expected = list_values(split_shard(shard, 0.2, tmp_path, None, 900)[1])
+        downgrade_selection(tmp_path)
+        for _ in range(2):
+            source, _ = split_shard(shard, 0.2, tmp_path, None, 1000)
+            assert read_values(source, range(40)) == set(range(2000)) - set(expected)
+            assert list_values(source.validation_rows) == expected
+
+
 @pytest.mark.xfail(strict=True, reason="The roles of its rows are not stored")
 def test_a_directory_above_the_tracked_size_validates_no_trained_row(tmp_path, monkeypatch):
     monkeypatch.setattr("gradmesh.data.validation._MAX_TRACKED_ROW_COUNT", 1000)
@@ -166,6 +178,67 @@ def test_rows_with_a_recomputed_column_keep_their_roles(tmp_path, monkeypatch, c
         pq.write_table(pa.table(columns | {changed_name: columns[changed_name] + 0.5}), path)
         assert set(apply_change(shard, source, 10)) == set(list_values(validation))
         assert source.revision == 1
+
+
+@pytest.fixture
+def create_columns(monkeypatch):
+    """Return a function that generates rows whose first numeric input has the given values."""
+    generator = np.random.default_rng(0)
+
+    def create(values, continuous_count, key_counts):
+        numeric = {"value": values}
+        numeric |= {f"x{index}": generator.random(len(values)) for index in range(continuous_count)}
+        keys = {
+            f"key{index}": generator.integers(key_count, size=len(values))
+            for index, key_count in enumerate(key_counts)
+        }
+        encoding = replace(
+            ENCODING,
+            numeric_features=tuple(NumericFeature(name=name) for name in numeric),
+            categorical_features=tuple(
+                CategoricalFeature(name=name, bucket_count=2**24) for name in keys
+            ),
+        )
+        monkeypatch.setattr(test_validation, "ENCODING", encoding)
+        return numeric | keys | {"label": values % 2}
+
+    return create
+
+
+@pytest.mark.parametrize(
+    ("continuous_count", "changed_name"), [(2, "x0"), (2, "x1"), (2, "key0"), (0, "key0")]
+)
+def test_rows_with_keys_keep_their_roles_through_repeated_edits(
+    tmp_path, create_columns, continuous_count, changed_name
+):
+    columns = create_columns(np.arange(3000), continuous_count, (100, 10, 4))
+    (path := tmp_path / "shard" / "a.parquet").parent.mkdir()
+    pq.write_table(pa.table(columns), path)
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path)
+        for index in range(1, 4):
+            edited = {changed_name: np.roll(columns[changed_name], index)}
+            for step_index, row_count in enumerate((1000, 3000), 2 * index):
+                pq.write_table(pa.table(columns | edited)[:row_count], path)
+                values = apply_change(shard, source, step_index)
+                assert set(values) == set(list_values(validation)) & set(range(row_count))
+
+
+def test_validation_fraction_is_constant_in_a_retention_window(tmp_path, create_columns):
+    def write_file(index):
+        columns = create_columns(500 * index + np.arange(500), 0, (100, 10, 4))
+        pq.write_table(pa.table(columns), tmp_path / "shard" / f"{index}.parquet")
+
+    (tmp_path / "shard").mkdir()
+    write_file(0)
+    row_counts = []
+    with open_shard(tmp_path) as shard:
+        source, _ = split_shard(shard, 0.1, None)
+        for index in range(1, 120):
+            write_file(index)
+            (tmp_path / "shard" / f"{index - 4}.parquet").unlink(missing_ok=True)
+            row_counts.append(len(apply_change(shard, source, index)))
+    assert np.mean(row_counts[-40:]) == pytest.approx(200, rel=0.1)
 
 
 def test_validations_at_one_step_use_the_same_rows_while_files_arrive(tmp_path):

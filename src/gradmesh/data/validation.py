@@ -19,6 +19,7 @@ from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.file_history import FileSet
 from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.row_cache import Rows, pack_rows, unpack_rows
+from gradmesh.data.row_halves import HalfRoles, choose_split_index
 from gradmesh.data.row_index import RowIndex
 from gradmesh.errors import GradmeshError
 from gradmesh.kernels.hashing import generate_integers
@@ -33,6 +34,8 @@ _MAX_TRACKED_ROW_COUNT = 1 << 20
 _MAX_STORED_HASH_COUNT = 1 << 22
 # Without these last bits, most numeric inputs are unchanged by a rewrite as float32.
 _ROUNDING_BIT_COUNT = 8
+# The halves of the inputs are chosen on this many rows.
+_SPLIT_SAMPLE_ROW_COUNT = 1 << 13
 # All rows may have been trained on under an earlier release, so none can replace a removed one.
 # Its selection stays unchanged unless it still gives this part of the validation fraction.
 _MIN_UPGRADED_FRACTION = 0.5
@@ -76,7 +79,8 @@ class _Selection(NamedTuple):
         selected_fraction: The part of the shard that is selected, if the sample was all of it.
         trained_hashes: The rounded hashes of the training rows that chance did not repeat.
         withheld_hashes: `excluded_hashes`, and those of the earlier selections.
-            Both arrays also have each hash of half of a row's columns that no other row has.
+        split_index: The number of inputs in the first half of a row.
+        half_hashes: With the next two fields, those of `HalfRoles`.
     """
 
     rows: Rows
@@ -88,6 +92,10 @@ class _Selection(NamedTuple):
     selected_fraction: NDArray[np.float64] = np.array(0.0)
     trained_hashes: NDArray[np.uint64] = _NO_HASHES
     withheld_hashes: NDArray[np.uint64] = _NO_HASHES
+    split_index: NDArray[np.int64] = np.array(0)
+    half_hashes: NDArray[np.uint64] = _NO_HASHES
+    is_half_withheld: NDArray[np.bool_] = np.empty(0, np.bool_)
+    half_capacity: NDArray[np.int64] = np.array(0)
 
 
 def split_shard(
@@ -161,8 +169,11 @@ class ShardSplit:
         fraction, sample_size = self._fraction, self._sample_row_count
         row_count, digest = source.known_row_count, _hash_files(files or frozenset())
         if files is None or row_count > max(sample_size, _MAX_TRACKED_ROW_COUNT):
-            return _select_rows(source, fraction, sample_size)._replace(
-                files_digest=digest, trained_hashes=_NO_HASHES, withheld_hashes=_NO_HASHES
+            # An earlier release stored no digest, so its files count as unchanged.
+            if previous is None or previous.files_digest:
+                previous = _select_rows(source, fraction, sample_size)
+            return _Selection(
+                *previous[:3], np.array(row_count), previous.record_hashes, files_digest=digest
             )
         # Only a sample of all rows tells which of them a change has added or removed.
         fraction *= min(1, sample_size / max(row_count, 1))
@@ -281,9 +292,9 @@ def _select_rows(
     batch_size, numeric_count = (first_batch := shard.read_batch(0)).numeric.shape
     sample_size = min(shard.known_row_count, sample_row_count)
 
-    def read_sample() -> Iterator[tuple[slice, Rows]]:
-        for step_index, start in enumerate(range(0, sample_size, max(batch_size, 1))):
-            rows = pack_rows(shard.read_batch(step_index))[: sample_size - start]
+    def read_sample(row_count: int = sample_size) -> Iterator[tuple[slice, Rows]]:
+        for step_index, start in enumerate(range(0, row_count, max(batch_size, 1))):
+            rows = pack_rows(shard.read_batch(step_index))[: row_count - start]
             yield slice(start, start + batch_size), rows
 
     parts, hashes = [pack_rows(first_batch)[:0]], np.empty(sample_size, np.uint64)
@@ -291,20 +302,26 @@ def _select_rows(
     keys = np.empty((sample_size, first_batch.categorical.shape[1]), np.int32)
     multipliers = generate_integers(0, parts[0].shape[1])
     was_withheld = np.zeros(sample_size, np.bool_)
-    # Each half of the inputs has the label too. One half survives the change of a column.
     columns, half_hashes = np.arange(len(multipliers)), np.empty((sample_size, 2), np.uint64)
-    is_first_half = columns < len(columns) // 2
-    half_multipliers = multipliers[:, None] * np.c_[is_first_half, ~is_first_half]
+    masks = np.where(columns < numeric_count, -1 << _ROUNDING_BIT_COUNT, -1).astype(np.int32)
+    if previous and len(previous.half_hashes):
+        earlier_roles = HalfRoles(
+            previous.half_hashes, previous.is_half_withheld, int(previous.half_capacity)
+        )
+        split_index = int(previous.split_index)
+    else:
+        earlier_roles = HalfRoles()
+        batches = [rows for _, rows in read_sample(min(sample_size, _SPLIT_SAMPLE_ROW_COUNT))]
+        split_index = choose_split_index(np.concatenate(parts + batches) & masks, multipliers)
+    # Each half of the inputs has the label too. One half survives the change of a column.
+    half_multipliers = multipliers[:, None] * np.c_[columns < split_index, columns >= split_index]
     half_multipliers[-1], rounded_hashes = multipliers[-1], np.empty_like(hashes)
-    masks = np.where(columns < numeric_count, -1 << _ROUNDING_BIT_COUNT, -1)
     index = None
     if previous and len(previous.excluded_hashes):
         index = RowIndex(_find_excluded_rows(previous)[0], encoding)
     for positions, rows in read_sample():
         hashes[positions] = _hash_rows(rows, multipliers)
-        rounded_hashes[positions] = _hash_rows(
-            rounded := rows & masks.astype(np.int32), multipliers
-        )
+        rounded_hashes[positions] = _hash_rows(rounded := rows & masks, multipliers)
         half_hashes[positions] = _hash_rows(rounded, half_multipliers)
         if index:
             was_withheld[positions][index.find_matches(unpack_rows(rows, numeric_count))[0]] = True
@@ -334,10 +351,10 @@ def _select_rows(
         was_trained = is_unrepeated.copy()
         if previous.files_digest:
             was_trained = _find_hashes(rounded_hashes, previous.trained_hashes)
-        is_matchable = is_unique_half & ~(was_withheld | was_trained)[:, None]
-        indexes, halves = np.nonzero(is_matchable)[0], half_hashes[is_matchable]
-        was_withheld[indexes[_find_hashes(halves, previous.withheld_hashes)]] = True
-        was_trained[indexes[_find_hashes(halves, previous.trained_hashes)]] = True
+        is_unknown = ~(was_withheld | was_trained)
+        was_withheld[is_unknown], was_trained[is_unknown] = earlier_roles.match_rows(
+            half_hashes[is_unknown], is_unique_half[is_unknown]
+        )
         copy_limit = _limit_temporary_copies(sample_size, original_row_count)
         has_role = (was_withheld | was_trained) & (is_identified | (counts <= copy_limit))
         is_record |= is_identified & was_withheld
@@ -358,10 +375,12 @@ def _select_rows(
     is_excluded &= np.bincount(inverse, is_selected, len(first)) == counts
     is_excluded |= is_record & is_selected[first]
     excluded, is_trained = hashes[first][is_excluded], is_unrepeated & ~is_excluded
-    trained = np.append(
-        rounded_hashes[is_trained], half_hashes[is_unique_half & is_trained[:, None]]
+    trained = rounded_hashes[is_trained]
+    is_stored_half = is_unique_half & (is_trained | is_excluded)[:, None]
+    roles = HalfRoles(half_hashes[is_stored_half], is_excluded[is_stored_half.nonzero()[0]])
+    roles = roles.add_history(
+        earlier_roles, ~_find_hashes(earlier_roles.hashes, half_hashes.ravel())
     )
-    withheld = np.append(excluded, half_hashes[is_unique_half & is_excluded[:, None]])
     return _Selection(
         np.concatenate(parts),
         np.array(numeric_count),
@@ -370,8 +389,12 @@ def _select_rows(
         record_hashes,
         trained_hashes=_merge_hashes(trained, previous.trained_hashes if previous else _NO_HASHES),
         withheld_hashes=_merge_hashes(
-            withheld, previous.withheld_hashes if previous else _NO_HASHES
+            excluded, previous.withheld_hashes if previous else _NO_HASHES
         ),
+        split_index=np.array(split_index),
+        half_hashes=roles.hashes,
+        is_half_withheld=roles.is_withheld,
+        half_capacity=np.array(roles.capacity),
     )
 
 
