@@ -153,6 +153,13 @@ def test_nested_column_must_be_ignored(write_file, fit_encoding):
     assert fit_encoding(path, ignore=("Tags",)).get_column_names() == ["amount"]
 
 
+def test_unlabelled_batches_keep_a_row_of_empty_fields(write_file, fit_encoding):
+    encoding = fit_encoding(write_file("clean.csv", CLEAN))
+    path = write_file("new.csv", "time,shop,amount\n,east,1\n,,\n,west,2\n")
+    batches = iterate_batches(path, encoding, with_labels=False)
+    assert sum(len(batch.numeric) for batch in batches) == 3
+
+
 def test_prediction_needs_every_feature_but_no_label(write_file, fit_encoding):
     encoding = fit_encoding(write_file("clean.csv", CLEAN))
     path = write_file("new.csv", "id,time,shop,amount\n7,,east,1\n")

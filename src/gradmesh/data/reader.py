@@ -23,9 +23,14 @@ from gradmesh.data.shards import list_data_files
 def iterate_batches(
     path: Path, encoding: FeatureEncoding, *, with_labels: bool = True
 ) -> Iterator[Batch]:
-    """Yield the rows of the file or directory `path` in order, in non-empty batches."""
-    chunks = _read_path(path, _list_columns(encoding, with_labels=with_labels))
-    return read_ahead(_encode_chunk(chunk, encoding, with_labels=with_labels) for chunk in chunks)
+    """Yield the rows of the file or directory `path` in order, in non-empty batches.
+
+    Without labels, they are the rows that `predict` scores, which can be blank.
+    """
+    if not with_labels:
+        return (batch for batch, _ in iterate_batches_with_copies(path, encoding, ()))
+    chunks = _read_path(path, _list_columns(encoding, with_labels=True))
+    return read_ahead(_encode_chunk(chunk, encoding, with_labels=True) for chunk in chunks)
 
 
 def read_all(path: Path, encoding: FeatureEncoding) -> Batch:
