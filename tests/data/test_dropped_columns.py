@@ -94,7 +94,16 @@ def test_timestamp_in_another_format_is_refused(list_features, time_format):
 
 
 @pytest.mark.parametrize(
-    "text", ["{:.0f} days 08:32:06", "PT{:.0f}S", "{:.2f}CR", "US${:.2f}", "SEK {:.2f}"]
+    "text",
+    [
+        "{:.0f} days 08:32:06",
+        "PT{:.0f}S",
+        "{:.2f}CR",
+        "US${:.2f}",
+        "SEK {:.2f}",
+        "{:.0f} days",
+        "PHP {:.2f}",
+    ],
 )
 def test_duration_or_amount_with_a_unit_is_refused(list_features, text):
     with pytest.raises(InputError, match="or a unit"):

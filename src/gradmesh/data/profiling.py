@@ -51,6 +51,9 @@ _CURRENCY_AMOUNT_PATTERN = (
 )
 # As pandas and ISO 8601 write them.
 _DURATION_PATTERN = r"^(-?\d+ days?,? \+?\d\d?:.*|p(\d+d)?t([\d.]+[hms])+)$"
+# Categories such as `30 days` and `Mac 10.15` have these forms too, but few distinct values.
+_QUANTITY_OR_KEY_PATTERN = r"^(-?\d+ days?|[a-z]{3} -?[\d.,]*\d[.,]\d\d)$"
+_MAX_QUANTITY_KEY_COUNT = 64
 _DOT_GROUPED_PATTERN = r"^(0|[1-9]\d{0,2}(\.\d{3}){0,2})$"
 _ZERO_PADDED_PATTERN = r"^0\d+$"
 # The first matching pattern gives a string's form: in CSV, and in a column declared as strings.
@@ -63,6 +66,7 @@ _FORM_PATTERNS = (
     (r"^\d{1,3}(\.(0|[1-9]\d{0,2})){3}$", "text", "text"),  # IPv4 addresses
     (_CURRENCY_AMOUNT_PATTERN, "formatted_number", "formatted_number"),
     (_DURATION_PATTERN, "formatted_number", "formatted_number"),
+    (_QUANTITY_OR_KEY_PATTERN, "formatted_number", "formatted_number"),
     # The next two patterns cannot match these values, and are slow to compile for each chunk.
     (r"^(\D*|[a-z][!-~]*)$", "text", "text"),
     (_FORMATTED_DATE_PATTERN, "formatted_date", "formatted_date"),
@@ -138,6 +142,7 @@ class ColumnProfiler:
         # Whether every value so far can be an integer key with dots as thousands separators.
         self._is_dot_grouped = self._has_key_name and role is None
         self._has_dots = False
+        self._quantities: set[str] = set()
 
     def add_chunk(self, column: Column) -> None:
         """Summarize `column` for each kind that it can still turn out to have."""
@@ -237,6 +242,10 @@ class ColumnProfiler:
             is_match = pc.match_substring_regex(remaining, pattern)
             if is_match.true_count == 0:
                 continue
+            if pattern == _QUANTITY_OR_KEY_PATTERN and not self._has_many_quantities(
+                remaining.filter(is_match)
+            ):
+                continue
             form = typed_form if column.is_typed else untyped_form
             forms.add(form)
             self._form_counts[form] += is_match.true_count
@@ -254,6 +263,12 @@ class ColumnProfiler:
             self._has_all_keys = False
         else:
             self._add_keys(column)
+
+    def _has_many_quantities(self, text: pa.Array) -> bool:
+        """Add `text` to the values of `_QUANTITY_OR_KEY_PATTERN` in the earlier chunks."""
+        if len(self._quantities) <= _MAX_QUANTITY_KEY_COUNT:
+            self._quantities.update(text.to_pylist())
+        return len(self._quantities) > _MAX_QUANTITY_KEY_COUNT
 
     def _add_numbers(self, column: Column) -> int:
         numbers = values.parse_numbers(column)
