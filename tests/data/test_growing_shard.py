@@ -286,3 +286,16 @@ def test_file_found_before_the_first_step_of_a_restart_changes_no_earlier_batch(
     scan_twice(shard)
     np.testing.assert_array_equal(read_rows(shard, range(7, 10)), expected)
     assert find_used_files(shard, 10) == {0, 1}
+
+
+@pytest.mark.parametrize("name", ["log.csv", "new.csv"])
+def test_restart_takes_new_rows_if_the_recorded_files_have_none(open_shard, tmp_path, name):
+    shard = open_shard()
+    (tmp_path / "shard/0.parquet").unlink()
+    (tmp_path / "shard/log.csv").write_text("row,label\n")
+    scan_twice(shard)
+    assert len(shard.read_batch(5).labels) == 0
+    (tmp_path / "shard" / name).write_text("row,label\n1,1\n2,0\n")
+    (tmp_path / "shard/invalid.csv").write_text("row,label\n3,maybe\n")
+    for _ in range(2):
+        assert read_rows(open_shard(5, replay_step_count=8), [5]).tolist() == [[1, 2]]

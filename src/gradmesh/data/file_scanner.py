@@ -242,6 +242,16 @@ class FileScanner:
             raise problem
         return restored
 
+    def list_valid_files(self) -> FileListing:
+        """Return the current files that are valid, also if they are still growing."""
+        valid_files = {}
+        for version, file in self.list_files().items():
+            with _suppress_content_errors():
+                if not file.table_entry:
+                    self._check_file(file, None)
+                valid_files[version] = file
+        return valid_files
+
     def _match_files(
         self, files: FileListing, accepted_files: FileSet, tail_digests: TailDigests
     ) -> FileListing:

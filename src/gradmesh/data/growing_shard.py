@@ -199,13 +199,21 @@ class GrowingShard:
         if self._next_selection is not None and self._is_change_due():
             self._select_latest_files(self._next_selection)
             return
-        latest = self._latest_selection or self._load_files(self._restore_latest_files())
+        latest = self._latest_selection or self._load_initial_files()
         self._latest_selection = latest
         is_history_valid = latest.files == self._history.get_files() and not self._is_rolled_back()
         if is_history_valid and (selection := self._load_step_files(latest)):
             self._select_files(selection, latest)
         else:
             self._select_latest_files(latest)
+
+    def _load_initial_files(self) -> _Selection:
+        """A worker without rows exits before its first scan, so it takes new files at once."""
+        selection = self._load_files(self._restore_latest_files())
+        if selection.sampler.row_count or not (files := self._scanner.list_valid_files()):
+            return selection
+        selection.sampler.close()
+        return self._load_files(files)
 
     def _restore_latest_files(self) -> FileListing:
         history = self._history
