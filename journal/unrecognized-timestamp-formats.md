@@ -11,3 +11,6 @@
 
 **Regression.** A review found that the categories `30 days` and `Mac 10.15` were refused. A duration now needs its time of day, and an amount one of about 40 currency codes.
 The test is `test_similar_keys_are_features`.
+
+An independent test of that change found that pandas omits the time if all durations are whole days. An account's age became a hashed key, which cost 34% more loss.
+Only the number of distinct values separates the two cases, so both forms are refused if a shard has over 64. The test is `test_duration_or_amount_with_a_unit_is_refused`.

@@ -1,0 +1,11 @@
+# A worker could not start after its emptied shard had gained rows
+
+**Found by** an independent test of the data fixes.
+
+**How it showed.** A worker was killed while a rotation had left only a header. The shard then gained 2,000 rows, but each start exited with "has no rows".
+
+**Cause.** A start restores the recorded files, and the header was a valid prefix of the refilled one. The check for rows precedes the first scan.
+
+**Fix.** If the recorded files have no rows, a start takes all valid files.
+
+**Test.** `test_restart_takes_new_rows_if_the_recorded_files_have_none`.
