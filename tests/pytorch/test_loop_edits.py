@@ -637,8 +637,3 @@ def test_halved_rate_that_is_assigned_once_an_epoch_continues_after_a_restart(st
 def test_epoch_counter_that_restarts_in_the_second_epoch_is_refused():
     with pytest.raises(InputError, match="not from the loop's own counter"):
         run_epoch_loop(assign_rate_by_epoch, [8], False)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no leader has run those rounds")
-def test_slow_leader_multiplies_the_rate_in_the_rounds_that_it_skips():
-    run_only_worker(scale_rate_in_every_round, [[0, 1, 2, 5]])

@@ -24,6 +24,8 @@ class OptimizerWrapper:
         self.has_moments = has_moments(optimizer)
         if hasattr(optimizer, "min_share_bits"):
             self.min_share_bits = optimizer.min_share_bits
+        if hasattr(optimizer, "has_loop_settings"):
+            self.has_loop_settings = optimizer.has_loop_settings
         if hasattr(optimizer, "has_unscheduled_rates"):
             self.has_unscheduled_rates = optimizer.has_unscheduled_rates
         if hasattr(optimizer, "compute_rate_ratio"):

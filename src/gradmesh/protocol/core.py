@@ -299,6 +299,7 @@ class WorkerCore:
     def _poll_roles(self, now: float) -> None:
         version, contributor, control = self.relay.version, self.contributor, self.control
         round_start = self._node.inbox.started_at
+        contributor.needs_fresh_totals = bool(self.root and self.root.needs_own_gradient)
         self._add_action(contributor.start_gradient(version, self._round_seconds, round_start, now))
         control.leader_timer.set_computing(contributor.is_computing, now)
         control.delays.has_slow_gradient = contributor.has_slow_gradient(now)
@@ -316,10 +317,11 @@ class WorkerCore:
             self._add_action(self._node.aggregator.poll(peer, expected_mask, now))
         elif not control.handover.predecessor:
             next_term, limits = control.handover.next_term, control.get_wait_limits()
+            self.root.is_source_paused = contributor.is_paused(now)
             self._actions += self.root.poll(version, subtree_mask, next_term, limits, now)
             control.announce_wait(self.root.is_round_extended, self.root.overdue_mask)
             control.stragglers.record_wait(self.root.missing_mask, now)
-            if self.root.collector.has_failed:
+            if self.root.collector.has_failed or self.root.needs_successor:
                 control.resign()
 
     def _log_push(self, version_id: VersionId, encoded: EncodedTotal | None) -> None:

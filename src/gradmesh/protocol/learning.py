@@ -170,6 +170,11 @@ def has_moments(optimizer: RootOptimizer) -> bool:
     return getattr(optimizer, "has_moments", True)
 
 
+def has_loop_settings(optimizer: RootOptimizer) -> bool:
+    """Return whether a round's settings are known only once its worker has computed a gradient."""
+    return getattr(optimizer, "has_loop_settings", False)
+
+
 def has_unscheduled_rates(optimizer: RootOptimizer) -> bool:
     """Return whether its summary shows rates that `get_rate_factor` does not predict."""
     return hasattr(optimizer, "has_unscheduled_rates") and optimizer.has_unscheduled_rates()

@@ -72,6 +72,8 @@ class LoopOptimizer(TorchRootOptimizer):
         edit_flag: The last value of this worker's gradient.
     """
 
+    has_loop_settings = True
+
     def __init__(
         self,
         flat_module: FlatModule,

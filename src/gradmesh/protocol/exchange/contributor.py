@@ -85,10 +85,10 @@ class Contributor:
         self._current_number = self._age_origin_number = 0
         self._step_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._is_slow = self._is_validating = False
-        self._task_deadline = 0.0
+        self._task_deadline = self._expected_end = 0.0
         # An imported tally has the data position of only one worker.
         self.first_step_index = 0
-        self.is_defended = False
+        self.is_defended = self.needs_fresh_totals = False
 
     @property
     def is_computing(self) -> bool:
@@ -104,6 +104,11 @@ class Contributor:
         """
         is_expected = self._is_validating or (self._is_slow and now < self._task_deadline)
         return self.is_computing and is_expected
+
+    def is_paused(self, now: float) -> bool:
+        """Return whether the current task is a liveness timeout beyond its expected duration."""
+        timeout_seconds = self._settings.network.liveness_timeout_seconds
+        return self.is_computing and now >= self._expected_end + timeout_seconds
 
     def get_total(self, version: Version) -> EncodedTotal | None:
         """Return the latest total, if the round of `version` may include it."""
@@ -152,12 +157,15 @@ class Contributor:
         if needs_validation and not version.header.is_proposal and not self._select_total(version):
             # Its reuse after the validation would cause a second wait for a hung worker.
             self._latest = None
+        if self.is_paused(now) and not get_listed_mask(version.state.tally) >> self._index & 1:
+            # Its reuse would count as a return, and the rollback would wait for the whole pause.
+            self._latest = None
         if self._task_version_id is not None or not self._needs_gradient(version):
             return None
         step_index, late = version.get_step_index(self._index), self._select_total(version)
         is_stalled = now > round_start + _STALL_ROUNDS * round_seconds
         # After a calibration round all totals are late, but a round closes only with fresh ones.
-        needs_fresh_total = is_stalled or self._has_calibrated
+        needs_fresh_total = is_stalled or self._has_calibrated or self.needs_fresh_totals
         is_unapplied = self._latest and self._latest.total.next_step_index != step_index
         if late and is_unapplied and late.share and not needs_fresh_total:
             return None
@@ -166,6 +174,7 @@ class Contributor:
         self._task_version_id, self._is_validating = version.id, needs_validation
         step_seconds = statistics.median_low(self._step_durations or [0.0])
         self._task_deadline = now + _MAX_SLOWDOWN * step_seconds
+        self._expected_end = now + _MAX_SLOWDOWN * step_seconds * step_count
         run = partial(self._compute_totals, task, version, self._is_calibrating(version))
         is_absent = self._is_slow and not get_listed_mask(version.state.tally) >> self._index & 1
         max_seconds = compute_max_late_seconds(self._settings, version.header.compute_seconds)

@@ -18,6 +18,7 @@ from gradmesh.protocol.exchange.totals import Entry
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.exchange.votes import Report, Votes, select_damaged_workers
 from gradmesh.protocol.exchange.waiting import RoundTimer, WaitLimits, has_fresh_totals
+from gradmesh.protocol.learning import has_loop_settings, has_unscheduled_rates
 from gradmesh.protocol.membership.admission import LOG_FLAGS
 from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
 from gradmesh.protocol.membership.links import LinkTable
@@ -37,6 +38,9 @@ class Root:
         required_mask: The absent workers for which it waits beyond the start timeout.
         wait_reason: Why the current round has not closed.
         deadline: The time at which `poll` must be called again.
+        needs_own_gradient: Whether each step takes its settings from this worker's training loop.
+        is_source_paused: The result of `Contributor.is_paused`.
+        needs_successor: Whether it must resign, because a round waits for its paused loop.
     """
 
     def __init__(
@@ -68,6 +72,8 @@ class Root:
         self.optimizer_state: Buffer | None = None
         self.wait_reason: WaitReason = "quorum"
         self.deadline = math.inf
+        self.needs_own_gradient = has_loop_settings(stepper.optimizer)
+        self.is_source_paused = self.needs_successor = False
 
     @property
     def has_stepped(self) -> bool:
@@ -141,10 +147,17 @@ class Root:
             and has_fresh_totals(version, current, 0 if is_overdue else connected_mask)
         ):
             return actions
+        lacks_settings = self._lacks_loop_settings(version, entries[self._inbox.index])
+        if lacks_settings and self.is_source_paused and self._has_other_candidate():
+            self.needs_successor = True
+            return actions
         if self._timer is None or self._timer.version is not version:
             self._timer = RoundTimer(self._settings, self._inbox, self._roster, now)
         deadline = self._timer.compute_deadline(entries, connected_mask, limits, now)
         if not self._has_passed(deadline, "stragglers", now):
+            return actions
+        if lacks_settings:
+            self.wait_reason, self._needs_computing_workers = "gradients", True
             return actions
         pushes = sign_own_push(pushes, self._inbox.index, self._stepper.signer)
         entries[self._inbox.index] = pushes[0].entries[0]
@@ -169,6 +182,24 @@ class Root:
         run = partial(self._stepper.compute_result, closed, self.optimizer_state)
         self._closed_version, self.optimizer_state = version, None
         return [*actions, Compute("optimizer", run, self.collector.add_result)]
+
+    def _lacks_loop_settings(self, version: Version, own: Entry) -> bool:
+        """Return whether the step must wait until this worker's loop has run its round.
+
+        The only candidate continues during a pause, unless its loop is known to edit the rates.
+        """
+        header = version.header
+        is_fresh = own.total and header.has_model_of(own.total.version_number)
+        if not self.needs_own_gradient or header.is_proposal or is_fresh:
+            return False
+        return (
+            not self.is_source_paused
+            or self._has_other_candidate()
+            or has_unscheduled_rates(self._stepper.optimizer)
+        )
+
+    def _has_other_candidate(self) -> bool:
+        return self._roster.get_leader(self._term + 1) != self._inbox.index
 
     def _has_newest_version(self, version: Version, entries: dict[int, Entry]) -> bool:
         """The first round waits for a newer version that is on its way up the tree.
