@@ -241,6 +241,71 @@ def test_validation_fraction_is_constant_in_a_retention_window(tmp_path, create_
     assert np.mean(row_counts[-40:]) == pytest.approx(200, rel=0.1)
 
 
+@pytest.fixture
+def write_pairs(tmp_path, monkeypatch):
+    """Return a function that writes the key pairs with the given indexes to a file."""
+    features = tuple(CategoricalFeature(name=name, bucket_count=2**24) for name in ("from", "to"))
+    encoding = replace(ENCODING, numeric_features=(), categorical_features=features)
+    monkeypatch.setattr(test_validation, "ENCODING", encoding)
+    payers, payees = np.divmod(np.random.default_rng(0).choice(100 * 200, 1500, False), 200)
+    (tmp_path / "shard").mkdir()
+
+    def write(name, indexes):
+        columns = {"from": payers[indexes], "to": payees[indexes], "label": indexes % 10 == 0}
+        pq.write_table(pa.table(columns), tmp_path / "shard" / f"{name}.parquet")
+
+    return write
+
+
+def find_withheld_pairs(shard, source, step_index):
+    for _ in range(3):
+        shard.scan_directory()
+    steps = range(step_index, step_index + 50)
+    trained, pairs = (
+        {tuple(row) for step in steps for row in rows.read_batch(step).categorical.tolist()}
+        for rows in (source, shard)
+    )
+    return pairs - trained
+
+
+@pytest.mark.parametrize("row_count", [3000, 12_000])
+def test_key_pairs_that_recur_in_new_files_are_trained_on(tmp_path, write_pairs, row_count):
+    indexes = np.random.default_rng(0).integers(1500, size=row_count)
+    write_pairs("a", indexes[:1000])
+    with open_shard(tmp_path, 1000) as shard:
+        source, _ = split_shard(shard, 0.1, tmp_path)
+        for step_index in (10, 60):
+            write_pairs("b", np.roll(indexes[1000:], step_index))
+            withheld = find_withheld_pairs(shard, source, step_index)
+            assert len(withheld) <= 3 + 0.15 * np.sum(np.bincount(indexes) == 1)
+
+
+@pytest.mark.parametrize(
+    "new_pair_count",
+    [10, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="Equal to compactions"))],
+)
+def test_key_pairs_in_monthly_files_are_trained_on(tmp_path, write_pairs, new_pair_count):
+    write_pairs(0, np.arange(1400))
+    with open_shard(tmp_path, 1000) as shard:
+        source, _ = split_shard(shard, 0.1, tmp_path)
+        for month in range(1, 6):
+            write_pairs(month, np.arange(1400 + month * new_pair_count))
+            withheld = find_withheld_pairs(shard, source, 50 * month)
+    assert len(withheld) < 5
+
+
+@pytest.mark.parametrize("copy_count", [1, 2])
+def test_compaction_beside_new_key_pairs_releases_few_rows(tmp_path, write_pairs, copy_count):
+    indexes = np.random.default_rng(0).integers(1400, size=2000)
+    write_pairs("a", indexes)
+    with open_shard(tmp_path, 1000) as shard:
+        source, _ = split_shard(shard, 0.1, tmp_path)
+        withheld = find_withheld_pairs(shard, source, 0)
+        write_pairs("merged", indexes.repeat(copy_count))
+        write_pairs("b", np.arange(1400, 1450))
+        assert len(withheld & find_withheld_pairs(shard, source, 50)) > 0.85 * len(withheld)
+
+
 def test_validations_at_one_step_use_the_same_rows_while_files_arrive(tmp_path):
     trainer = SimpleNamespace(compute_gradient=lambda model, batch: (0.0, model.copy()))
     write_values(tmp_path, "a.parquet", range(1000))

@@ -73,12 +73,13 @@ class _Selection(NamedTuple):
     Files of earlier releases lack the fields that have a default.
 
     Attributes:
-        shard_row_count: The count at the first selection.
+        shard_row_count: The count when `distinct_row_count` last changed.
         record_hashes: Those of `excluded_hashes` whose copies are all duplicates.
         files_digest: That of a directory's file set.
         selected_fraction: The part of the shard that is selected, if the sample was all of it.
         trained_hashes: The rounded hashes of the training rows that chance did not repeat.
         withheld_hashes: `excluded_hashes`, and those of the earlier selections.
+        recurring_hashes: The hashes of the rows that chance repeated.
         split_index: The number of inputs in the first half of a row.
         half_hashes: With the next two fields, those of `HalfRoles`.
     """
@@ -92,6 +93,8 @@ class _Selection(NamedTuple):
     selected_fraction: NDArray[np.float64] = np.array(0.0)
     trained_hashes: NDArray[np.uint64] = _NO_HASHES
     withheld_hashes: NDArray[np.uint64] = _NO_HASHES
+    distinct_row_count: NDArray[np.int64] = np.array(0)
+    recurring_hashes: NDArray[np.uint64] = _NO_HASHES
     split_index: NDArray[np.int64] = np.array(0)
     half_hashes: NDArray[np.uint64] = _NO_HASHES
     is_half_withheld: NDArray[np.bool_] = np.empty(0, np.bool_)
@@ -345,7 +348,13 @@ def _select_rows(
     original_row_count, half_hashes = shard.known_row_count, half_hashes[first]
     is_unique_half = np.column_stack([_count_equal_values(half) == 1 for half in half_hashes.T])
     if previous:
-        original_row_count = int(previous.shard_row_count or original_row_count)
+        copy_factor = _infer_copy_factor(counts)
+        if len(first) == previous.distinct_row_count:
+            original_row_count = int(previous.shard_row_count or original_row_count)
+            copy_limit = _limit_temporary_copies(sample_size, original_row_count)
+        else:
+            # New data repeats rows by chance, so only the copy counts can indicate a compaction.
+            copy_limit = copy_factor if copy_factor <= _MAX_EXPORT_COUNT else 1
         was_withheld |= _find_hashes(hashes[first], previous.withheld_hashes)
         # An earlier release did not record its training rows.
         was_trained = is_unrepeated.copy()
@@ -355,8 +364,10 @@ def _select_rows(
         was_withheld[is_unknown], was_trained[is_unknown] = earlier_roles.match_rows(
             half_hashes[is_unknown], is_unique_half[is_unknown]
         )
-        copy_limit = _limit_temporary_copies(sample_size, original_row_count)
-        has_role = (was_withheld | was_trained) & (is_identified | (counts <= copy_limit))
+        was_recurring = _find_hashes(hashes[first], previous.recurring_hashes)
+        was_recurring &= counts > copy_factor
+        is_copied = (counts <= copy_limit) & ~was_recurring
+        has_role = (was_withheld | was_trained) & (is_unrepeated | is_copied)
         is_record |= is_identified & was_withheld
     # A record's first copy decides for all, so that duplicates do not raise the withheld fraction.
     is_later_copy = is_record[inverse] & (first[inverse] != np.arange(sample_size))
@@ -391,6 +402,8 @@ def _select_rows(
         withheld_hashes=_merge_hashes(
             excluded, previous.withheld_hashes if previous else _NO_HASHES
         ),
+        distinct_row_count=np.array(len(first)),
+        recurring_hashes=hashes[first][~(is_unrepeated | has_role)],
         split_index=np.array(split_index),
         half_hashes=roles.hashes,
         is_half_withheld=roles.is_withheld,
