@@ -154,7 +154,6 @@ def test_selection_of_an_earlier_release_is_kept_above_the_tracked_size(tmp_path
             assert list_values(source.validation_rows) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="The roles of its rows are not stored")
 def test_a_directory_above_the_tracked_size_validates_no_trained_row(tmp_path, monkeypatch):
     monkeypatch.setattr("gradmesh.data.validation._MAX_TRACKED_ROW_COUNT", 1000)
     write_values(tmp_path, "a.parquet", range(2000))
@@ -163,6 +162,46 @@ def test_a_directory_above_the_tracked_size_validates_no_trained_row(tmp_path, m
         trained = read_values(source, range(40))
         write_values(tmp_path, "b.parquet", range(2000, 2500))
         assert trained.isdisjoint(apply_change(shard, source, 40))
+
+
+@pytest.mark.xfail(strict=True, reason="The roles of its rows are not stored")
+def test_compaction_above_the_tracked_size_validates_no_trained_row(tmp_path, monkeypatch):
+    monkeypatch.setattr("gradmesh.data.validation._MAX_TRACKED_ROW_COUNT", 1000)
+    write_values(tmp_path, "a.parquet", range(2000))
+    with open_shard(tmp_path) as shard:
+        source, _ = split_shard(shard, 0.2, tmp_path, None, 1000)
+        trained = read_values(source, range(40))
+        write_values(tmp_path, "a.parquet", range(2500))
+        assert trained.isdisjoint(apply_change(shard, source, 40))
+
+
+@pytest.mark.parametrize("row_count", [900, 2000])
+def test_small_files_above_the_tracked_size_get_their_share(tmp_path, monkeypatch, row_count):
+    monkeypatch.setattr("gradmesh.data.validation._MAX_TRACKED_ROW_COUNT", 1000)
+    write_values(tmp_path, "a.parquet", range(row_count))
+    trained = set()
+    with open_shard(tmp_path, 4096) as shard:
+        for index in range(60):
+            source, _ = split_shard(shard, 0.2, tmp_path, None, 500)
+            trained |= read_values(source, [2 * index])
+            write_values(tmp_path, f"{index}.parquet", row_count + 15 * index + np.arange(15))
+            values = np.array(apply_change(shard, source, 2 * index + 1))
+            assert trained.isdisjoint(values)
+        assert read_values(source, [120]) == set(range(row_count + 900)) - set(values)
+    assert len(values) == 100
+    assert np.mean(values >= row_count) == pytest.approx(900 / (row_count + 900), abs=0.2)
+
+
+def test_scan_selects_the_rows_before_training_uses_the_files(tmp_path, monkeypatch):
+    write_values(tmp_path, "a.parquet", range(1000))
+    with open_shard(tmp_path) as shard:
+        source, _ = split_shard(shard, 0.1, tmp_path)
+        write_values(tmp_path, "b.parquet", range(1000, 2000))
+        shard.scan_directory()
+        shard.scan_directory()
+        assert len(source.validation_rows.labels) == 100
+        monkeypatch.delattr("gradmesh.data.validation._select_rows")
+        assert len(apply_change(shard, source, 10)) == 200
 
 
 @pytest.mark.parametrize("changed_name", ["value", "age"])

@@ -12,9 +12,10 @@ import logging
 import math
 import shutil
 import time
+import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from threading import Event, Lock, Thread
 from typing import NamedTuple
@@ -59,6 +60,9 @@ class GrowingShard:
         replay_step_count: The number of steps from the first `read_batch` on that an earlier
             process may have read. No scan changes their files. A step that precedes the
             latest change by more than this number indicates a rollback.
+
+    Attributes:
+        prepare_files: A scan calls it with a changed file set, before training uses its sampler.
     """
 
     def __init__(
@@ -90,7 +94,8 @@ class GrowingShard:
         self._step_index = 0
         self._scan_problem = ""
         self._scan_resume_time = -math.inf
-        self._cancellation = Event()
+        self._cancellation = self._subset_cancellation = Event()
+        self.prepare_files: Callable[[FileSet, ShardSampler], None] = lambda *_: None
 
     @property
     def row_count(self) -> int:
@@ -158,6 +163,22 @@ class GrowingShard:
             now = time.monotonic()
             self._scan_resume_time = now + _PAUSE_EXTENSION_FACTOR * (now - start_time)
 
+    @contextmanager
+    def open_subset(self, versions: FileSet) -> Iterator[ShardSampler]:
+        """Yield a sampler of only the files `versions`."""
+        listing = self._scanner.find_files(versions, {})
+        files = sorted(listing.values(), key=lambda file: compute_sort_key(file.name))
+        self._subset_cancellation = cancellation = Event()
+        if self._closed.is_set():
+            raise CancelledError
+        directory = self._cache_directory / uuid.uuid4().hex
+        try:
+            sampler = self._create_sampler(directory, files=files, cancellation=cancellation)
+            with closing(sampler):
+                yield sampler
+        finally:
+            shutil.rmtree(directory, ignore_errors=True)
+
     def scan_directory(self) -> None:
         """Prepare a changed file set, which the next `read_batch` starts to use."""
         if self._next_selection is not None:
@@ -169,7 +190,7 @@ class GrowingShard:
                 raise GradmeshError(f"{self._path} has no valid file; check that it is mounted")
             with self._lock:
                 if files and accepted_files == self._history.get_files():
-                    self._next_selection = self._load_files(files)
+                    self._next_selection = self._load_files(files, is_scan=True)
             self._scan_problem = ""
         except CancelledError:
             pass
@@ -182,6 +203,7 @@ class GrowingShard:
     def close(self) -> None:
         self._closed.set()
         self._cancellation.set()
+        self._subset_cancellation.set()
         if self._thread:
             self._thread.join()
         self._close_selections()
@@ -236,7 +258,7 @@ class GrowingShard:
                 return self._load_files(listing)
         return None
 
-    def _load_files(self, listing: FileListing) -> _Selection:
+    def _load_files(self, listing: FileListing, *, is_scan: bool = False) -> _Selection:
         versions = sorted(listing, key=lambda version: compute_sort_key(version.name))
         files = [listing[version] for version in versions]
         identity = ascii(versions)
@@ -249,6 +271,8 @@ class GrowingShard:
             sampler = self._create_sampler(
                 cache_directory, files=files, cancellation=cancellation, previous=previous
             )
+            if is_scan:
+                self.prepare_files(frozenset(listing), sampler)
             sampler.read_batch(self._step_index)
         except GradmeshError:
             shutil.rmtree(cache_directory, ignore_errors=True)

@@ -6,6 +6,8 @@ content. After a change of files, each remaining row keeps its role, and new row
 
 import math
 from collections.abc import Iterator
+from contextlib import suppress
+from itertools import compress
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -76,6 +78,7 @@ class _Selection(NamedTuple):
         shard_row_count: The count when `distinct_row_count` last changed.
         record_hashes: Those of `excluded_hashes` whose copies are all duplicates.
         files_digest: That of a directory's file set.
+        file_hashes: That of each file in the set.
         selected_fraction: The part of the shard that is selected, if the sample was all of it.
         trained_hashes: The rounded hashes of the training rows that chance did not repeat.
         withheld_hashes: `excluded_hashes`, and those of the earlier selections.
@@ -90,6 +93,7 @@ class _Selection(NamedTuple):
     shard_row_count: NDArray[np.int64] | None = None
     record_hashes: NDArray[np.uint64] = _NO_HASHES
     files_digest: NDArray[np.uint64] = np.array(0, np.uint64)
+    file_hashes: NDArray[np.uint64] = _NO_HASHES
     selected_fraction: NDArray[np.float64] = np.array(0.0)
     trained_hashes: NDArray[np.uint64] = _NO_HASHES
     withheld_hashes: NDArray[np.uint64] = _NO_HASHES
@@ -135,7 +139,11 @@ class ShardSplit:
         self._fraction = fraction
         self._sample_row_count = sample_row_count
         self._file_set: FileSet | None = None
+        # A file set, the selection that preceded it, and its own one.
+        self._prepared: tuple[FileSet, _Selection, _Selection] | None = None
         self.revision = 0
+        if isinstance(shard, GrowingShard):
+            shard.prepare_files = self._prepare_selection
         if stored := self._path and _load_selection(self._path):
             self._use_selection(stored, is_new=False)
             return
@@ -153,12 +161,8 @@ class ShardSplit:
         is_changed, self._file_set = files is not self._file_set, files
         if not is_changed or _hash_files(files) == self._selection.files_digest:
             return batch
-        try:
-            with self._shard.pause_scanning():
-                selection = self._create_selection(sampler, files, self._selection)
-        except GradmeshError:
-            # The shard replaces or reports unreadable files when training reaches them.
-            return batch
+        selection = self._get_next_selection(files, sampler, self._selection)
+        self._prepared = None
         if selection is self._selection:
             return batch
         self._use_selection(selection, is_new=False)
@@ -166,17 +170,38 @@ class ShardSplit:
         self.revision += 1
         return self._training_rows.read_batch(step_index)
 
+    def _prepare_selection(self, files: FileSet, source: CountedSource) -> None:
+        """Runs on the scanner thread, because the whole job would wait for a delayed gradient."""
+        previous = self._selection
+        self._prepared = files, previous, self._get_next_selection(files, source, previous)
+
+    def _get_next_selection(
+        self, files: FileSet, source: CountedSource, previous: _Selection
+    ) -> _Selection:
+        assert isinstance(self._shard, GrowingShard)
+        if (prepared := self._prepared) and prepared[0] == files and prepared[1] is previous:
+            return prepared[2]
+        # The shard replaces or reports unreadable files when training reaches them.
+        with suppress(GradmeshError), self._shard.pause_scanning():
+            return self._create_selection(source, files, previous)
+        return previous
+
     def _create_selection(
         self, source: CountedSource, files: FileSet | None, previous: _Selection | None
     ) -> _Selection:
         fraction, sample_size = self._fraction, self._sample_row_count
         row_count, digest = source.known_row_count, _hash_files(files or frozenset())
+        file_hashes = _hash_each_file(files or frozenset())
         if files is None or row_count > max(sample_size, _MAX_TRACKED_ROW_COUNT):
-            # An earlier release stored no digest, so its files count as unchanged.
-            if previous is None or previous.files_digest:
-                previous = _select_rows(source, fraction, sample_size)
+            if previous and not previous.files_digest:
+                # An earlier release stored no digest, so its files count as unchanged.
+                selection = previous
+            else:
+                selection = _select_rows(source, fraction, sample_size)
+                if previous and files:
+                    selection = self._replace_trained_rows(selection, previous, files, row_count)
             return _Selection(
-                *previous[:3], np.array(row_count), previous.record_hashes, files_digest=digest
+                *selection[:3], np.array(row_count), selection.record_hashes, digest, file_hashes
             )
         # Only a sample of all rows tells which of them a change has added or removed.
         fraction *= min(1, sample_size / max(row_count, 1))
@@ -188,7 +213,35 @@ class ShardSplit:
         is_too_small = len(selection.rows) < _MIN_UPGRADED_FRACTION * fraction * row_count
         if previous and not previous.files_digest and is_too_small:
             return previous
-        return selection._replace(files_digest=digest, selected_fraction=np.array(fraction))
+        return selection._replace(
+            files_digest=digest, file_hashes=file_hashes, selected_fraction=np.array(fraction)
+        )
+
+    def _replace_trained_rows(
+        self, sample: _Selection, previous: _Selection, files: FileSet, row_count: int
+    ) -> _Selection:
+        """Return as many rows as `sample` has, from `previous` and from the added files.
+
+        After a removal, `sample` stays, because a stored row does not tell which file had it.
+        """
+        assert isinstance(self._shard, GrowingShard)
+        is_added = ~np.isin(_hash_each_file(files), previous.file_hashes)
+        if not 0 < len(previous.file_hashes) == np.count_nonzero(~is_added):
+            return sample
+        with self._shard.open_subset(frozenset(compress(files, is_added))) as source:
+            added = _select_rows(source, self._fraction, self._sample_row_count)
+        generator, size = np.random.default_rng(row_count), len(sample.rows)
+        # Random rounding gives many small files their share.
+        added_size = int(size * source.row_count / row_count + generator.random())
+        added_rows = generator.permutation(added.rows)[:added_size]
+        kept_rows = generator.permutation(previous.rows)[: size - len(added_rows)]
+        rows = np.concatenate([kept_rows, added_rows])
+        hashes = _hash_rows(rows, generate_integers(0, rows.shape[1]))
+        excluded = np.intersect1d(hashes, np.r_[previous.excluded_hashes, added.excluded_hashes])
+        records = np.intersect1d(hashes, np.r_[previous.record_hashes, added.record_hashes])
+        # Rows can be unique within each file, although they recur in the shard.
+        records = records if len(sample.record_hashes) else _NO_HASHES
+        return sample._replace(rows=rows, excluded_hashes=excluded, record_hashes=records)
 
     def _use_selection(self, selection: _Selection, *, is_new: bool) -> None:
         self._selection = selection
@@ -506,6 +559,10 @@ def _hash_files(files: FileSet) -> NDArray[np.uint64]:
     return np.array(
         xxhash.xxh3_64_intdigest(" ".join(sorted(map(ascii, files))).encode()), np.uint64
     )
+
+
+def _hash_each_file(files: FileSet) -> NDArray[np.uint64]:
+    return np.array([xxhash.xxh3_64_intdigest(ascii(file).encode()) for file in files], np.uint64)
 
 
 def _hash_rows(rows: Rows, multipliers: NDArray[np.uint64]) -> NDArray[np.uint64]:
