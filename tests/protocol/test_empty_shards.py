@@ -93,3 +93,20 @@ def test_a_worker_that_has_lost_its_rows_stays_named_after_a_rollback(monkeypatc
     simulator = run_simulator("flat", 100, amendments=amendments)
     assert_equal_weights(simulator, missing=[1], excluded=[3])
     assert get_final_header(simulator).progress.repeated_rounds == 100
+
+
+@pytest.mark.parametrize("topology", ["single", "flat"])
+def test_a_job_continues_after_all_shards_were_empty(monkeypatch, topology):
+    def compute_gradient(original, source, task):
+        gradient = original(source, task)
+        return dataclasses.replace(gradient, values=None) if is_empty else gradient
+
+    is_empty = False
+    wrap_function(monkeypatch, QuadraticSource, "compute_gradient", compute_gradient)
+    simulator = create_simulator(topology, 100)
+    run_to_position(simulator, 20)
+    is_empty = True
+    simulator.queue.run_for(10)
+    is_empty = False
+    simulator.run_until_finished()
+    assert_equal_weights(simulator)

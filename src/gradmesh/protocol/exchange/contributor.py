@@ -85,7 +85,7 @@ class Contributor:
         self._current_number = self._age_origin_number = 0
         self._step_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._is_slow = self._is_validating = False
-        self._task_deadline = self._expected_end = 0.0
+        self._task_deadline = self._expected_end = self._finished_at = 0.0
         # An imported tally has the data position of only one worker.
         self.first_step_index = 0
         self.is_defended = self.needs_fresh_totals = False
@@ -160,7 +160,8 @@ class Contributor:
         if self.is_paused(now) and not get_listed_mask(version.state.tally) >> self._index & 1:
             # Its reuse would count as a return, and the rollback would wait for the whole pause.
             self._latest = None
-        if self._task_version_id is not None or not self._needs_gradient(version):
+        is_due = self._needs_gradient(version) or self._is_retry_due(version, round_start, now)
+        if self._task_version_id is not None or not is_due:
             return None
         step_index, late = version.get_step_index(self._index), self._select_total(version)
         is_stalled = now > round_start + _STALL_ROUNDS * round_seconds
@@ -187,6 +188,14 @@ class Contributor:
         is_fresh = latest and version.header.has_model_of(latest.total.version_number)
         return not (is_fresh or version.header.is_proposal)
 
+    def _is_retry_due(self, version: Version, round_start: float, now: float) -> bool:
+        """If most shards are empty, the round stays open until their workers find rows again."""
+        timeout_seconds = self._settings.network.liveness_timeout_seconds
+        if now < max(round_start, self._finished_at) + timeout_seconds:
+            return False
+        latest = self._select_total(version)
+        return latest is not None and not latest.total.weight
+
     def _plan_step_count(self, compute_seconds: float, round_seconds: float) -> int:
         local_steps = self._settings.local_steps
         step_seconds = statistics.median_low(self._step_durations or [0.0])
@@ -210,6 +219,11 @@ class Contributor:
 
         Only a total ends a backoff, in which a slow worker's totals would all expire unfinished.
         """
+        self._finished_at, was_empty = now, self._latest and not self._latest.total.weight
+        if was_empty and self._latest_version_id == version_id and not result.gradient.total.weight:
+            # A repeated empty total would extend the log for as long as the round is open.
+            self._task_version_id = None
+            return
         self._age_origin_number = (
             self._current_number if now < return_deadline else version_id.number
         )
