@@ -160,6 +160,14 @@ def test_unlabelled_batches_keep_a_row_of_empty_fields(write_file, fit_encoding)
     assert sum(len(batch.numeric) for batch in batches) == 3
 
 
+def test_unlabelled_batches_keep_a_row_of_empty_fields_between_files(write_file, fit_encoding):
+    encoding = fit_encoding(write_file("clean.csv", CLEAN))
+    for name in "ab":
+        path = write_file(f"parts/{name}.csv", "time,shop,amount\n,east,1\n,,\n\n")
+    batches = iterate_batches(path.parent, encoding, with_labels=False)
+    assert sum(len(batch.numeric) for batch in batches) == 3
+
+
 def test_prediction_needs_every_feature_but_no_label(write_file, fit_encoding):
     encoding = fit_encoding(write_file("clean.csv", CLEAN))
     path = write_file("new.csv", "id,time,shop,amount\n7,,east,1\n")

@@ -43,12 +43,14 @@ class ColumnSelection:
         required: Columns that every file must have. They also identify a CSV file's header.
         is_optional: Selects further columns.
         is_verbatim: Keep blank CSV rows between others, and leading zeros of partition values.
+        has_later_file: With `is_verbatim`, keep the blank rows at the end of a CSV file too.
         spellings: Receives each selected name as the first header spells it.
     """
 
     required: Collection[str]
     is_optional: Callable[[str], bool] = lambda name: False
     is_verbatim: bool = False
+    has_later_file: bool = False
     spellings: dict[str, str] = field(default_factory=dict)
 
     def match_header(self, file: Path, header: Sequence[str]) -> dict[str, int]:

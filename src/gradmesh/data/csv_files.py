@@ -45,9 +45,10 @@ def read_csv(file: DataFile, selection: ColumnSelection) -> Iterator[pa.RecordBa
         return
     indices = selection.match_header(file.path, header.names)
     blocks = _read_file_blocks(file, header)
-    blocks = (
-        _drop_final_blank_rows(blocks) if selection.is_verbatim else map(_drop_blank_rows, blocks)
-    )
+    if not selection.is_verbatim:
+        blocks = map(_drop_blank_rows, blocks)
+    elif not selection.has_later_file:
+        blocks = _drop_final_blank_rows(blocks)
     blocks = (block.select(list(indices.values())) for block in blocks)
     block_count = min(1 + len(indices) // _COLUMNS_PER_BLOCK, _MAX_CHUNK_BLOCK_COUNT)
     while group := list(itertools.islice(blocks, block_count)):

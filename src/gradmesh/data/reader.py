@@ -1,6 +1,7 @@
 """Encoding of files into batches, in row order and in bounded memory."""
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -91,7 +92,11 @@ def _read_raw_path(
     """Read the files in the order of PyArrow and pandas: by the code points of their paths."""
     selection = ColumnSelection(dict.fromkeys(names), is_verbatim=is_verbatim)
     files = sorted(list_data_files(path), key=lambda file: file.name)
-    return (chunk for file in files for chunk in read_raw_chunks(file, selection))
+    return (
+        chunk
+        for file in files
+        for chunk in read_raw_chunks(file, replace(selection, has_later_file=file is not files[-1]))
+    )
 
 
 def _encode_chunk(
