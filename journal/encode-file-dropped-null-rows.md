@@ -6,6 +6,6 @@
 
 **Cause.** It read the file as training does, which skips blank rows.
 
-**Fix.** It shares the reader of `predict`.
+**Fix.** It shares the reader of `predict`. Both had also dropped such a row at the end of a directory's part file, and now do so only in the last file.
 
 **Test.** `test_unlabelled_batches_keep_a_row_of_empty_fields`.
