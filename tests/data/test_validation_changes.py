@@ -125,9 +125,28 @@ def test_selection_of_an_earlier_release_is_kept_if_most_rows_are_unknown(tmp_pa
     with open_shard(tmp_path) as shard:
         source, _ = split_shard(shard, 0.1, tmp_path)
         assert read_values(source, range(10, 140)) == set(later_values) - set(expected)
+        assert sorted(list_values(source.validation_rows)) == sorted(expected)
+        write_values(tmp_path, "c.parquet", range(5000, 5100))
+        values = set(apply_change(shard, source, 140))
+        assert (values - set(range(5000, 5100)), len(values)) == (set(expected), 110)
+        source, _ = split_shard(shard, 0.1, tmp_path)
         (tmp_path / "shard" / "b.parquet").unlink()
-        write_values(tmp_path, "c.parquet", range(2000, 4000))
-        assert apply_change(shard, source, 140) == expected
+        write_values(tmp_path, "d.parquet", range(5100, 7000))
+        values = set(apply_change(shard, source, 150))
+        assert read_values(source, range(150, 250)) ^ values == set(range(5000, 7000))
+        assert len(values) == 200
+
+
+def test_selection_of_an_earlier_release_is_kept_if_only_trained_rows_remain(tmp_path):
+    write_values(tmp_path, "a.parquet", range(1000))
+    with open_shard(tmp_path) as shard:
+        expected = sorted(list_values(split_shard(shard, 0.1, tmp_path)[1]))
+        downgrade_selection(tmp_path)
+        source, _ = split_shard(shard, 0.1, tmp_path)
+        write_values(tmp_path, "b.parquet", range(1000, 4000))
+        assert sorted(apply_change(shard, source, 10)) == expected
+        (tmp_path / "shard" / "a.parquet").unlink()
+        assert sorted(apply_change(shard, source, 20)) == expected
 
 
 def test_selection_of_an_earlier_release_gains_only_later_rows(tmp_path):

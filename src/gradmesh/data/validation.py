@@ -39,7 +39,7 @@ _ROUNDING_BIT_COUNT = 8
 # The halves of the inputs are chosen on this many rows.
 _SPLIT_SAMPLE_ROW_COUNT = 1 << 13
 # All rows may have been trained on under an earlier release, so none can replace a removed one.
-# Its selection stays unchanged unless it still gives this part of the validation fraction.
+# Its validation rows all stay until the present ones give this part of the validation fraction.
 _MIN_UPGRADED_FRACTION = 0.5
 _NO_HASHES = np.empty(0, np.uint64)
 _MAX_REPLACEMENT_BATCHES = 64
@@ -82,6 +82,7 @@ class _Selection(NamedTuple):
         selected_fraction: The part of the shard that is selected, if the sample was all of it.
         trained_hashes: The rounded hashes of the training rows that chance did not repeat.
         withheld_hashes: `excluded_hashes`, and those of the earlier selections.
+        inherited_row_count: How many of the first `rows` an earlier release selected.
         recurring_hashes: The hashes of the rows that chance repeated.
         split_index: The number of inputs in the first half of a row.
         half_hashes: With the next two fields, those of `HalfRoles`.
@@ -98,6 +99,7 @@ class _Selection(NamedTuple):
     trained_hashes: NDArray[np.uint64] = _NO_HASHES
     withheld_hashes: NDArray[np.uint64] = _NO_HASHES
     distinct_row_count: NDArray[np.int64] = np.array(0)
+    inherited_row_count: NDArray[np.int64] = np.array(0)
     recurring_hashes: NDArray[np.uint64] = _NO_HASHES
     split_index: NDArray[np.int64] = np.array(0)
     half_hashes: NDArray[np.uint64] = _NO_HASHES
@@ -211,8 +213,8 @@ class ShardSplit:
             previous = None
         selection = _select_rows(source, fraction, row_count, previous, self._encoding)
         is_too_small = len(selection.rows) < _MIN_UPGRADED_FRACTION * fraction * row_count
-        if previous and not previous.files_digest and is_too_small:
-            return previous
+        if previous and is_too_small:
+            selection = _add_inherited_rows(selection, previous)
         return selection._replace(
             files_digest=digest, file_hashes=file_hashes, selected_fraction=np.array(fraction)
         )
@@ -316,6 +318,20 @@ class _TrainingRows:
                 epoch_positions.add(position)
             else:
                 self._is_withheld[row] = False
+
+
+def _add_inherited_rows(selection: _Selection, previous: _Selection) -> _Selection:
+    """Keep the validation rows of an earlier release, also those that have left the shard."""
+    rows = previous.rows[: int(previous.inherited_row_count) if previous.files_digest else None]
+    multipliers = generate_integers(0, rows.shape[1])
+    hashes = _hash_rows(rows, multipliers)
+    is_new = ~np.isin(_hash_rows(selection.rows, multipliers), hashes)
+    excluded = np.intersect1d(hashes, previous.excluded_hashes)
+    return selection._replace(
+        rows=np.concatenate([rows, selection.rows[is_new]]),
+        excluded_hashes=np.union1d(excluded, selection.excluded_hashes),
+        inherited_row_count=np.array(len(rows)),
+    )
 
 
 def _find_excluded_rows(
