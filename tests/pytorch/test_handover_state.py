@@ -2,7 +2,8 @@
 
 import threading
 from collections import deque
-from types import SimpleNamespace
+from functools import wraps
+from types import MethodType, SimpleNamespace
 
 import numpy as np
 import pytest
@@ -288,3 +289,52 @@ def test_rate_that_a_hook_and_a_scheduler_both_set_is_refused():
         np.testing.assert_allclose(root.compute_step(model, model.copy(), position), 0.5)
     with pytest.raises(InputError, match="set it in only one"):
         root.compute_step(model, model.copy(), 2)
+
+
+def test_momentum_that_a_hook_and_a_scheduler_both_set_is_refused():
+    optimizer = torch.optim.SGD((module := nn.Linear(3, 2)).parameters(), 1.0, 0.9)
+    optimizer.register_step_pre_hook(lambda own, *_: own.param_groups[0].update(momentum=0.93))
+    scheduler = torch.optim.lr_scheduler.OneCycleLR(optimizer, 1.0, 10)
+    root = TorchRootOptimizer(FlatModule(module), [optimizer], [scheduler])
+    root.compute_step(model := np.ones(8, np.float32), model.copy(), 0)
+    root.load_state(root.export_state())
+    with pytest.raises(InputError, match="has set 'momentum'"):
+        root.compute_step(model, model.copy(), 1)
+
+
+class GroupItems(CountingOptimizer):
+    def __init__(self, parameters):
+        super().__init__([{"params": parameters, "counts": [0], "total": torch.tensor(0)}])
+
+    def count_step(self):
+        group = self.param_groups[0]
+        group["counts"][0] += 1
+        return group["total"].add_(group["counts"][0])
+
+
+def test_items_that_a_step_changes_in_place_survive_every_handover():
+    test_state_survives_every_handover(GroupItems)
+
+
+@pytest.mark.parametrize("is_scheduler_first", [False, True])
+def test_replaced_step_method_is_refused(is_scheduler_first):
+    optimizer = torch.optim.SGD((module := nn.Linear(3, 2)).parameters(), 1.0)
+    if is_scheduler_first:
+        torch.optim.lr_scheduler.StepLR(optimizer, 2)
+        optimizer.step = torch.compile(optimizer.step)
+        TorchRootOptimizer(FlatModule(module), [optimizer], [])
+    optimizer.step = MethodType(wraps(optimizer.step)(lambda _: None), optimizer)
+    torch.optim.lr_scheduler.StepLR(optimizer, 2)
+    with pytest.raises(InputError, match=r"replaced optimizer\.step"):
+        TorchRootOptimizer(FlatModule(module), [optimizer], [])
+
+
+def test_cosigner_accepts_a_constant_attribute_that_differs_by_worker():
+    def create_root(index):
+        optimizer = torch.optim.Adam((module := nn.Linear(3, 2)).parameters())
+        optimizer.log_path = f"log-{index}.txt"
+        root = TorchRootOptimizer(FlatModule(module), [optimizer], [])
+        root.compute_step(np.ones(8, np.float32), np.ones(8, np.float32), 0)
+        return root
+
+    assert create_root(0).matches_state(create_root(1).export_state())

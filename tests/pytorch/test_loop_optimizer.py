@@ -112,3 +112,55 @@ def test_cosigner_without_rows_steps_the_parameters_that_the_leader_uses():
         compute_step(root, 0)
         assert root.compute_step(zeros, zeros, 1)[0] == 0.25
     assert cosigner.matches_state(leader.export_state())
+
+
+@pytest.mark.parametrize("is_loader_empty", [False, True])
+def test_round_without_zero_grad_continues_to_step_a_zeroed_parameter(is_loader_empty):
+    (module, _, first), (_, _, second) = create_leader(), create_leader()
+    module.zero_grad(set_to_none=False)
+    first.record_step({module[0]}, False)
+    second.record_step(set(), is_loader_empty)
+    compute_step(first, 0)
+    second.load_state(first.export_state())
+    assert second.compute_step(np.zeros(3, np.float32), np.zeros(3, np.float32), 0)[0] == 0.5
+
+
+def test_hook_that_the_loop_registers_sets_the_edit_flag():
+    _, sgd, peer = create_leader()
+    sgd.register_step_pre_hook(print)
+    peer.record_setup()
+    peer.record_step(set(), False)
+    assert peer.edit_flag == 0
+    sgd.register_step_post_hook(print)
+    peer.record_step(set(), False)
+    assert peer.edit_flag > 0
+
+
+@pytest.mark.parametrize(
+    "reset_state",
+    [
+        lambda sgd, _: sgd.state.clear(),
+        lambda sgd, _: setattr(sgd, "state", {}),
+        lambda sgd, parameter: sgd.state.pop(parameter, None),
+        lambda sgd, parameter: sgd.state.__setitem__(parameter, {}),
+    ],
+)
+def test_reset_of_the_optimizer_state_in_the_loop_is_refused(reset_state, tmp_path):
+    module, sgd, leader = create_leader()
+    torch.save(sgd.state_dict(), tmp_path / "checkpoint")
+    sgd.load_state_dict(torch.load(tmp_path / "checkpoint", weights_only=True))
+    for _ in range(2):
+        assert not sgd.state[module[0]]
+        leader.record_step(set(), False)
+    reset_state(sgd, module[0])
+    with pytest.raises(InputError, match=r"cleared or replaced optimizer\.state"):
+        leader.record_step(set(), False)
+
+
+def test_hook_that_steps_a_scheduler_of_the_original_optimizer_is_refused():
+    _, sgd, leader = create_leader()
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(sgd, 0.5)
+    sgd.register_step_post_hook(lambda *_: scheduler.step())
+    leader.record_step(set(), False)
+    with pytest.raises(InputError, match="a step hook changed param_groups"):
+        compute_step(leader, 0)

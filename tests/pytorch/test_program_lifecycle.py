@@ -13,6 +13,7 @@ from torch.utils.data import DataLoader
 from gradmesh.api import stop_job
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.pytorch import MeshOptimizer
+from gradmesh.pytorch.loop_driver import LoopDriver
 
 
 def start_worker(directory, index, state_name="state"):
@@ -139,3 +140,20 @@ def test_pruning_in_the_loop_is_refused(provision_kits, tmp_path):
         prune.l1_unstructured(model, "weight", 0.25)
         with pytest.raises(InputError, match="replaced the parameter 'weight'"):
             optimizer.step()
+
+
+def test_child_that_is_forked_during_a_stop_does_not_keep_the_port(
+    provision_kits, tmp_path, monkeypatch
+):
+    provision_kits(tmp_path, 1, "rounds = 5")
+    iterators, hold_port = [], LoopDriver._hold_port
+
+    def hold_port_and_fork(driver):
+        hold_port(driver)
+        iterators.append(iter(DataLoader(range(9), num_workers=1, multiprocessing_context="fork")))
+
+    monkeypatch.setattr(LoopDriver, "_hold_port", hold_port_and_fork)
+    with start_worker(tmp_path, 0)[1]:
+        stop_job(tmp_path / "kits/worker-0")
+    with start_worker(tmp_path, 0)[1] as optimizer:
+        assert (optimizer.round, next(iterators.pop()).item()) == (0, 0)

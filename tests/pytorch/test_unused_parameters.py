@@ -1,5 +1,8 @@
 """With the defence, an optimizer still skips what no worker has a gradient for."""
 
+from functools import partial
+from itertools import product
+
 import numpy as np
 import pytest
 import torch
@@ -74,15 +77,25 @@ def test_a_false_mask_hides_no_gradient_of_another_worker():
     assert intersect_masks([mask, b""]) == b""
 
 
-UNSEEN_CALL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the module's method")
+UNSEEN_CALL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each grad is None")
+
+
+def zero_gradients(module, set_to_none):
+    for parameter in module.parameters():
+        if parameter.grad is not None:
+            parameter.grad.zero_()
 
 
 @pytest.mark.parametrize(
-    ("none_rounds", "calls_module"),
-    [((), False), ((9,), False), (range(14), False), pytest.param((), True, marks=UNSEEN_CALL)],
+    ("none_rounds", "target"),
+    [
+        *product([(), (9,), range(14)], ["mesh"]),
+        *product([(), (9,)], ["module", "optimizer"]),
+        pytest.param((), "tensors", marks=UNSEEN_CALL),
+    ],
 )
 def test_zeroed_gradient_of_an_unused_parameter_is_stepped(
-    provision_kits, tmp_path, none_rounds, calls_module
+    provision_kits, tmp_path, none_rounds, target
 ):
     provision_kits(tmp_path, 2, "rounds = 14\nlocal_steps = 1\n[network]\nreroute_rounds = 3")
 
@@ -96,8 +109,10 @@ def test_zeroed_gradient_of_an_unused_parameter_is_stepped(
     def run_worker(index):
         module, optimizer = create_program()
         with start_worker(tmp_path, index, module, optimizer) as mesh:
+            owner = {"mesh": mesh, "module": module, "optimizer": optimizer}.get(target)
+            zero_grad = owner.zero_grad if owner else partial(zero_gradients, module)
             while not mesh.is_finished:
-                (module if calls_module else mesh).zero_grad(set_to_none=mesh.round in none_rounds)
+                zero_grad(set_to_none=mesh.round in none_rounds)
                 compute_loss(module, index, mesh.round).backward()
                 mesh.step()
         return module

@@ -27,11 +27,9 @@ class LoopDriver(WorkerDriver):
             and (address := components.host.get_listen_address(member))
         ):
             _listening_ports[self] = address[1]
-        self._outcome.add_done_callback(self._release_program)
-
-    def _release_program(self, _: object) -> None:
-        _listening_ports.pop(self, None)
-        self.has_current_version.set()
+            # After a stop request, the port stays open until the state directory is released.
+            components.exit_stack.callback(_listening_ports.pop, self, None)
+        self._outcome.add_done_callback(lambda _: self.has_current_version.set())
 
     def _poll_core(self) -> None:
         super()._poll_core()

@@ -171,7 +171,8 @@ class EditRecorder:
             key: value for key, value in self._changes.items() if self._may_catch_up(key, value)
         }
         is_first_edit = self._changes and self._has_jumped and not self._is_verified
-        if self._ambiguous_changes or self._reset_rates or is_first_edit:
+        needs_verification = is_first_edit or schedule.has_outdated_edit
+        if self._ambiguous_changes or self._reset_rates or needs_verification:
             self._verification_run_count, self._is_verified = _VERIFICATION_RUN_COUNT, True
         self.needs_rerun = self._verification_run_count > 0
         self._inherited_keys -= changes.keys()

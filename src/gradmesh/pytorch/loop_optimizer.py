@@ -17,6 +17,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.pytorch.loop_calls import StateGuard, ZeroGradRecord
 from gradmesh.pytorch.loop_edits import EditRecorder
 from gradmesh.pytorch.loop_schedule import (
     ADDITION,
@@ -32,6 +33,7 @@ from gradmesh.pytorch.loop_schedule import (
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.optimizer_copies import Group, copy_groups
 from gradmesh.training.pytorch.root_optimizer import LoopSettings, TorchRootOptimizer
+from gradmesh.training.pytorch.step_hooks import list_hook_tables
 
 # The last value of the gradient of a worker whose loop edits its optimizers. It is too small to
 # affect a norm.
@@ -49,7 +51,7 @@ class _Proposal(msgspec.Struct, frozen=True, array_like=True):
         rates: Those that the loop has set, by the index of the optimizer and of the group.
         inactive_groups: Those that the loop added in a later round than `position`.
         has_unknown_rate: Whether `rates` may differ from the job's rates in that round.
-        keeps_gradients: Whether that round has called `zero_grad`, and never set them to None.
+        zeroed_indexes: As in `LoopSettings`. None if that round has not called `zero_grad`.
     """
 
     position: int = 0
@@ -58,7 +60,7 @@ class _Proposal(msgspec.Struct, frozen=True, array_like=True):
     inactive_groups: frozenset[tuple[int, int]] = frozenset()
     origins: dict[ItemKey, Origin | None] = {}
     has_unknown_rate: bool = False
-    keeps_gradients: bool = False
+    zeroed_indexes: frozenset[int] | None = None
 
 
 _decode_proposal = create_checked_decoder(msgspec.msgpack.Decoder(_Proposal))
@@ -93,7 +95,9 @@ class LoopOptimizer(TorchRootOptimizer):
         # Replaced as a whole, because the thread of the step reads it.
         self._loop_state: tuple[list[list[Group]], _Proposal] = [], _Proposal()
         self._summary = b""
-        self._set_to_none_values: set[bool] = set()
+        self._zero_grad_calls = ZeroGradRecord()
+        self._state_guard = StateGuard(optimizers)
+        self._hook_ids = self._list_hook_ids()
         self._tensors = list(flat_module.get_tensors())
         self._proposal: _Proposal | None = None
         self._peak_rates: dict[tuple[int, int], float] = {}
@@ -111,13 +115,11 @@ class LoopOptimizer(TorchRootOptimizer):
 
         `summary` is that of the latest version, and `steps` has the task's data positions.
         """
+        self._idle_period = None
         self._recorder.start_round(position, _decode_summary(summary), steps)
         self._update_peak_rates()
-        self._set_to_none_values = set()
+        self._zero_grad_calls = ZeroGradRecord()
         return self._recorder.loop_round
-
-    def record_zero_grad(self, *, set_to_none: bool) -> None:
-        self._set_to_none_values.add(set_to_none)
 
     def record_setup(self) -> None:
         """Record the edits before the loop, which a worker with an empty loader makes too."""
@@ -127,6 +129,7 @@ class LoopOptimizer(TorchRootOptimizer):
     def record_step(
         self, used_parameters: set[Tensor], is_loader_empty: bool, *, ends_round: bool = True
     ) -> None:
+        self._state_guard.check_states()
         if self._record_edits():
             self.edit_flag = _EDIT_FLAG
         if ends_round:
@@ -145,9 +148,10 @@ class LoopOptimizer(TorchRootOptimizer):
             frozenset(key for key in keys if not schedule.is_group_active(*key)),
             dict(self._recorder.origins),
             schedule.has_unknown_rate(),
-            self._set_to_none_values == {False},
+            self._zero_grad_calls.find_zeroed_indexes(self._tensors),
         )
         self._loop_state, self._is_loader_empty = (edits, proposal), is_loader_empty
+        self._idle_period = object() if ends_round else None
         self._has_settings.set()
 
     def close(self) -> None:
@@ -161,9 +165,9 @@ class LoopOptimizer(TorchRootOptimizer):
             raise GradmeshError("the training loop ended before its first step")
         if self._is_loader_empty and gradient[-1] > _EDIT_FLAG / 2:
             raise InputError(
-                "the other workers' loops change param_groups, but this worker's loader is empty, "
-                "so it would lead with other settings; pass a scheduler instead, or make the same "
-                "changes here in a loop that calls step() until is_finished"
+                "the other workers' loops change param_groups or step hooks, but this worker's "
+                "loader is empty, so it would lead with other settings; pass a scheduler instead, "
+                "or make the same changes here in a loop that calls step() until is_finished"
             )
         return super().compute_step(model, gradient, position)
 
@@ -257,7 +261,7 @@ class LoopOptimizer(TorchRootOptimizer):
                 edits[index][group_index]["params"] = []
         used = (tensor for i, tensor in enumerate(self._tensors) if i in proposal.used_indexes)
         trainable = frozenset(tensor for tensor in used if tensor.requires_grad)
-        return LoopSettings(edits, trainable, proposal.keeps_gradients)
+        return LoopSettings(edits, trainable, proposal.zeroed_indexes)
 
     def _scale_rates(self, proposal: _Proposal) -> dict[tuple[int, int], float]:
         """A slow loop is in another round than the step, so apply the schedule's change since."""
@@ -273,7 +277,11 @@ class LoopOptimizer(TorchRootOptimizer):
         if any(name == "params" for *_, name in keys):
             self._flat_module.check_optimizers(self._loop_optimizers)
         self._edited_keys |= keys
-        return bool(keys)
+        previous_ids, self._hook_ids = self._hook_ids, self._list_hook_ids()
+        return bool(keys) or previous_ids != self._hook_ids
+
+    def _list_hook_ids(self) -> list[list[int]]:
+        return [list(table) for item in self._loop_optimizers for table in list_hook_tables(item)]
 
     def _update_peak_rates(self) -> None:
         groups = [optimizer.param_groups for optimizer in self._loop_optimizers]

@@ -5,7 +5,7 @@ An edit belongs to a round, so it is undone and redone when rounds repeat.
 
 import math
 from collections.abc import Collection, Mapping, Sequence
-from itertools import zip_longest
+from itertools import chain, repeat, zip_longest
 from numbers import Real
 from typing import Any, NamedTuple
 
@@ -13,6 +13,7 @@ from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from gradmesh.pytorch.mutable_items import MutableItems
 from gradmesh.training.pytorch.optimizer_copies import (
     Group,
     copy_group,
@@ -101,8 +102,11 @@ class LoopSchedule(ClockSchedule):
         super().__init__(schedulers, interval, optimizers)
         # Each item's edits by round. `UNKNOWN` holds until the next one.
         self.edits: dict[ItemKey, dict[int, Any]] = {}
+        # Whether this run has edited a tensor or list that did not have the round's value.
+        self.has_outdated_edit = False
         self._additions: dict[tuple[int, int], tuple[int, Group]] = {}
         self._known_groups = list(map(copy_groups, optimizers))
+        self._mutable_items = {item: MutableItems(item.param_groups) for item in optimizers[:-1]}
         self._initial_values = self.copy_values()
         self._incomplete_keys: set[ItemKey] = set()
         # The first round whose edits the checkpoints may lack.
@@ -131,6 +135,9 @@ class LoopSchedule(ClockSchedule):
                 # An assignment then shows as an edit, also if the rate happens to have that value.
                 self._set_value(key, self._get_group(key).get("lr", 0.0) * (1 + 2**-20) + 1e-30)
         self._flags.write_flags()
+        self.has_outdated_edit = False
+        for optimizer, mutable_items in self._mutable_items.items():
+            mutable_items.attach_values(optimizer.param_groups)
         self._known_groups = list(map(copy_groups, self._optimizers))
         return self.copy_values()
 
@@ -142,6 +149,8 @@ class LoopSchedule(ClockSchedule):
         An overridden float counts also if the loop has assigned an equal one.
         """
         self._flags.read_flags()
+        for optimizer, mutable_items in self._mutable_items.items():
+            self.has_outdated_edit |= mutable_items.read_values(optimizer.param_groups)
         previous, self._known_groups = self._known_groups, list(map(copy_groups, self._optimizers))
         changes: dict[ItemKey, Any] = {}
         added_rounds = {}
@@ -292,7 +301,11 @@ def encode_value(value: Any) -> EncodedValue:
 
 
 def decode_value(value: Any, current_value: Any) -> Any:
-    """Give a float from the job's record the type of `current_value`, if that loses nothing."""
+    """Give a value from the job's record the type of `current_value`."""
+    if isinstance(value, float) and isinstance(current_value, Tensor):
+        return current_value.new_full(current_value.shape, value)
+    if isinstance(value, tuple) and type(current_value) in (list, tuple):
+        return type(current_value)(map(decode_value, value, chain(current_value, repeat(None))))
     if isinstance(value, float) and isinstance(current_value, int) and value.is_integer():
         return type(current_value)(value)
     return value

@@ -18,8 +18,9 @@ from gradmesh.errors import GradmeshError, InputError
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.profiles import describe_tensors
 from gradmesh.pytorch.batches import count_epoch_positions, start_epoch
+from gradmesh.pytorch.loop_calls import record_zero_grad
 from gradmesh.pytorch.round_loop import RoundLoop
-from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
 from gradmesh.worker.events import describe_result
 from gradmesh.worker.lifecycle import get_worker_index
 
@@ -121,7 +122,8 @@ class MeshOptimizer:
             )
 
     def zero_grad(self, set_to_none: bool = True) -> None:
-        self._loop.record_zero_grad(set_to_none=set_to_none)
+        # A subclass may override the observed method.
+        record_zero_grad(collect_parameters(self._optimizers), set_to_none)
         for optimizer in self._optimizers:
             optimizer.zero_grad(set_to_none)
 

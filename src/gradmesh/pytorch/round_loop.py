@@ -47,7 +47,7 @@ class RoundLoop:
             flat_module, optimizers, schedulers, max_gradient_norm, training.scheduler_rounds
         )
         self._worker = BackgroundWorker[GradientTask, Gradient](self._optimizer.close)
-        self.close, self.record_zero_grad = self._worker.close, self._optimizer.record_zero_grad
+        self.close = self._worker.close
         self._rounds = training.rounds
         assert kit.index is not None
         self._weight = kit.manifest.compute_objective_weight(kit.get_row_count(kit.index))

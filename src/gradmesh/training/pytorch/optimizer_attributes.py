@@ -14,6 +14,7 @@ from torch import Size, Tensor
 from torch.optim import Optimizer
 
 from gradmesh.errors import InputError
+from gradmesh.training.pytorch.optimizer_copies import are_items_equal
 
 _SEQUENCE_TYPES = {"list": list, "tuple": tuple, "deque": deque, "size": Size}
 _STANDARD_KEYS = ("state", "param_groups")
@@ -26,18 +27,24 @@ class AttributeCodec:
         self._parameters = parameters
         self._indexes = {id(parameter): index for index, parameter in enumerate(parameters)}
 
-    def export_attributes(self, optimizer: Optimizer) -> dict[str, Any]:
-        """Its groups must hold all parameters that have a state."""
+    def export_attributes(self, optimizer: Optimizer, template: object) -> dict[str, Any]:
+        """Its groups must hold all parameters that have a state.
+
+        An attribute that still has its value in `template` is no state, and may differ by worker.
+        """
         attributes, wrapped, extras = {}, {}, {}
+        initial = getattr(template, "__dict__", {})
         for name, value in vars(optimizer).items():
             if isinstance(value, Optimizer):
-                wrapped[name] = self.export_attributes(value)
+                wrapped[name] = self.export_attributes(value, initial.get(name))
             elif name == "state":
                 attributes[name] = self._pack_value(value)
             elif value is not optimizer.param_groups and name != "defaults":
                 # Such as hooks and functions, which every root has from its own program.
                 with suppress(InputError):
-                    attributes[name] = self._pack_value(value)
+                    attributes[name] = packed = self._pack_value(value)
+                    if name in initial and are_items_equal(packed, self._pack_value(initial[name])):
+                        del attributes[name]
         if not wrapped:
             items = optimizer.state_dict().items()
             extras = {key: value for key, value in items if key not in _STANDARD_KEYS}

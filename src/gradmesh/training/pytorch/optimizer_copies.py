@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from types import MethodType
 from typing import Any, cast
 
-from torch import Tensor, is_tensor
+from torch import Tensor, is_tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
@@ -84,8 +84,16 @@ def copy_groups(optimizer: Optimizer) -> list[Group]:
 
 
 def copy_group(group: Group) -> Group:
-    """A scheduler changes a learning rate of type `Tensor` in place."""
-    return {key: item.clone() if isinstance(item, Tensor) else item for key, item in group.items()}
+    return {key: item if key == "params" else copy_item(item) for key, item in group.items()}
+
+
+def copy_item(item: Any) -> Any:
+    """A scheduler or a loop can change a tensor or a container in place."""
+    if type(item) in (list, tuple):
+        return type(item)(map(copy_item, item))
+    if type(item) is dict:
+        return {key: copy_item(value) for key, value in item.items()}
+    return item.clone() if is_tensor(item) and not isinstance(item, nn.Parameter) else item
 
 
 def find_group_changes(before: Group, after: Group) -> Group:
@@ -97,7 +105,19 @@ def find_group_changes(before: Group, after: Group) -> Group:
     }
 
 
+def are_items_equal(first: Any, second: Any) -> bool:
+    """A list equals a tuple with the same elements, because JSON converts one to the other."""
+    if first is second:
+        return True
+    if isinstance(first, list | tuple) and isinstance(second, list | tuple):
+        return len(first) == len(second) and all(map(are_items_equal, first, second))
+    if isinstance(first, dict) and isinstance(second, dict):
+        return are_items_equal(list(first.items()), list(second.items()))
+    if is_tensor(first) and is_tensor(second):
+        return first.shape == second.shape and bool((first == second.to(first.device)).all())
+    result = first == second
+    return bool(result.all() if is_tensor(result) else result)
+
+
 def _is_equal(key: str, first: Any, second: Any) -> bool:
-    return (
-        set(first) == set(second) if key == "params" else first is second or bool(first == second)
-    )
+    return set(first) == set(second) if key == "params" else are_items_equal(first, second)

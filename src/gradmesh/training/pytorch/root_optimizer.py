@@ -25,9 +25,12 @@ from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
 from gradmesh.training.pytorch.optimizer_attributes import AttributeCodec
 from gradmesh.training.pytorch.optimizer_copies import (
     Group,
+    are_items_equal,
+    copy_group,
     copy_groups,
     copy_optimizer,
     copy_scheduler,
+    find_group_changes,
 )
 from gradmesh.training.pytorch.optimizer_state import are_states_close, decode_state, encode_state
 from gradmesh.training.pytorch.schedule import ClockSchedule
@@ -75,13 +78,13 @@ class LoopSettings:
         group_edits: For each optimizer and each of its groups, the items that the loop has set.
         used_parameters: Those with a gradient on this worker. Any other one is stepped only if
             its mean gradient is nonzero, as PyTorch skips a parameter whose `grad` is None.
-        keeps_gradients: Whether the loop has zeroed its gradients without setting them to None.
-            The parameters of the previous step are then stepped too.
+        zeroed_indexes: The tensors whose gradients the loop has zeroed without setting them to
+            None. Each is stepped if the previous step had it. None repeats the previous value.
     """
 
     group_edits: Sequence[Sequence[Group]]
     used_parameters: frozenset[Tensor]
-    keeps_gradients: bool = False
+    zeroed_indexes: frozenset[int] | None = None
 
 
 class TorchRootOptimizer:
@@ -116,13 +119,15 @@ class TorchRootOptimizer:
         self._codec = AttributeCodec(list(self._copies.values()))
         templates = {optimizer: copy_optimizer(optimizer, self._copies) for optimizer in optimizers}
         self._originals, self._templates = list(templates), list(templates.values())
-        self._initial_groups = list(map(copy_groups, self._templates))
         self._schedule = ClockSchedule(
             [copy_scheduler(scheduler, templates[scheduler.optimizer]) for scheduler in schedulers],
             scheduler_rounds,
         )
         self.get_rate_factor = self._schedule.get_rate_factor
         self._stepped_indexes: list[int] = []
+        self._zeroed_indexes: list[int] = []
+        # A new object for each period in which the program cannot edit `optimizers`, or else None.
+        self._idle_period: object | None = object()
         self.load_state(None)
 
     def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
@@ -132,7 +137,11 @@ class TorchRootOptimizer:
         result[:] = model
         values, gradients = map(flat_module.convert_vector, (result, gradient))
         views = map(flat_module.split_tensor, (values, gradients))
-        kept_indexes = set(self._stepped_indexes if settings.keeps_gradients else ())
+        if settings.zeroed_indexes is not None:
+            self._zeroed_indexes = [
+                i for i in range(len(self._copies)) if i in settings.zeroed_indexes
+            ]
+        kept_indexes = set(self._stepped_indexes).intersection(self._zeroed_indexes)
         self._stepped_indexes = []
         rows = zip(self._copies.items(), *views, strict=True)
         for index, ((tensor, parameter), view, mean) in enumerate(rows):
@@ -166,19 +175,24 @@ class TorchRootOptimizer:
 
     def export_state(self) -> Buffer:
         self._group_all_parameters()
-        states = list(map(self._codec.export_attributes, self._optimizers))
+        states = list(map(self._codec.export_attributes, self._optimizers, self._templates))
         content = {"states": states, "group_states": list(self._group_states.items())}
-        return encode_state(self._optimizers, content | {"stepped": self._stepped_indexes})
+        indexes = {"stepped": self._stepped_indexes, "zeroed": self._zeroed_indexes}
+        overwritten = {"overwritten": list(self._overwritten_items.items())}
+        return encode_state(self._optimizers, content | indexes | overwritten)
 
     def load_state(self, state: Buffer | None) -> None:
         parameters: dict[Tensor, Tensor] = {item: item for item in self._copies.values()}
         self._optimizers = [copy_optimizer(template, parameters) for template in self._templates]
         self._group_states: dict[tuple[int, ...], Group] = defaultdict(dict)
-        self._stepped_indexes = []
+        self._overwritten_items: dict[tuple[int, ...], Group] = defaultdict(dict)
+        self._stepped_indexes, self._zeroed_indexes = [], []
         if state is None:
             return
         content = decode_state(self._optimizers, state)
-        self._stepped_indexes = content["stepped"]
+        self._stepped_indexes, self._zeroed_indexes = content["stepped"], content.get("zeroed", [])
+        for key, items in content.get("overwritten", ()):
+            self._overwritten_items[tuple(key)] = items
         self._group_states.update((tuple(key), items) for key, items in content["group_states"])
         self._group_all_parameters()
         for optimizer, attributes in zip(self._optimizers, content["states"], strict=True):
@@ -232,29 +246,43 @@ class TorchRootOptimizer:
         optimizer, groups = self._optimizers[index], list[Group]()
         for scheduled, edited in zip_longest(copy_groups(self._templates[index]), edits):
             group = (scheduled or {}) | (edited or {})
-            written = self._group_states[index, len(groups)]
-            initial = self._initial_groups[index][len(groups)] if scheduled else {}
-            if "lr" in written and group.get("lr") != initial.get("lr"):
-                raise InputError(
-                    f"a step hook or the optimizer has set 'lr' of parameter group {len(groups)}, "
-                    "and a scheduler or the loop changes it too; set it in only one of them"
-                )
-            group |= written
+            for name, value in self._overwritten_items[index, len(groups)].items():
+                if not are_items_equal(value, group.get(name, value)):
+                    raise InputError(
+                        f"a step hook or the optimizer has set {name!r} of parameter group "
+                        f"{len(groups)}, and a scheduler or the loop changes it too; set it in "
+                        "only one of them"
+                    )
+            group |= self._group_states[index, len(groups)]
             parameters = [self._copies.get(tensor, tensor) for tensor in group["params"]]
             groups.append(group | {"params": parameters})
-        optimizer.param_groups[:] = map(dict, groups)
+        optimizer.param_groups[:] = map(copy_group, groups)
         if isinstance(optimizer, SparseAdam):
             for parameter in (parameter for group in groups for parameter in group["params"]):
                 if parameter.grad is not None:
                     parameter.grad = parameter.grad.to_sparse(1)
-        with redirect_step_hooks(self._originals[index], optimizer, self._copies):
-            optimizer.step()
+        self._run_step(self._originals[index], optimizer)
         # Some optimizers keep state in their groups, such as a step count.
         for group_index, group in enumerate(groups):
-            items = optimizer.param_groups[group_index].items()
-            self._group_states[index, group_index] |= {
-                key: value for key, value in items if value is not group.get(key)
+            changes = find_group_changes(group, optimizer.param_groups[group_index])
+            written = self._group_states[index, group_index]
+            self._overwritten_items[index, group_index] |= {
+                name: group[name] for name in changes if name in group and name not in written
             }
+            written |= changes
+
+    def _run_step(self, original: Optimizer, optimizer: Optimizer) -> None:
+        period = self._idle_period
+        groups = copy_groups(original) if period else None
+        with redirect_step_hooks(original, optimizer, self._copies):
+            optimizer.step()
+        is_changed = period and not are_items_equal(groups, copy_groups(original))
+        if is_changed and self._idle_period is period:
+            raise InputError(
+                "a step hook changed param_groups of this worker's optimizer, as through a "
+                "scheduler or the MeshOptimizer, but the leader steps a copy of it; use the "
+                "hook's first argument, or pass the scheduler and do not call its step"
+            )
 
 
 def _list_block_shapes(

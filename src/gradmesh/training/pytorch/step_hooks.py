@@ -33,6 +33,12 @@ def list_hook_tables(optimizer: Optimizer) -> list[dict[int, Any]]:
 
 def check_step_hooks(optimizer: Optimizer) -> None:
     """Raise InputError for a hook that refers to `optimizer`, which lacks the step's state."""
+    step = vars(optimizer).get("step", type(optimizer).step)
+    if _unwrap_function(step) is not _unwrap_function(type(optimizer).step):
+        raise InputError(
+            "the program replaced optimizer.step, but the leader steps a copy of the optimizer; "
+            "override step in a subclass, or register a step hook"
+        )
     for hook in (hook for hooks in list_hook_tables(optimizer) for hook in list(hooks.values())):
         is_own_method = getattr(hook, "__self__", None) is optimizer
         if not is_own_method and any(value is optimizer for value in _list_captures(hook)):
@@ -40,6 +46,14 @@ def check_step_hooks(optimizer: Optimizer) -> None:
                 f"the step hook {getattr(hook, '__name__', hook)} refers to the optimizer of this "
                 "worker, but the leader steps a copy of it; use the hook's first argument"
             )
+
+
+def _unwrap_function(function: Any) -> Any:
+    """Remove PyTorch's own wrappers, such as those of a scheduler and of `torch.compile`."""
+    function = getattr(function, "__func__", function)
+    is_internal = getattr(function, "__globals__", {}).get("__name__", "").startswith("torch.")
+    wrapped = getattr(function, "__wrapped__", None)
+    return _unwrap_function(wrapped) if is_internal and wrapped else function
 
 
 @contextmanager
