@@ -329,10 +329,16 @@ def test_replaced_step_method_is_refused(is_scheduler_first):
         TorchRootOptimizer(FlatModule(module), [optimizer], [])
 
 
-def test_cosigner_accepts_a_constant_attribute_that_differs_by_worker():
+CHANGED_ATTRIBUTE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be state")
+
+
+@pytest.mark.parametrize("is_timed", [False, pytest.param(True, marks=CHANGED_ATTRIBUTE)])
+def test_cosigner_accepts_an_attribute_that_differs_by_worker(is_timed):
     def create_root(index):
         optimizer = torch.optim.Adam((module := nn.Linear(3, 2)).parameters())
         optimizer.log_path = f"log-{index}.txt"
+        if is_timed:
+            optimizer.register_step_post_hook(lambda own, *_: setattr(own, "seconds", index / 10))
         root = TorchRootOptimizer(FlatModule(module), [optimizer], [])
         root.compute_step(np.ones(8, np.float32), np.ones(8, np.float32), 0)
         return root

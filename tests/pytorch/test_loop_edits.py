@@ -533,7 +533,13 @@ def run_epoch_loop(edit_rate, restart_rounds, is_at_start):
 @pytest.mark.parametrize("is_at_start", [False, True])
 @pytest.mark.parametrize(
     "compute_rate",
-    [lambda x: 1 / (1 + x), lambda x: 0.625 ** (x // 5), lambda x: 0.125 ** (x // 10)],
+    [
+        lambda x: 1 / (1 + x),
+        lambda x: 0.5 ** (x // 5),
+        lambda x: 0.1 ** (x // 10),
+        lambda x: 0.625 ** (x // 5),
+        lambda x: 0.125 ** (x // 10),
+    ],
 )
 def test_rate_that_is_assigned_once_an_epoch_continues_after_restarts(compute_rate, is_at_start):
     def assign_rate(loop, position, _):
@@ -621,10 +627,7 @@ def test_repeated_subtraction_after_a_restart_is_refused():
         run_epoch_loop(subtract_rate_once, [12], False)
 
 
-AMBIGUOUS = pytest.mark.xfail(strict=True, raises=InputError, reason="it may be a multiplication")
-
-
-@pytest.mark.parametrize("start", [pytest.param(8, marks=AMBIGUOUS), *range(16, 24)])
+@pytest.mark.parametrize("start", [8, *range(16, 24)])
 def test_halved_rate_that_is_assigned_once_an_epoch_continues_after_a_restart(start):
     def assign_rate(loop, position, _):
         loop.sgd.param_groups[0]["lr"] = 0.5 ** (position // 5)
@@ -637,3 +640,29 @@ def test_halved_rate_that_is_assigned_once_an_epoch_continues_after_a_restart(st
 def test_epoch_counter_that_restarts_in_the_second_epoch_is_refused():
     with pytest.raises(InputError, match="not from the loop's own counter"):
         run_epoch_loop(assign_rate_by_epoch, [8], False)
+
+
+def test_edit_that_compares_the_rate_of_any_stage_survives_a_restart():
+    def advance_stage(loop, position):
+        group = loop.sgd.param_groups[0]
+        if position % 5 == 4 and group["lr"] == 0.7 ** (position // 5):
+            group["lr"] = 0.7 ** (position // 5 + 1)
+
+    for start in range(1, 29):
+        run_only_worker(advance_stage, [range(start), range(start, 30)])
+
+
+AMBIGUOUS = pytest.mark.xfail(strict=True, raises=InputError, reason="no rerun repeats the edit")
+
+
+@pytest.mark.parametrize("start", [pytest.param(7, marks=AMBIGUOUS), 12, 17, 22])
+@pytest.mark.parametrize(
+    "compute_rate", [lambda x: 1 / (1 + x), lambda x: 1 - x / 10, lambda x: 0.9**x]
+)
+def test_rate_that_is_assigned_when_the_epoch_changes_survives_a_restart(compute_rate, start):
+    def assign_rate(loop, position):
+        if vars(loop).setdefault("epoch", position // 5) != position // 5:
+            loop.epoch = position // 5
+            loop.sgd.param_groups[0]["lr"] = compute_rate(loop.epoch)
+
+    run_only_worker(assign_rate, [range(start), range(start, 30)])

@@ -9,6 +9,7 @@ So an edit after a restart is refused if it can be such a replay, unless a rerun
 follows the round.
 """
 
+import logging
 import math
 from array import array
 from collections.abc import Mapping
@@ -30,6 +31,8 @@ from gradmesh.pytorch.loop_schedule import (
 _VERIFICATION_RUN_COUNT = 2
 # The rounding error of a few dozen multiplications.
 _PRODUCT_TOLERANCE = 1e-13
+# It is below the tolerance of `math.isclose`, and changes the result of any multiplication.
+_PERTURBATION = 1e-10
 
 
 class EditRecorder:
@@ -53,6 +56,7 @@ class EditRecorder:
         self._previous_changes: dict[ItemKey, Any] = {}
         self._outdated_values: dict[ItemKey, Any] = {}
         self._catch_up_run_count = self._verification_run_count = 0
+        self._run_count = self._confirmation_run_count = 0
         self._ambiguous_changes: dict[ItemKey, Any] = {}
         self._round_offset = 1
         # Rates that have returned to the value of round 0, and an earlier round with other ones.
@@ -61,7 +65,7 @@ class EditRecorder:
         self._parameter_list_round = 0
         # The items whose edits by the job a restarted loop may still catch up with.
         self._inherited_keys: set[ItemKey] = set()
-        self._is_restart = self._has_jumped = self._is_verified = False
+        self._is_restart = self._has_jumped = self._is_verified = self._has_outdated_edit = False
 
     @property
     def is_provisional(self) -> bool:
@@ -95,7 +99,11 @@ class EditRecorder:
         if not (self.needs_rerun and self._catch_up_run_count):
             self._previous_changes, self._changes = self._changes, {}
         self.origins.setdefault(RECORD_START, Origin(position, None))
-        self._start_values = schedule.prepare_groups(self._outdated_values | self._changes)
+        overrides = self._outdated_values | self._changes
+        if self._confirmation_run_count:
+            values = schedule.copy_values()
+            overrides = {key: _perturb_value(values[key]) for key in self._ambiguous_changes}
+        self._start_values = schedule.prepare_groups(overrides)
         self._input_hash = hash(
             (steps, self._round_offset == 1, *map(encode_value, self._start_values.values()))
         )
@@ -134,7 +142,10 @@ class EditRecorder:
     def finish_round(self) -> None:
         position = self._schedule.round
         self._input_hashes.extend([0] * (position + 1 - len(self._input_hashes)))
-        if self._catch_up_run_count:
+        self._run_count += 1
+        if self._confirmation_run_count:
+            self._finish_confirmation_run()
+        elif self._catch_up_run_count:
             self._catch_up_run_count -= 1
             self.needs_rerun = self._catch_up_run_count > 0 or self._finish_catch_up()
         elif self._verification_run_count:
@@ -148,6 +159,10 @@ class EditRecorder:
                 self._schedule.replay_rounds()
         else:
             self._finish_run(position)
+        # Only a later regular run applies such an edit to the round's value.
+        self._has_outdated_edit |= self._schedule.has_outdated_edit
+        if self._has_outdated_edit and not self.needs_rerun:
+            self._has_outdated_edit, self.needs_rerun = False, True
 
     def _finish_run(self, position: int) -> None:
         schedule, earlier_hash = self._schedule, self._input_hashes[position]
@@ -171,8 +186,7 @@ class EditRecorder:
             key: value for key, value in self._changes.items() if self._may_catch_up(key, value)
         }
         is_first_edit = self._changes and self._has_jumped and not self._is_verified
-        needs_verification = is_first_edit or schedule.has_outdated_edit
-        if self._ambiguous_changes or self._reset_rates or needs_verification:
+        if self._ambiguous_changes or self._reset_rates or is_first_edit:
             self._verification_run_count, self._is_verified = _VERIFICATION_RUN_COUNT, True
         self.needs_rerun = self._verification_run_count > 0
         self._inherited_keys -= changes.keys()
@@ -230,12 +244,11 @@ class EditRecorder:
             keys = self._outdated_values.keys() - updated_keys
             # No loop catches up later with edits that it makes in every round.
             self._inherited_keys = {key for key in keys if self._compute_intervals(key)[0] != 1}
-        for key in self._inherited_keys & self._outdated_values.keys():
-            schedule.perturb_latest_edit(key)
-            schedule.replay_rounds()
+        # The condition of an edit may hold only for the job's value.
+        has_unseen_value = bool(self._outdated_values.keys() - changes.keys())
         self._outdated_values = {}
         schedule.apply_edits()
-        return bool(changes.keys() - self._previous_changes.keys())
+        return has_unseen_value or bool(changes.keys() - self._previous_changes.keys())
 
     def _check_changes(self, is_repeat: bool) -> None:
         schedule = self._schedule
@@ -273,9 +286,40 @@ class EditRecorder:
             value, expected = second.get(key), first.get(key)
             if key[2] != GRADIENT_FLAG and encode_value(value) != encode_value(expected):
                 self._refuse_edit(key, value, f"it had {expected} in an earlier run of it")
-        for key in self._ambiguous_changes.keys() - self._changes.keys():
-            reason = "the job may have made that edit before this worker's restart"
-            self._refuse_edit(key, self._ambiguous_changes[key], reason)
+        for key in self._changes:
+            self._ambiguous_changes.pop(key, None)
+        if self._ambiguous_changes:
+            self._start_confirmation()
+
+    def _start_confirmation(self) -> None:
+        """Repeat the round until the loop assigns the same values again, as after another epoch."""
+        for key, value in self._ambiguous_changes.items():
+            # An integer takes no perturbation.
+            if isinstance(value, int) or self._may_reset(key, value):
+                self._refuse_ambiguous_edit(key)
+        # The first epoch may have had fewer steps, because `GradScaler` skips some.
+        self._confirmation_run_count, self.needs_rerun = 2 * self._run_count, True
+        logging.getLogger(__name__).warning(
+            "round %d runs up to %d more times, to confirm the restarted loop's edit of "
+            "param_groups; to avoid that, assign the value in every iteration",
+            self._schedule.round,
+            self._confirmation_run_count,
+        )
+
+    def _finish_confirmation_run(self) -> None:
+        self._confirmation_run_count -= 1
+        for key, value in list(self._ambiguous_changes.items()):
+            if encode_value(self._changes.get(key)) == value:
+                del self._ambiguous_changes[key]
+            elif key in self._changes or not self._confirmation_run_count:
+                self._refuse_ambiguous_edit(key)
+        if not self._ambiguous_changes:
+            self._confirmation_run_count, self.needs_rerun, self._changes = 0, False, {}
+            self._schedule.replay_rounds()
+
+    def _refuse_ambiguous_edit(self, key: ItemKey) -> NoReturn:
+        reason = "the job may have made that edit before this worker's restart"
+        self._refuse_edit(key, self._ambiguous_changes[key], reason)
 
     def _refuse_edit(self, key: ItemKey, value: Any, reason: str) -> NoReturn:
         raise InputError(
@@ -290,19 +334,41 @@ class EditRecorder:
             return False
         position, factor = self._schedule.round, _compute_factor(self._start_values.get(key), value)
         recorded_value = origin.select_values(position, position + 1, 0).get(position)
-        continues_series = self._is_periodic(key) and _is_close(factor, origin.factor)
-        if continues_series or _is_close(value, recorded_value):
+        if self._continues_series(key, value, origin) or _is_close(value, recorded_value):
             return False
+        difference = _compute_difference(self._start_values.get(key), value)
+        return (
+            self._may_reset(key, value)
+            or _is_product(factor, origin.factor)
+            or bool(factor and difference and _is_product(abs(difference), None))
+        )
+
+    def _may_reset(self, key: ItemKey, value: Any) -> bool:
         first_values = self._schedule.list_values(key)[:2]
-        # A tensor has too few digits for the perturbation.
+        # A tensor has too few digits for `_is_product`.
         if not isinstance(value, int | float) or None in first_values:
             return True
-        start_value = encode_value(self._start_values.get(key))
-        difference = start_value - value if isinstance(start_value, float) and factor else None
-        return (
-            _is_product(factor, origin.factor)
-            or _is_product(difference, None)
-            or any(_is_close(value, first_value) for first_value in first_values)
+        return any(_is_close(value, first_value) for first_value in first_values)
+
+    def _continues_series(self, key: ItemKey, value: Any, origin: Origin) -> bool:
+        """Return whether the edit is due, and differs from a replay of the job's earlier ones."""
+        if not self._is_periodic(key):
+            return False
+        factor = _compute_factor(self._start_values.get(key), value)
+        if _is_close(factor, origin.factor):
+            return True
+        values = self._schedule.list_values(key)
+        # With a scheduler, the recorded values do not show the size of each edit.
+        if self._may_reset(key, value) or not _is_close(
+            _compute_factor(*values[-2:]), origin.factor
+        ):
+            return False
+        if _is_close(_compute_difference(*values[-2:]), _compute_difference(values[-1], value)):
+            return True
+        total_factor = _compute_factor(values[0], values[-1])
+        is_first_factor = _is_close(factor, _compute_factor(*values[:2]))
+        return bool(factor and total_factor and total_factor < factor < 1) and not (
+            is_first_factor or _is_close(factor, total_factor)
         )
 
     def _is_periodic(self, key: ItemKey) -> bool:
@@ -334,11 +400,20 @@ def _compute_factor(before: Any, after: Any) -> float | None:
     return None
 
 
-def _is_product(factor: float | None, job_factor: float | None) -> bool:
-    """Return whether an edit has multiplied a value from `perturb_latest_edit`.
+def _compute_difference(before: Any, after: Any) -> float | None:
+    before, after = encode_value(before), encode_value(after)
+    return after - before if isinstance(before, float) and isinstance(after, float) else None
 
-    An assignment leaves the perturbation in `factor`. A multiplication leaves a power of the job's
-    factor, or a number with few digits, as a program has them. So does a subtraction's difference.
+
+def _perturb_value(value: Any) -> Any:
+    return value * (1 - _PERTURBATION) if isinstance(value, float) else value
+
+
+def _is_product(factor: float | None, job_factor: float | None) -> bool:
+    """Return whether an edit may have multiplied the value.
+
+    That leaves a power of the job's factor, or a number with few digits, as a program has them. So
+    does a subtraction's difference.
     """
     if factor is None or not 0 < factor < math.inf:
         return False

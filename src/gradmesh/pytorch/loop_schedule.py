@@ -3,7 +3,6 @@
 An edit belongs to a round, so it is undone and redone when rounds repeat.
 """
 
-import math
 from collections.abc import Collection, Mapping, Sequence
 from itertools import chain, repeat, zip_longest
 from numbers import Real
@@ -35,9 +34,6 @@ GRADIENT_FLAG = "requires_grad"
 # The edits of one item that a loop retains. They reach further back than its checkpoints.
 _MAX_EDIT_COUNT = 2560
 _MAX_SEQUENCE_LENGTH = 4
-# It is below the tolerance of `math.isclose`, and far above the rounding error of a product.
-_PERTURBATION = 1e-10
-_MAX_STAGE_COUNT = 2
 UNKNOWN = object()
 EncodedValue = float | tuple[float, ...] | None
 
@@ -230,20 +226,6 @@ class LoopSchedule(ClockSchedule):
         edits, rounds = self.edits.get(key, {}), self.list_edit_rounds(key, self.round - 1)
         values = [edits.get(0, self._initial_values.get(key)), *(edits[i] for i in rounds if i)]
         return list(map(encode_value, values))
-
-    def perturb_latest_edit(self, key: ItemKey) -> None:
-        """Give its value low digits that no formula of the loop has, and no earlier start had.
-
-        An integer stays exact. So does a short literal in the first stages of a schedule, which
-        the loop may compare with that literal to find its stage.
-        """
-        rounds = self.list_edit_rounds(key, self.round - 1)
-        if not (rounds and isinstance(value := self.edits[key][rounds[-1]], float)):
-            return
-        is_stage = sum(map(bool, rounds)) <= _MAX_STAGE_COUNT and value == float(f"{value:.2g}")
-        if not (is_stage or value.is_integer()):
-            offset = _PERTURBATION * (2 + math.sin(self.round))
-            self.add_edits(key, {rounds[-1]: value * (1 - offset)})
 
     def is_group_active(self, optimizer_index: int, group_index: int) -> bool:
         """Return False in a repeat of rounds before the group was added."""
