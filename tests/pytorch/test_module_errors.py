@@ -96,6 +96,42 @@ def test_probabilities_are_refused(finish_output):
         compute_loss(finish_output)
 
 
+def score_rows(finish_output):
+    trainer = TorchTrainer(ModelConfig(), lambda: Linear(finish_output=finish_output))
+    return trainer.predict(trainer.create_parameters(0), create_example_batch(create_encoding()))
+
+
+@pytest.mark.parametrize(
+    "finish_output",
+    [
+        lambda logits: logits[:, 0] if torch.is_grad_enabled() else logits[:, 0].sigmoid(),
+        lambda logits: logits.detach().sigmoid_()[:, 0].double(),
+        torch.no_grad(lambda logits: nn.functional.logsigmoid(logits[:, 0])),
+        torch.inference_mode(lambda logits: logits.softmax(1)[:, 1].double()),
+    ],
+)
+def test_probabilities_without_autograd_are_refused(finish_output):
+    with pytest.raises(InputError, match="returns probabilities, expected logits"):
+        score_rows(finish_output)
+
+
+@pytest.mark.parametrize(
+    "finish_output",
+    [
+        lambda logits: logits[:, 1].sigmoid().mul_(logits[:, 0]),
+        lambda logits: logits[:, 0].sigmoid().logit(),
+        lambda logits: (logits[:, 1].sigmoid_(), logits[:, 0])[1],
+    ],
+)
+def test_inner_sigmoid_is_accepted_in_an_evaluation(finish_output):
+    assert len(score_rows(finish_output)) == 2
+
+
+def test_output_check_leaves_a_module_compilable():
+    select_column = torch.compile(lambda logits: logits[:, 0], backend="eager", fullgraph=True)
+    assert len(score_rows(select_column)) == 2
+
+
 def test_a_sigmoid_gate_is_accepted():
     assert compute_loss(lambda logits: logits[:, 0] * logits[:, 1].sigmoid()) > 0
 
@@ -152,6 +188,19 @@ def test_onnx_graph_is_compared_on_negative_values_and_zeros():
 
     module = Linear()
     module.forward = lambda numeric, _: torch.atan2(numeric[:, 0], numeric[:, 1])
+    with pytest.raises(InputError, match="does not give its scores"):
+        trace_module(module, create_encoding())
+
+
+def test_onnx_graph_is_compared_on_outliers():
+    pytest.importorskip("onnxscript")
+    from gradmesh.training.pytorch.onnx_export import trace_module
+
+    def compute_logits(numeric, _):
+        return numeric[:, 0].clamp(-5, 5) if torch.compiler.is_exporting() else numeric[:, 0]
+
+    module = Linear()
+    module.forward = compute_logits
     with pytest.raises(InputError, match="does not give its scores"):
         trace_module(module, create_encoding())
 

@@ -1,5 +1,9 @@
 """The ONNX graph of `TorchTrainer.predict`, traced by PyTorch's exporter."""
 
+import logging
+import warnings
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import numpy as np
@@ -11,6 +15,7 @@ from torch import Tensor, nn
 
 from gradmesh.data.encoding import TIMESTAMP_PERIODS_SECONDS, FeatureEncoding
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.training.pytorch.onnx_operators import OperatorReplacement
 
 # The exporter takes a dimension of size 0 or 1 for a constant.
 _EXAMPLE_ROW_COUNT = 3
@@ -18,7 +23,10 @@ _MIN_TORCH_VERSION = "2.9"
 # Higher limits come from the index types of kernels, and do not change the scores.
 _MIN_ROW_COUNT_LIMIT = 1 << 24
 _TESTED_ROW_COUNTS = (1, 2, 4, 5, 6, 1000, 4099)
-_ZERO_FRACTION = 0.1
+_ZERO_FRACTION = _OUTLIER_FRACTION = 0.1
+_UNCLIPPED_MAGNITUDE = 10.0
+_EXPORTER_LOGGERS = ("torch.onnx", "onnxscript", "onnx_ir")
+_FATAL_SEVERITY = 4
 _SCORE_TOLERANCE, _HALF_PRECISION_TOLERANCE = 0.002, 0.05
 # A row can be at a discontinuity of the module.
 _MAX_MISMATCH_FRACTION = 0.002
@@ -37,10 +45,22 @@ class _ScoringModule(nn.Module):
             torch.cat([inputs, inputs.new_zeros(1, inputs.shape[1])])
             for inputs in (numeric, categorical.long())
         )
-        logits: Tensor = self.module(numeric, categorical)
+        with OperatorReplacement():
+            logits: Tensor = self.module(numeric, categorical)
         return logits.reshape(-1)[:-1].double().sigmoid()
 
 
+@contextmanager
+def _suppress_messages() -> Iterator[None]:
+    """The exporter's warnings concern its own internals, and the graph is tested afterwards."""
+    with warnings.catch_warnings(action="ignore"), ExitStack() as stack:
+        for logger in map(logging.getLogger, _EXPORTER_LOGGERS):
+            stack.callback(logger.setLevel, logger.level)
+            logger.setLevel(logging.ERROR)
+        yield
+
+
+@_suppress_messages()
 def trace_module(module: nn.Module, encoding: FeatureEncoding) -> ModelProto:
     if torch.__version__ < _MIN_TORCH_VERSION:
         raise InputError(
@@ -107,12 +127,14 @@ def _compare_scores(
     model: ModelProto, module: nn.Module, encoding: FeatureEncoding, tolerance: float
 ) -> None:
     session, generator = None, np.random.default_rng(0)
+    options = onnxruntime.SessionOptions()
+    options.log_severity_level = _FATAL_SEVERITY
     for row_count in _TESTED_ROW_COUNTS:
         numeric, categorical = _generate_rows(encoding, row_count, generator)
         logits = module(torch.tensor(numeric), torch.tensor(categorical).long())
         expected = logits.reshape(-1).double().sigmoid().numpy()
         try:
-            session = session or onnxruntime.InferenceSession(model.SerializeToString())
+            session = session or onnxruntime.InferenceSession(model.SerializeToString(), options)
             (scores,) = session.run(None, {"numeric": numeric, "categorical": categorical})
         # The errors of ONNX Runtime have no other common base.
         except Exception as error:
@@ -130,13 +152,16 @@ def _compare_scores(
 def _generate_rows(
     encoding: FeatureEncoding, row_count: int, generator: np.random.Generator
 ) -> tuple[NDArray[np.float32], NDArray[np.int32]]:
-    """Return valid inputs with both signs, exact zeros and all keys."""
+    """Return valid inputs with both signs, exact zeros, outliers and all keys."""
     numeric = generator.uniform(-1, 1, (row_count, encoding.numeric_count)).astype(np.float32)
     numeric[generator.random(numeric.shape) < _ZERO_FRACTION] = 0
     stop, phase_count = 0, 2 * len(TIMESTAMP_PERIODS_SECONDS)
     layout = [(1, item.has_null_indicator) for item in encoding.numeric_features]
     layout += [(phase_count, item.has_null_indicator) for item in encoding.timestamp_features]
     for width, has_null_indicator in layout:
+        if width == 1:
+            is_outlier = generator.random(row_count) < _OUTLIER_FRACTION
+            numeric[is_outlier, stop] *= encoding.clip_limit or _UNCLIPPED_MAGNITUDE
         stop += width
         if has_null_indicator:
             numeric[:, stop], stop = numeric[:, stop] > 0, stop + 1

@@ -25,6 +25,7 @@ from gradmesh.training.objective import L2Penalty, compute_probabilities
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.gradients import ModuleGradientSource
 from gradmesh.training.pytorch.optimizers import create_job_optimizer, create_job_scheduler
+from gradmesh.training.pytorch.output_check import check_evaluation, check_logits
 from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer, TorchRootOptimizer
 
 OptimizerFactory = Callable[[nn.Module, TrainingConfig], Optimizer | Sequence[Optimizer]]
@@ -32,26 +33,6 @@ SchedulerFactory = Callable[[Optimizer, TrainingConfig], LRScheduler]
 LossFunction = Callable[[Tensor, Tensor], Tensor]
 
 _INPUT_NAMES = ("numeric", "categorical")
-# The names of autograd nodes.
-_RANGE_PRESERVING_OPERATIONS = (
-    "Squeeze",
-    "Unsqueeze",
-    "View",
-    "Reshape",
-    "Select",
-    "Slice",
-    "Clamp",
-    "NanToNum",
-    "ToCopy",
-    "Clone",
-    "Alias",
-    "UnsafeView",
-    "Transpose",
-    "Permute",
-    "IndexBackward",
-    "Mean",
-)
-_PROBABILITY_OPERATIONS = ("Sigmoid", "Softmax", "LogSigmoid", "LogSoftmax")
 
 
 class TorchTrainer:
@@ -149,7 +130,8 @@ class TorchTrainer:
         flat_module.module.eval()
         try:
             if not self._has_evaluated:
-                _check_evaluation_output(flat_module, batch)
+                rows = Batch(batch.numeric[:2], batch.categorical[:2], batch.labels)
+                check_evaluation(flat_module.module, lambda: _compute_logits(flat_module, rows))
                 self._has_evaluated = len(batch.numeric) > 0
             return _compute_logits(flat_module, batch).float()
         finally:
@@ -223,28 +205,5 @@ def _compute_logits(flat_module: FlatModule, batch: Batch) -> Tensor:
             f"{type(flat_module.module).__name__}.forward returned shape {tuple(logits.shape)}, "
             f"expected ({row_count},) or ({row_count}, 1); return one logit for each row"
         )
-    if _is_probability(logits):
-        raise InputError(
-            f"{type(flat_module.module).__name__}.forward returns probabilities, expected logits; "
-            "remove its final sigmoid or softmax"
-        )
+    check_logits(flat_module.module, logits)
     return logits.reshape(row_count)
-
-
-@torch.enable_grad()
-def _check_evaluation_output(flat_module: FlatModule, batch: Batch) -> None:
-    try:
-        _compute_logits(flat_module, Batch(batch.numeric[:2], batch.categorical[:2], batch.labels))
-    except InputError:
-        raise
-    except Exception:
-        # `_is_probability` needs autograd, which the module's evaluation may not support.
-        return
-
-
-def _is_probability(output: Tensor) -> bool:
-    """A second sigmoid would confine the scores to 0.5 to 0.73, and training would not fail."""
-    node = output.grad_fn
-    while node is not None and node.name().startswith(_RANGE_PRESERVING_OPERATIONS):
-        node = node.next_functions[0][0]
-    return node is not None and node.name().startswith(_PROBABILITY_OPERATIONS)
