@@ -55,5 +55,7 @@ replaces the limit of 16 on its use. Two runs with equal inputs and different ed
 an edit from before an upgrade makes earlier rounds unknown instead of wrong.
 
 **Open.** A counter that edits only now and then shows nothing after a restart until its first edit, so an edit that was due before that is missed.
+Until then it makes the same calls as a loop without edits, and afterwards the same as one that tests `optimizer.round`. Only running the body once for
+every earlier round could tell them apart, which would repeat the whole training at each restart.
 
 **Tests:** `test_job_restarts_in_any_round_and_inside_a_repeat` and the five after it in `tests/pytorch/test_loop_edits.py`.

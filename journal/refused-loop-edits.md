@@ -20,8 +20,6 @@ give a wrong rate to a group that it adds later.
 An independent test of this fix found that the perturbation turned an integer, such as Muon's `ns_steps`, into a float, and cancelled an edit that tests `lr == 0.02`.
 Integers now stay exact, and so do short literals among the first two edits. Exempting all literals refused ordinary halving schedules. A subtraction is refused by its difference.
 
-**Open.** An assignment after such a literal can be refused, and a comparison with any other value can fail. A loop with its own epoch counter is refused only at an
-edit that differs from the job's value. A slow leader misses a multiplication in the rounds that it skips: three workers, one at a quarter of the speed, ended 1.0% off,
-and 0.2% with an assigned rate. Extrapolating its factor would be wrong at the end of a warm-up, and was not built.
+[compared-rates.md](compared-rates.md) has the rule that replaced this perturbation.
 
 **Tests:** `set_cyclic_rate`, and the tests from `run_epoch_loop` on in `tests/pytorch/test_loop_edits.py`.

@@ -8,6 +8,7 @@
 
 **Fix.** A trainer's first evaluation also runs two rows with autograd. So `check`, `train`, `predict` and the ONNX export refuse such a module.
 
-**Limit.** A module that turns autograd off itself is not checked.
+A module that turns autograd off itself, or tests `torch.is_grad_enabled()`, passed that check. A second pass without autograd now follows the operators in a dispatch mode.
+It runs compiled functions eagerly, because `torch.compile` otherwise skipped them for good. The test is `test_probabilities_without_autograd_are_refused`.
 
 **Test:** `EvaluationSigmoid` in `tests/pytorch/test_module_errors.py`.
