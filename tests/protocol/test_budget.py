@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import numpy as np
 import pytest
 
 from gradmesh.protocol import Amendment, Gradient, Member
@@ -19,6 +20,7 @@ from tests.protocol.cluster import (
     run_to_position,
     run_until,
 )
+from tests.protocol.test_rollback import create_training, get_model, run_job
 from tests.verification.test_planted_bugs import wrap_function
 
 TWENTY = create_topology([20])
@@ -191,3 +193,42 @@ def test_no_repeat_precedes_a_rollback_that_would_discard_it():
     simulator = run_simulator("flat", 100, amendments=amendments, added_worker_count=1)
     assert get_final_header(simulator).progress.repeated_rounds == pytest.approx(100, abs=2)
     assert_equal_weights(simulator)
+
+
+def run_with_recurring_partitions(topology, absent_rounds):
+    """Partition worker 4 until the budget does not cover a rollback at its return."""
+    options = {
+        "network": SHORT_TIMEOUTS | {"start_timeout_seconds": 0.2},
+        "training": create_training(150),
+    }
+    simulator = create_simulator(topology, 150, **options)
+
+    def run_rounds(round_count):
+        """Return False at a rollback."""
+        start = get_progress(simulator).position
+        positions = range(start, start + round_count)
+        run_until(simulator, lambda: get_progress(simulator).position not in positions)
+        return get_progress(simulator).position > start
+
+    run_to_position(simulator, 2)
+    while True:
+        run_rounds(2)
+        simulator.inject_fault(fault := Partition(workers=(4,)))
+        run_rounds(absent_rounds)
+        simulator.remove_fault(fault)
+        if run_rounds(30):
+            simulator.run_until_finished()
+            return simulator
+
+
+@pytest.mark.parametrize("topology", ["flat", TWENTY], ids=["undefended", "defended"])
+def test_a_recovered_worker_gets_its_rollback_at_the_last_round_without_a_budget(topology):
+    simulator = run_with_recurring_partitions(topology, 30)
+    assert not simulator.audit().missing_workers
+    expected_model = get_model(run_job([], 150, topology=topology))
+    np.testing.assert_allclose(get_model(simulator), expected_model, rtol=0.02)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/unused-repair-rounds.md")
+def test_a_worker_has_its_weight_after_absences_that_need_over_two_repeats_of_the_job():
+    assert not run_with_recurring_partitions("flat", 90).audit().missing_workers

@@ -3,7 +3,8 @@
 They share one budget, and each has a reserve that no other can spend. All tolerated attackers
 together can use less than 1.5 times the shared budget, which is the job's regular time, and all
 workers twice the shared budget. Long rollbacks can add the job's regular time once. Each amendment
-renews all but the reserves, because it can require a rollback of the whole job.
+renews all but the reserves, because it can require a rollback of the whole job. A rollback at the
+last round has a separate limit.
 journal/applied-weights.md compares the alternatives.
 """
 
@@ -11,7 +12,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.exchange import schedule
-from gradmesh.protocol.exchange.tally import Presence, find_missing_workers, resize_tally
+from gradmesh.protocol.exchange.tally import (
+    WEIGHT_TOLERANCE,
+    Presence,
+    find_missing_workers,
+    resize_tally,
+)
 from gradmesh.protocol.exchange.totals import Total
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.membership.roster import Roster, create_mask, list_indexes
@@ -21,6 +27,9 @@ _SHARED_FRACTION = 2 / 3
 _MIN_SHARED_START_TIMEOUTS = 3
 # Repeats and long waits leave this part of a reserve for the short waits of the last rounds.
 _KEPT_RESERVE_FRACTION = 0.25
+# At the last round, a worker whose presence has recovered needs no budget for a rollback, if all
+# repeated rounds then stay within this multiple of the job's.
+_MAX_REPEAT_FACTOR = 2
 # Each reuse of a total repeats its sampling noise, and the tally counts it as a contribution. This
 # age suffices at a third of the typical speed. The leader waits for a slower worker.
 _MAX_AGE_ROUNDS = 4
@@ -49,6 +58,7 @@ class Budget:
         step_count = int(tally["total_count"].max()) - progress.repeated_rounds
         round_count = max(step_count, settings.rounds - progress.skipped_rounds)
         self._free_rounds = max(0, round_count - progress.repeated_rounds)
+        self._final_rollback_rounds = _MAX_REPEAT_FACTOR * round_count - progress.repeated_rounds
         # `repeated_rounds` cannot be reset, so the used free rounds become a credit.
         self.renewed_seconds = (self._free_rounds - round_count) * self.round_seconds
         is_amended = roster.membership.version > version.header.membership_version
@@ -80,12 +90,16 @@ class Budget:
     def count_rollback_rounds(self) -> NDArray[np.int64]:
         """A worker may have missed the whole job, so a rollback can exceed its budget by that."""
         counts = self.count_affordable_rounds()
-        return np.where(counts > 0, counts + self._free_rounds, 0)
+        counts = np.where(counts > 0, counts + self._free_rounds, 0)
+        is_last_round = self._header.progress.position == self._settings.rounds
+        has_recovered = self.tally["recent_absence"] <= WEIGHT_TOLERANCE
+        return counts.clip(min=self._final_rollback_rounds * (has_recovered & is_last_round))
 
     def count_charged_rounds(self, rollback_rounds: int, is_late: NDArray[np.bool_]) -> int:
         """If it can, a long rollback leaves its workers half of their budget for later faults."""
-        half = -(-int(self.count_affordable_rounds()[is_late].min()) // 2)
-        return max(rollback_rounds - self._free_rounds, min(rollback_rounds, half))
+        max_count = int(self.count_affordable_rounds()[is_late].min())
+        count = max(rollback_rounds - self._free_rounds, -(-max_count // 2))
+        return min(count, rollback_rounds, max_count)
 
     def find_stragglers(self, totals: dict[int, Total]) -> int:
         """The last part needs a fresh total from each member, and a repeat needs any total."""

@@ -245,7 +245,8 @@ class _Planner(NamedTuple):
             return not remaining_rounds or (is_immediate and progress.repeated_rounds > 0)
         if is_immediate or remaining_rounds:
             return is_immediate
-        return int(self._count_outweighing_rounds()[is_late].max()) >= remaining_rounds + count
+        max_counts = self.budget.count_affordable_rounds().clip(max=count - 1)
+        return bool((self._count_outweighing_rounds() > max_counts)[is_late].any())
 
     def _may_outweigh_steps(self, position: int) -> bool:
         """Return whether the steps so far could end within the tolerance, with a wide margin."""
