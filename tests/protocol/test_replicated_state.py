@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol.exchange.versions import decode_version, encode_version
-from gradmesh.simulation.faults import Pause
+from gradmesh.simulation.faults import Kill, Pause, Stall
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
 from tests.protocol.cluster import (
@@ -31,6 +31,25 @@ def test_a_restart_of_all_workers_keeps_the_fault_free_model(optimizer, start):
     simulator = run_job([create_restart(6, start)], 45, optimizer)
     np.testing.assert_allclose(get_model(simulator), get_model(run_job([], 45, optimizer)), 1e-3)
     assert get_final_header(simulator).progress.repeated_rounds == 0
+
+
+@pytest.mark.parametrize("worker_count", [6, 20], ids=["undefended", "defended"])
+def test_idle_versions_omit_the_state_and_a_restart_still_continues_from_it(worker_count):
+    topology = create_topology([worker_count])
+    simulator = create_simulator(topology, 45, training=create_training(45, "adam"))
+    run_to_position(simulator, 38)
+    simulator.inject_fault(stall := Stall(workers=(3,), operation="gradients"))
+    relay = simulator.workers[0].core.relay
+    run_until(simulator, lambda: relay.version.header.progress.idle_count > 2)
+    assert relay.version.optimizer_state is None
+    simulator.inject_fault(restart := Kill(workers=tuple(range(worker_count))))
+    simulator.remove_fault(stall)
+    simulator.remove_fault(restart)
+    simulator.run_until_finished()
+    expected_model = get_model(run_job([], 45, "adam", topology))
+    np.testing.assert_allclose(get_model(simulator), expected_model, rtol=1e-3)
+    assert get_final_header(simulator).progress.repeated_rounds == 0
+    assert not list_events(simulator, "refused_version")
 
 
 def test_an_explicit_rate_with_width_scaling_is_not_taken_for_the_default():

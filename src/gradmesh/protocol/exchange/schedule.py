@@ -72,11 +72,15 @@ def requires_fresh_totals(settings: ProtocolSettings, position: int) -> bool:
 def requires_replicated_state(settings: ProtocolSettings, parent: Header, header: Header) -> bool:
     """Return whether that version has the optimizer's state, which its descendants then retain."""
     progress = header.progress
-    is_periodic = header.number % _REPLICATION_INTERVAL_VERSIONS == 0 and not progress.idle_count
-    is_late = settings.rounds - progress.position < settings.replicated_rounds
+    is_periodic = header.number % _REPLICATION_INTERVAL_VERSIONS == 0
+    is_late = replicates_every_step(settings, progress)
     # After a rollback, the ancestor's state has gradients of discarded steps.
     is_due = is_periodic or is_late or has_rolled_back(parent.progress, progress)
-    return is_due and not header.is_proposal
+    return is_due and not (header.is_proposal or progress.idle_count)
+
+
+def replicates_every_step(settings: ProtocolSettings, progress: Progress) -> bool:
+    return settings.rounds - progress.position < settings.replicated_rounds
 
 
 def requires_all_totals(settings: ProtocolSettings, progress: Progress) -> bool:

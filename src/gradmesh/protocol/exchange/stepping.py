@@ -132,6 +132,9 @@ class Stepper:
         if closed.parent.header.term != closed.term:
             is_signed = compute_state_digest(inherited_state) == closed.parent.header.state_digest
             state = closed.parent.optimizer_state or (inherited_state if is_signed else None)
+            progress, ancestor = closed.parent.header.progress, closed.parent.ancestor_state
+            if progress.idle_count and schedule.replicates_every_step(self.settings, progress):
+                state = state or (ancestor.state if ancestor else None)
             if state:
                 self.load_state(state)
             else:
