@@ -64,6 +64,44 @@ def test_a_slow_workers_first_hang_does_not_lengthen_the_wait_for_its_second():
     assert simulator.queue.now - started_at < 12
 
 
+def inject_absence(simulator, fault, round_count):
+    """Return once the job has rolled back the rounds of `fault`."""
+    relay = simulator.workers[0].core.relay
+    progress = relay.version.header.progress
+    simulator.inject_fault(fault)
+    run_to_position(simulator, progress.position + round_count)
+    simulator.remove_fault(fault)
+    run_until(
+        simulator, lambda: relay.version.header.progress.repeated_rounds > progress.repeated_rounds
+    )
+
+
+@pytest.mark.parametrize("operation", ["sync", "gradients"])
+@pytest.mark.parametrize(("is_stalled_before", "max_seconds"), [(True, 5), (False, 40)])
+def test_a_stalled_worker_does_not_stop_a_repeat(operation, is_stalled_before, max_seconds):
+    simulator = create_simulator(create_topology([7], None, [5, 6]), 20_000)
+    stall = Stall(workers=(6,), operation=operation)
+    run_to_position(simulator, 20)
+    if is_stalled_before:
+        simulator.inject_fault(stall)
+    inject_absence(simulator, Kill(workers=(5,)), 300)
+    if not is_stalled_before:
+        simulator.inject_fault(stall)
+    run_until(simulator, lambda: simulator.workers[0].get_position() > 150, max_seconds)
+
+
+def test_a_repeat_waits_for_a_pause_that_recurs_at_the_same_position():
+    simulator = create_simulator(create_topology([4], None, [3]), 5000)
+    worker, missed_rounds = simulator.workers[0], []
+    for _ in range(2):
+        run_until(simulator, lambda: 40 <= (worker.get_position() or 0) < 50)
+        simulator.inject_fault(stall := Stall(workers=(3,), operation="gradients"))
+        simulator.queue.run_for(32)
+        simulator.remove_fault(stall)
+        missed_rounds.append(worker.get_position() - 40)
+    assert missed_rounds[0] > 1000 and missed_rounds[1] < 10
+
+
 def test_earlier_reroutes_do_not_excuse_a_leader_whose_sync_hangs():
     simulator = create_simulator(create_topology([5]), 10_000, network={"reroute_rounds": 10})
     run_to_position(simulator, 9)

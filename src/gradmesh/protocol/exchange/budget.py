@@ -30,6 +30,7 @@ _KEPT_RESERVE_FRACTION = 0.25
 # At the last round, a worker whose presence has recovered needs no budget for a rollback, if all
 # repeated rounds then stay within this multiple of the job's.
 _MAX_REPEAT_FACTOR = 2
+_MAX_REPEAT_START_TIMEOUTS = 30
 # Each reuse of a total repeats its sampling noise, and the tally counts it as a contribution. This
 # age suffices at a third of the typical speed. The leader waits for a slower worker.
 _MAX_AGE_ROUNDS = 4
@@ -102,14 +103,31 @@ class Budget:
         return min(count, rollback_rounds, max_count)
 
     def find_stragglers(self, totals: dict[int, Total]) -> int:
-        """The last part needs a fresh total from each member, and a repeat needs any total."""
+        """The last part needs a fresh total from each member, and a repeat waits for any total."""
         header, progress = self._header, self._header.progress
         must_be_fresh = schedule.requires_fresh_totals(self._settings, progress.position)
         if not schedule.requires_all_totals(self._settings, progress):
             return 0
         oldest_number = header.model_number if must_be_fresh else 0
         mask = create_mask(i for i in totals if totals[i].version_number >= oldest_number)
-        return self.select_members(~self.tally["is_empty"]) & ~mask
+        is_awaited = ~self.tally["is_empty"] & (must_be_fresh | self._select_repeating_rows())
+        return self.select_members(is_awaited) & ~mask
+
+    def _select_repeating_rows(self) -> NDArray[np.bool_]:
+        """Select the workers of the latest step or rollback, until the wait for them times out.
+
+        That timeout grows by what a worker has cost before, so it soon covers a recurring pause.
+        """
+        network = self._settings.network
+        wait_seconds = self._header.progress.idle_count * network.link_timeout_seconds
+        earlier_seconds = (self.tally["overtime_seconds"] - wait_seconds).clip(0)
+        timeouts = np.minimum(
+            network.start_timeout_seconds + earlier_seconds,
+            _MAX_REPEAT_START_TIMEOUTS * network.start_timeout_seconds,
+        )
+        is_selected: NDArray[np.bool_] = self.tally["absent_rounds"] == 0
+        is_selected &= wait_seconds < timeouts
+        return is_selected
 
     def find_restarting_workers(self, connected_mask: int) -> int:
         """Return those that the result would name, until they are absent for the start timeout."""

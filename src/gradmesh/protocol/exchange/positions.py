@@ -215,6 +215,8 @@ class _Planner(NamedTuple):
         times = self._charge_rounds(budget.count_charged_rounds(count, is_late), is_late)
         delta = Delta(times=times, savepoint_action=SavepointAction.ROLL_BACK, rewinds_data=True)
         if savepoint:
+            present_mask = create_mask(np.flatnonzero(self.closed.find_present_rows()).tolist())
+            delta = replace(delta, reported=encode_mask(present_mask))
             return RoundPlan(delta, None, progress, max_age=0)
         rates = StepRates(0, 0, prior_rate=0)
         delta = replace(delta, rates=rates, savepoint_action=SavepointAction.RELEASE)

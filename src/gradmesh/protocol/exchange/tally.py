@@ -209,6 +209,12 @@ def retain_absences(tally: Tally, discarded_tally: Tally, mask: int) -> Tally:
     return tally
 
 
+def reset_absent_rounds(tally: Tally, reported_mask: int) -> Tally:
+    tally = resize_tally(tally, reported_mask.bit_length())
+    tally["absent_rounds"][list_indexes(reported_mask)] = 0
+    return tally
+
+
 def restore_step_indexes(tally: Tally, earlier_tally: Tally) -> Tally:
     tally = tally.copy()
     tally["step_index"] = resize_tally(earlier_tally, len(tally))["step_index"]

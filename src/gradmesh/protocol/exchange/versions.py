@@ -31,6 +31,7 @@ from gradmesh.protocol.exchange.tally import (
     decode_tally,
     encode_tally,
     mark_empty_workers,
+    reset_absent_rounds,
     resize_tally,
     restore_step_indexes,
     restore_tally,
@@ -204,6 +205,7 @@ class Delta(Struct, frozen=True, array_like=True):
         missing: The members that the parent lacks. They stay missing after `restores_best`.
         rewinds_data: Whether the data positions return to the savepoint's after `ROLL_BACK`, and
             otherwise to 0. Stored rollbacks can be without it, and their digests depend on that.
+        reported: The workers that are present in the round of a `ROLL_BACK`.
     """
 
     validation_losses: _Rows = b""
@@ -223,6 +225,7 @@ class Delta(Struct, frozen=True, array_like=True):
     prior_rates: tuple[bytes, bytes] | None = None
     missing: Mask = b""
     rewinds_data: bool = False
+    reported: Mask = b""
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
@@ -381,7 +384,8 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
     earlier_tally = state.tally[:0]
     if delta.savepoint_action == SavepointAction.ROLL_BACK and parent.savepoint:
         saved = parent.savepoint.state
-        state = replace(saved, tally=restore_weights(state.tally, saved.tally))
+        tally = reset_absent_rounds(state.tally, decode_mask(delta.reported))
+        state = replace(saved, tally=restore_weights(tally, saved.tally))
         earlier_tally = saved.tally
     if delta.contributions:
         rows = np.frombuffer(delta.contributions, CONTRIBUTION_TYPE)
