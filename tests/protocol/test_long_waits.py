@@ -1,13 +1,18 @@
 """Rounds that need every total wait for a healthy worker, without elections or repeats."""
 
+import pytest
+
+from gradmesh.simulation.faults import Kill, Stall
 from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
+    assert_equal_weights,
     create_simulator,
     get_final_header,
     list_events,
     run_to_position,
 )
+from tests.protocol.test_slow_links import create_job, finish_job
 
 
 def test_idle_versions_in_the_last_rounds_depose_no_leader():
@@ -20,3 +25,19 @@ def test_idle_versions_in_the_last_rounds_depose_no_leader():
     simulator.run_until_finished()
     assert set(list_events(simulator, "election")) == elections
     assert get_final_header(simulator).progress.repeated_rounds == 0
+
+
+@pytest.mark.parametrize("layout", ["worker", "defended_worker"])
+def test_a_handover_does_not_end_the_wait_for_a_restarted_worker(layout):
+    simulator = create_job(layout, 40, {"reroute_rounds": 10}, round_trip_seconds=0.1)
+    indexes = tuple(simulator.distant_indexes)
+    run_to_position(simulator, 10)
+    simulator.inject_fault(kill := Kill(workers=indexes))
+    run_to_position(simulator, 40)
+    simulator.inject_fault(stall := Stall(workers=indexes, operation="gradients"))
+    simulator.remove_fault(kill)
+    simulator.queue.run_for(35)
+    assert simulator.workers[0].core.relay.version.header.progress.repeated_rounds == 0
+    simulator.remove_fault(stall)
+    finish_job(simulator)
+    assert_equal_weights(simulator)

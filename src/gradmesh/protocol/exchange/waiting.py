@@ -112,9 +112,14 @@ class RoundTimer:
         return self._grace_end if self.missing_mask else now
 
     def _find_running_workers(self, connected_mask: int, limits: WaitLimits) -> int:
-        """Return the workers whose totals are likely to arrive. An idle version ends that wait."""
+        """Return the workers whose totals are likely to arrive.
+
+        An idle version ends that wait, except while the workers that it awaited join a new term.
+        """
         if self.version.header.progress.idle_count:
-            return 0
+            delta = self.version.delta
+            awaited_mask = decode_mask(delta.times.late) if delta else 0
+            return awaited_mask & limits.reconnecting_mask & ~connected_mask & self._member_mask
         mask = self._previous_mask & (connected_mask | limits.reconnecting_mask)
         return (mask | limits.lagging_mask) & ~limits.backoff_mask & self._member_mask
 
