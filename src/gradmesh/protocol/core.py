@@ -86,6 +86,7 @@ class WorkerCore:
             settings, index, source, get_exact_indexes(optimizer), get_block_shapes(optimizer)
         )
         self.contributor.first_step_index = state.owner.first_step_index
+        self.contributor.recovered_totals = state.totals
         self.relay = Relay(state.version, self._handle_version, self._add_action)
         self.control = control = ControlPlane(settings, state, self._verifier, self.relay, now)
         self._tunnels = Tunnels(index, control.links, signer)

@@ -45,6 +45,10 @@ class GradientSmoother:
         self._applied: _Average | None = None
         self._latest: _Average | None = None
 
+    def restore_average(self, values: FloatVector, step_count: float) -> None:
+        """Set the average that the next gradient continues."""
+        self._step_index, self._latest = -1, _Average(values, step_count)
+
     def smooth_gradient(
         self,
         values: FloatVector,

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from gradmesh.errors import DivergenceError, InputError
 from gradmesh.kernels.hashing import MASK_64
+from gradmesh.kernels.shares import convert_balance, decode_share
 from gradmesh.kernels.sketches import sketch_share
 from gradmesh.kernels.vectors import compute_magnitude
 from gradmesh.protocol.actions import Compute
@@ -79,6 +80,7 @@ class Contributor:
         self._exact_indexes = exact_indexes
         self._smoother = GradientSmoother(exact_indexes)
         self._repeated_rounds = 0
+        self._next_step_index = -1
         self._block_shapes = block_shapes
         self._latest_version_id = INITIAL_VERSION_ID
         self._task_version_id: VersionId | None = None
@@ -88,6 +90,7 @@ class Contributor:
         self._task_deadline = self._expected_end = self._finished_at = 0.0
         # An imported tally has the data position of only one worker.
         self.first_step_index = 0
+        self.recovered_totals: tuple[EncodedTotal, ...] = ()
         self.is_defended = self.needs_fresh_totals = False
 
     @property
@@ -268,6 +271,8 @@ class Contributor:
             # A source can keep state for its latest gradient only.
             gradient = self._compute_gradient(first_task)
         progress = version.header.progress
+        self._restore_smoother(version)
+        self._next_step_index = gradient.next_step_index
         if progress.repeated_rounds != self._repeated_rounds and not progress.is_repeating:
             # The average has gradients at models that a rollback has discarded.
             self._smoother = GradientSmoother(self._exact_indexes)
@@ -283,8 +288,31 @@ class Contributor:
         rebaser = None
         if isinstance(gradient, BufferGradient) and encoded.share and len(self._exact_indexes):
             rebaser = Rebaser(gradient, self._exact_indexes, self._index)
-        encoded = msgspec.structs.replace(encoded, unused_blocks=unused_blocks)
+        encoded = msgspec.structs.replace(
+            encoded, unused_blocks=unused_blocks, repeated_rounds=progress.repeated_rounds
+        )
         return ComputedTotals(encoded, calibration, rebaser)
+
+    def _restore_smoother(self, version: Version) -> None:
+        """Continue the logged average that `version` applied last, which the roots' mean has.
+
+        The first gradient can be for an outdated version, so `recovered_totals` are kept until a
+        version has applied a total of this process.
+        """
+        model, step_index = version.state.model, version.get_step_index(self._index)
+        if step_index == self._next_step_index or not self.is_defended:
+            self.recovered_totals = ()
+        for logged in reversed(self.recovered_totals):
+            total = logged.total
+            is_earlier = total.version_number < version.header.model_number
+            is_applied = is_earlier and total.next_step_index == step_index
+            if is_applied and logged.share and not total.is_calibration:
+                balance = decode_share(logged.share, compute_padded_size(len(model)))
+                values = convert_balance(balance, model)
+                values *= 2**logged.shift / total.weight
+                self._smoother.restore_average(values, total.horizon * self._settings.local_steps)
+                self._repeated_rounds = logged.repeated_rounds
+                return
 
     def _compute_gradient(self, task: GradientTask, attempt_count: int = _MAX_ATTEMPTS) -> Gradient:
         """Skip non-finite gradients. Skipping large ones would change the objective."""

@@ -57,12 +57,16 @@ class Total(Struct, frozen=True, array_like=True):
 
 
 class EncodedTotal(Struct, frozen=True, array_like=True):
-    """`share` is the weighted gradient, divided by `2**shift`."""
+    """`share` is the weighted gradient, divided by `2**shift`.
+
+    `repeated_rounds` is that of its version. It shows a restarted worker a later rollback.
+    """
 
     total: Total
     share: Buffer | None
     unused_blocks: bytes = b""
     shift: Annotated[int, Meta(ge=0, le=MAX_TOTAL_SHIFT)] = 0
+    repeated_rounds: Count = 0
 
 
 class Entry(Struct, frozen=True, array_like=True):
