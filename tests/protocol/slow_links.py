@@ -33,6 +33,8 @@ class SlowLinkSimulator(Simulator):
         omitted_masks: The members outside the sum of each step, by version number.
     """
 
+    count_vectors = staticmethod(count_vectors)
+
     def __init__(self, scenario, distant_indexes, round_trip_seconds=0.02, vector_seconds=0.0):
         self.omitted_masks = omitted_masks = {}
 
@@ -73,7 +75,7 @@ class SlowLinkSimulator(Simulator):
     def _start_transfer(self, socket):
         payload = self._send_queues[socket][0]
         self._transfer_counts[socket.index in self.distant_indexes] += 1
-        seconds = self.vector_seconds * count_vectors(payload) if payload else 0
+        seconds = self.vector_seconds * self.count_vectors(payload) if payload else 0
         self.queue.schedule(0, partial(self._send_slice, socket, seconds))
 
     def _send_slice(self, socket, remaining_seconds):

@@ -44,7 +44,7 @@ def test_no_step_omits_a_worker_behind_a_slow_link(layout, link):
     assert_equal_weights(simulator)
 
 
-@pytest.mark.parametrize(("start_timeout_seconds", "version_count"), [(20, 84), (80, 51)])
+@pytest.mark.parametrize(("start_timeout_seconds", "version_count"), [(20, 60), (80, 51)])
 def test_a_transfer_that_takes_many_link_timeouts_breaks_no_link(
     start_timeout_seconds, version_count
 ):

@@ -11,7 +11,7 @@ from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.spot_checks import InputArchive, InputRequest
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import Receipt, count_vector_bytes
-from gradmesh.protocol.exchange.versions import VersionId, encode_version
+from gradmesh.protocol.exchange.versions import VersionId
 from gradmesh.protocol.membership.completion import Completion
 from gradmesh.protocol.membership.handover import Handover
 from gradmesh.protocol.membership.links import UNKNOWN_STATE, Link, LinkTable
@@ -174,11 +174,7 @@ class Outbox:
                 message.push = push
                 self._archive.add_sum(push, self._inputs)
         if link.state.is_pulling and not link.route:
-            sent_id = link.find_transfer("version")
-            peer_id = sent_id if isinstance(sent_id, VersionId) else link.version_id
-            version = self._relay.version
-            if self._lacks_version(link, peer_id) and link.start_transfer("version", version.id):
-                message.version = encode_version(version, peer_id)
+            self._attach_version(link, message)
         # A second state, or a batch of inputs, would not fit. They follow in the next message.
         has_vectors = _has_replicated_state(message) or self._attach_large_inputs(link, message)
         if not (has_vectors or message.push or message.version):
@@ -186,6 +182,25 @@ class Outbox:
         link.vector_sequences.append(message.sequence)
         message.is_probe |= len(link.vector_sequences) >= _WINDOW_SIZE - 1
         return True
+
+    def _attach_version(self, link: Link, message: Message) -> None:
+        sent_id = link.find_transfer("version")
+        peer_id = sent_id if isinstance(sent_id, VersionId) else link.version_id
+        if not self._lacks_version(link, peer_id):
+            return
+        encoded = self._relay.encode_version(peer_id)
+        may_send = encoded.delta or not self._defers_snapshot(link, message)
+        if may_send and link.start_transfer("version", encoded.header.id):
+            message.version = encoded
+
+    def _defers_snapshot(self, link: Link, message: Message) -> bool:
+        """Behind a slow transfer, a snapshot would be obsolete on its arrival.
+
+        It must not delay its term's certificate, without which the peer counts as disconnected.
+        """
+        lacks_term = link.state.term < self._election.certified_term <= self._relay.version.id.term
+        sends_certificate = lacks_term and (message.is_answer or link.find_transfer("certificate"))
+        return bool(sends_certificate or (link.state.is_busy and link.find_transfer("version")))
 
     def _attach_large_inputs(self, link: Link, message: Message) -> bool:
         is_handover = link.is_dialed and link.state.is_handing_over & message.state.is_handing_over

@@ -4,6 +4,8 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from gradmesh.protocol.actions import Compute, Log
 from gradmesh.protocol.exchange.versions import (
     EncodedVersion,
@@ -11,7 +13,11 @@ from gradmesh.protocol.exchange.versions import (
     Version,
     VersionId,
     decode_version,
+    encode_version,
 )
+
+# Any number of idle versions can share one optimizer state.
+_MAX_BASE_COUNT = 256
 
 
 class Relay:
@@ -38,6 +44,8 @@ class Relay:
         self._log = log
         self._queue: deque[tuple[EncodedVersion, int]] = deque()
         self._decoding_id: VersionId | None = None
+        # `version`, and the earlier ones with the same latest optimizer state.
+        self._base_ids: deque[VersionId] = deque([version.id], maxlen=_MAX_BASE_COUNT)
 
     @property
     def received_id(self) -> VersionId:
@@ -69,24 +77,35 @@ class Relay:
         return sender not in self.refused_senders and self._is_preferred(header, self.received_id)
 
     def receive_version(self, encoded: EncodedVersion, sender: int) -> bool:
-        """Queue a version with a verified header. Return False if its parent is missing."""
-        if encoded.delta is None:
+        """Queue a version with a verified header. Return False if it lacks `required_id`."""
+        if encoded.required_id is None:
             self._queue.clear()
-        elif encoded.header.parent != self.received_id:
+        elif encoded.required_id != self.received_id and encoded.base_id not in self._base_ids:
             return False
         self._queue.append((encoded, sender))
         return True
 
     def install_version(self, version: Version, now: float) -> None:
         if self._is_preferred(version.header, self.version.id):
+            held, inherited = self.version.latest_optimizer_state, version.ancestor_state
+            if not (held and inherited and held.digest == inherited.digest):
+                self._base_ids.clear()
+            self._base_ids.append(version.id)
             self.version = version
             self._handle_version(now)
+
+    def encode_version(self, receiver_id: VersionId) -> EncodedVersion:
+        encoded = encode_version(self.version, receiver_id)
+        if encoded.ancestor_state and receiver_id in self._base_ids:
+            return replace(encoded, ancestor_state=None, base_id=receiver_id)
+        return encoded
 
     def poll(self) -> Compute[Version | Log] | None:
         if self._decoding_id or not self._queue:
             return None
         encoded, sender = self._queue.popleft()
-        if encoded.delta and encoded.header.parent != self.version.id:
+        has_base = encoded.base_id in self._base_ids
+        if not has_base and encoded.required_id not in (None, self.version.id):
             # The final certificate arrived while the parent was decoded, so that was not installed.
             self._queue.clear()
             return None

@@ -237,7 +237,8 @@ class Snapshot(Struct, frozen=True, array_like=True):
 class EncodedVersion(Struct, frozen=True, array_like=True):
     """A snapshot has the current and best state in `snapshots`, and a `delta` has neither.
 
-    Only `optimizer_state` can accompany a `delta`.
+    Only `optimizer_state` can accompany a `delta`. A snapshot with a `base_id` omits
+    `ancestor_state`, which equals the latest optimizer state of that version.
     """
 
     header: Header
@@ -248,6 +249,12 @@ class EncodedVersion(Struct, frozen=True, array_like=True):
     medians: WorkerMedians | None = None
     optimizer_state: Buffer | None = None
     ancestor_state: Buffer | None = None
+    base_id: VersionId | None = None
+
+    @property
+    def required_id(self) -> VersionId | None:
+        """The version that a receiver needs to decode this one."""
+        return self.header.parent if self.delta else self.base_id
 
     @property
     def vector_bytes(self) -> int:
@@ -457,6 +464,8 @@ def decode_version(encoded: EncodedVersion, current: Version) -> Version:
     if encoded.optimizer_state:
         optimizer_state = bytes(encoded.optimizer_state)
         version = replace(version, optimizer_state=optimizer_state, ancestor_state=None)
+    elif encoded.base_id:
+        version = replace(version, ancestor_state=current.latest_optimizer_state)
     elif ancestor_state := bytes(encoded.ancestor_state or b""):
         digest = compute_digest(ancestor_state)
         version = replace(version, ancestor_state=AncestorState(ancestor_state, digest))
