@@ -1,5 +1,6 @@
 """Faults of a few workers that must neither stop the others nor end their term."""
 
+import numpy as np
 import pytest
 
 from gradmesh.errors import DivergenceError
@@ -16,6 +17,7 @@ from tests.protocol.cluster import (
     run_to_position,
     run_until,
 )
+from tests.protocol.test_rollback import create_training, get_model
 
 CHAIN = create_topology([2, 1, 4], {0: [0], 1: [0], 2: [1]})
 
@@ -100,6 +102,23 @@ def test_a_repeat_waits_for_a_pause_that_recurs_at_the_same_position():
         simulator.remove_fault(stall)
         missed_rounds.append(worker.get_position() - 40)
     assert missed_rounds[0] > 1000 and missed_rounds[1] < 10
+
+
+def test_the_others_train_during_a_crash_loop_and_one_rollback_repairs_it():
+    topology, network = create_topology([5], None, [4]), {"start_timeout_seconds": 2}
+    simulator = create_simulator(topology, 1500, network=network, training=create_training(1500))
+    run_to_position(simulator, 20)
+    relay = simulator.workers[0].core.relay
+    for _ in range(10):
+        simulator.inject_fault(fault := Kill(workers=(4,)))
+        run_to_position(simulator, relay.version.header.progress.position + 70)
+        simulator.remove_fault(fault)
+        run_until(simulator, lambda: relay.version.state.tally["absent_rounds"][4] == 0)
+        simulator.queue.run_for(0.1)
+    assert relay.version.header.progress.round > 450
+    simulator.run_until_finished()
+    np.testing.assert_allclose(get_model(simulator), get_model(simulator)[0], rtol=1e-3)
+    assert relay.version.header.progress.repeated_rounds < 1000
 
 
 def test_earlier_reroutes_do_not_excuse_a_leader_whose_sync_hangs():
