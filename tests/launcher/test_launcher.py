@@ -4,6 +4,7 @@ import json
 import os
 import pty
 import re
+import shutil
 import signal
 import time
 from contextlib import suppress
@@ -96,6 +97,45 @@ def test_export_names_a_worker_that_was_removed_from_a_stopped_run(workspace):
 
     exported = gradmesh.export_model(workspace.path / "run", workspace.path / "model.safetensors")
     assert 2 in exported.missing_workers
+
+
+def stop_run_at_round(workspace, round_number):
+    launcher = workspace.start(*TRAIN)
+    workspace.wait_for_round(round_number)
+    workspace.run("stop", "run")
+    workspace.finish(launcher, exit_code=1)
+
+
+@pytest.mark.parametrize("action", ["remove", "revoke"])
+def test_a_run_resumes_after_a_removal_without_a_waiver(workspace, monkeypatch, action):
+    workspace.create_weight_job([2] * 3, rounds=600)
+    workspace.set_step_seconds(10 * HOLD_SECONDS)
+    stop_run_at_round(workspace, 3)
+    # Releases up to 0.4.0 signed no `waived_indexes`.
+    monkeypatch.setattr("gradmesh.client.members.plan_removal", lambda *_, **__: ())
+    gradmesh.remove_member(workspace.path / "run", 2, action)
+    workspace.set_step_seconds(0)
+
+    assert workspace.run_json(*TRAIN)["missing_workers"] == []
+    assert workspace.read_weights()[:3] == pytest.approx([0.5, 0.5, 0], abs=0.01)
+
+
+def test_the_launcher_waives_no_rounds_that_only_a_former_member_has(workspace):
+    workspace.create_weight_job([2] * 2, rounds=ENDLESS_ROUNDS)
+    workspace.set_step_seconds(HOLD_SECONDS)
+    state_directory = workspace.path / "run/workers/0"
+    stop_run_at_round(workspace, 3)
+    shutil.copytree(state_directory, "backup")
+    stop_run_at_round(workspace, read_progress(state_directory).position + 10)
+    shutil.rmtree(state_directory)
+    shutil.move("backup", state_directory)
+    gradmesh.remove_member(workspace.path / "run", 1, "revoke")
+
+    launcher = workspace.start(*TRAIN)
+    wait_until(lambda: "waiting for workers 1" in workspace.run("status", "run"))
+    workspace.run("stop", "run")
+
+    assert "gradmesh members waive" in workspace.finish(launcher, exit_code=1)
 
 
 def test_workers_answer_during_a_long_round(workspace):

@@ -44,6 +44,19 @@ def plan_removal(cluster: Cluster, index: int, *, is_revocation: bool) -> tuple[
     return tuple(sorted((required if has_copy else set()) | waived & {index}))
 
 
+def find_unwaived_workers(cluster: Cluster) -> tuple[list[int], bool]:
+    """Return the former members that a run may wait for, and whether a member has their rounds."""
+    membership = cluster.membership
+    index = min(membership.former_members, default=None)
+    if cluster.run is None or index is None:
+        return [], False
+    if not _find_required_workers(membership, index, 0, may_restart=True):
+        # No log needs to be read.
+        return [], False
+    required, has_copy, waived = _inspect_run(cluster, cluster.run, index)
+    return sorted(required - waived), has_copy
+
+
 def _inspect_run(cluster: Cluster, run: RunDirectory, index: int) -> _Inspection:
     """The launcher stops a removed worker at once, but its log shows what it has."""
     membership = cluster.membership
@@ -53,6 +66,9 @@ def _inspect_run(cluster: Cluster, run: RunDirectory, index: int) -> _Inspection
     has_copy = newest is None or (
         remaining is not None and remaining.version.id.number >= newest.version.id.number - 1
     )
+    if newest and remaining and newest.version.header.is_imported and not newest.final:
+        # Imports differ in `number`, and a removal restarts their job from the initial model.
+        has_copy = True
     waived = membership.list_waived_workers(
         newest.version.header.membership_version if newest else 0
     )

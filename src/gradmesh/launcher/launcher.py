@@ -7,7 +7,10 @@ import time
 from collections.abc import Collection
 from dataclasses import dataclass
 
+from gradmesh.client.cluster import open_cluster
+from gradmesh.client.members import waive_workers
 from gradmesh.client.process_table import NO_EXIT_CODE, is_process_suspended
+from gradmesh.client.removals import find_unwaived_workers
 from gradmesh.client.states import read_progress
 from gradmesh.client.stop import send_signal
 from gradmesh.errors import DivergenceError, GradmeshError, InputError
@@ -113,6 +116,7 @@ class Launcher:
             self._adopt_workers()
             if self._rows["is_finished"][self._list_honest_workers()].all():
                 return
+            self._waive_former_members()
             self._injector.attach(self._processes, self._listener)
             if not self._restarts and not self._is_job_over():
                 self._start_workers_together()
@@ -150,6 +154,20 @@ class Launcher:
                 row["is_finished"], row["position"] = progress.is_finished, progress.position
         if self._restarts:
             self._listener.show_event(f"adopted {len(self._restarts)} running workers")
+
+    def _waive_former_members(self) -> None:
+        """A former member is never started, and removals of releases up to 0.4.0 have no waiver."""
+        if self._rows["is_finished"][list(self._membership.members)].any():
+            return
+        indexes, has_copy = find_unwaived_workers(open_cluster(self._run.path))
+        if indexes and has_copy:
+            waive_workers(self._run.path, indexes)
+        elif indexes:
+            self._listener.show_event(
+                f"the run may wait for the removed workers {indexes}, whose logs have rounds that "
+                "no member has. To discard those rounds, run "
+                f"`gradmesh members waive {self._run.path} {' '.join(map(str, indexes))}`"
+            )
 
     def _start_workers_together(self) -> None:
         """Hold the workers back until all have loaded their shards.
