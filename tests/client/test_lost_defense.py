@@ -25,3 +25,6 @@ def test_revocation_that_ends_the_defense_is_reported(
 
     assert (MESSAGE in caplog.text) == expected
     assert (MESSAGE in workspace.run("status", "run")) == expected
+    assert (MESSAGE in workspace.run("status", "run", "--watch")) == expected
+    workspace.run("report", "run", "--output", "report.html")
+    assert (MESSAGE in (workspace.path / "report.html").read_text()) == expected

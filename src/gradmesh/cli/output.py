@@ -5,12 +5,7 @@ from typing import TYPE_CHECKING
 
 import typer
 
-from gradmesh.client.descriptions import (
-    describe_lost_defense,
-    describe_outdated_workers,
-    describe_wait,
-    format_indexes,
-)
+from gradmesh.client.descriptions import describe_wait, format_indexes, list_membership_warnings
 
 if TYPE_CHECKING:
     from gradmesh.audit.offline import AuditReport
@@ -122,10 +117,8 @@ def print_status(status: "JobStatus") -> None:
     print(describe_job(status))
     if wait := describe_wait(status):
         print(wait)
-    if status.outdated_workers:
-        print(describe_outdated_workers(status.outdated_workers))
-    if status.has_lost_defense:
-        print(describe_lost_defense(len(status.workers)))
+    for warning in list_membership_warnings(status):
+        print(warning)
 
 
 def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -> None:

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from gradmesh.audit.weights import is_underweighted
 from gradmesh.cli import output
-from gradmesh.client.descriptions import describe_wait
+from gradmesh.client.descriptions import describe_wait, list_membership_warnings
 from gradmesh.client.status import JobStatus, WorkerSummary, get_job_status
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.protocol import LIMITED_WEIGHT
@@ -31,15 +31,17 @@ def watch_status(path: Path, interval_seconds: float, *, is_json: bool) -> None:
 def print_overview(status: JobStatus, line_count: int) -> None:
     """Print each site, and as many workers as fit in `line_count` lines, problems first."""
     print(f"{time.strftime('%X')} {output.describe_job(status)}")
-    wait_lines = textwrap.wrap(describe_wait(status), shutil.get_terminal_size().columns)
-    print(*wait_lines, "", sep="\n")
+    width = shutil.get_terminal_size().columns
+    warnings = [describe_wait(status), *list_membership_warnings(status)]
+    warning_lines = [line for warning in warnings for line in textwrap.wrap(warning, width)]
+    print(*warning_lines, "", sep="\n")
     sites = defaultdict(list)
     for worker in status.workers:
         sites[worker.site].append(worker)
     rows = [[site, *_summarize_site(workers)] for site, workers in sites.items()]
     output.print_table([["site", "round", "loss", "workers"], *rows])
     workers = sorted(status.workers, key=lambda w: _describe_state(w) in ("training", "finished"))
-    shown = workers[: max(1, line_count - len(wait_lines) - len(sites) - _FIXED_LINE_COUNT)]
+    shown = workers[: max(1, line_count - len(warning_lines) - len(sites) - _FIXED_LINE_COUNT)]
     rows = [
         [
             w.index,

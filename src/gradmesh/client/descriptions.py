@@ -58,6 +58,15 @@ def describe_wait(status: "JobStatus") -> str:
     )
 
 
+def list_membership_warnings(status: "JobStatus") -> list[str]:
+    warnings = []
+    if status.outdated_workers:
+        warnings.append(describe_outdated_workers(status.outdated_workers))
+    if status.has_lost_defense:
+        warnings.append(describe_lost_defense(len(status.workers)))
+    return warnings
+
+
 def describe_outdated_workers(indexes: Iterable[int]) -> str:
     return (
         f"workers {format_indexes(indexes)} have not logged every membership change of this kit, "

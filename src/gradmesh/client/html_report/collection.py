@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from gradmesh.client.amendments import update_membership
 from gradmesh.client.audit import JobAudit, add_applied_weights, audit_job, convert_verdict
 from gradmesh.client.cluster import Cluster, open_cluster
-from gradmesh.client.descriptions import describe_wait
+from gradmesh.client.descriptions import describe_wait, list_membership_warnings
 from gradmesh.client.queries import query_all_workers
 from gradmesh.client.states import is_state_directory
 from gradmesh.client.status import get_job_status
@@ -38,6 +38,7 @@ class ReportSource:
     audit: JobAudit
     histories: list[History]
     wait_description: str = ""
+    membership_warnings: tuple[str, ...] = ()
 
 
 def collect_report_source(path: Path) -> ReportSource:
@@ -61,7 +62,8 @@ def collect_report_source(path: Path) -> ReportSource:
         for worker in status.workers
     ]
     audit, wait_description = audit_job(path, 0), describe_wait(status)
-    return ReportSource(cluster.kit.manifest, members, audit, histories, wait_description)
+    warnings = tuple(list_membership_warnings(status))
+    return ReportSource(cluster.kit.manifest, members, audit, histories, wait_description, warnings)
 
 
 def _read_state_directory(directory: Path) -> ReportSource:
