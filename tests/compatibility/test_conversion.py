@@ -161,3 +161,9 @@ def test_a_distant_model_is_not_selected_although_it_claims_to_be_final():
     states = list(map(create_import, range(4), [9.0, 1.1, 1.0, 1.2], [101, 10, 50, 51]))
 
     assert select_typical_state(states).owner.index == 3
+
+
+def test_an_import_records_that_its_worker_had_rows(workspace):
+    extract_job("deployed_worker")
+
+    assert read_durable_state(Path("state")).owner.first_loss > 0

@@ -1,12 +1,15 @@
 """A simulated job has no rate columns up to a position, as in release 0.4.0, and then continues."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import Amendment
+from gradmesh.protocol import Amendment, create_status
 from gradmesh.protocol.exchange import positions
 from gradmesh.protocol.exchange.prior_rates import estimate_prior_rates
+from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.schedule import RateTable, compute_discount
 from gradmesh.protocol.exchange.tally import (
     CONTRIBUTION_TYPE,
@@ -20,27 +23,37 @@ from gradmesh.protocol.exchange.tally import (
     decode_tally,
     encode_tally,
 )
+from gradmesh.protocol.exchange.versions import SavepointAction
+from gradmesh.simulation.faults import Partition
+from gradmesh.simulation.weight_test import QuadraticSource
+from gradmesh.worker.publication import describe_version
 from tests.protocol.cluster import (
     TOPOLOGIES,
     create_settings,
     create_simulator,
     get_final_header,
+    list_cores,
     run_to_position,
 )
 from tests.protocol.test_rollback import create_kill, create_training, get_model
+from tests.verification.test_planted_bugs import wrap_function
 
 ROUNDS = 300
 REMOVAL = Amendment(1, "remove", TOPOLOGIES["flat"][1][3])
+
+
+def run_without_rates(simulator, position):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(positions, "StepRates", lambda *_: StepRates(0, 0))
+        patch.setattr(positions, "estimate_prior_rates", lambda *_: b"")
+        run_to_position(simulator, position)
 
 
 def run_upgraded_job(position, faults=(), rounds=ROUNDS, **options):
     simulator = create_simulator(
         "flat", rounds, faults, training=create_training(rounds), **options
     )
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(positions, "StepRates", lambda *_: StepRates(0, 0))
-        patch.setattr(positions, "estimate_prior_rates", lambda *_: b"")
-        run_to_position(simulator, position)
+    run_without_rates(simulator, position)
     simulator.run_until_finished()
     assert simulator.audit().verdict == "passed"
     return simulator
@@ -81,6 +94,64 @@ def test_a_worker_that_stopped_a_few_rounds_earlier_does_not_restart_the_job():
 def test_a_long_absence_before_the_upgrade_costs_only_its_own_rounds():
     simulator = run_upgraded_job(195, [create_kill(3, 0.6, 0.66)])
     assert get_final_header(simulator).progress.repeated_rounds < 0.2 * ROUNDS
+
+
+def create_emptied_job(monkeypatch, first_position, end_position=ROUNDS + 1, **options):
+    """Worker 1 has no rows in that range, and is excused up to the upgrade at position 150."""
+
+    def compute_gradient(original, source, task):
+        gradient = original(source, task)
+        is_empty = source.center[1] and first_position <= task.position < end_position
+        return dataclasses.replace(gradient, values=None) if is_empty else gradient
+
+    def find_present_rows(closed):
+        return np.isin(np.arange(closed.row_count), list(closed.totals))
+
+    wrap_function(monkeypatch, QuadraticSource, "compute_gradient", compute_gradient)
+    simulator = create_simulator("flat", ROUNDS, training=create_training(ROUNDS), **options)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(ClosedRound, "find_present_rows", find_present_rows)
+        patch.setattr(positions, "plan_savepoint", lambda *_, **__: SavepointAction.KEEP)
+        run_without_rates(simulator, 150)
+    return simulator
+
+
+@pytest.mark.parametrize(
+    ("first_position", "has_rows", "expected"),
+    [(0, {1: True}, (1,)), (50, {}, (1,)), (50, {1: False}, (1,)), (0, {}, ())],
+)
+def test_a_worker_that_lost_its_rows_before_the_upgrade_is_named(
+    monkeypatch, first_position, has_rows, expected
+):
+    simulator = create_emptied_job(monkeypatch, first_position, has_rows=has_rows)
+    simulator.inject_fault(Partition(workers=(1,)))
+    simulator.run_until_finished()
+    assert create_status(list_cores(simulator)[0]).missing_workers == expected
+
+
+def test_rows_that_return_after_the_upgrade_have_their_full_weight(monkeypatch):
+    simulator = create_emptied_job(monkeypatch, 50, has_rows={1: True})
+    run_to_position(simulator, 200)
+    monkeypatch.undo()
+    simulator.run_until_finished()
+    assert_weights(simulator, 1)
+    assert simulator.audit().verdict == "passed"
+
+
+@pytest.mark.parametrize(
+    "has_rows",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="empty totals count"))],
+)
+def test_rows_that_arrived_before_the_upgrade_have_their_full_weight(monkeypatch, has_rows):
+    simulator = create_emptied_job(monkeypatch, 0, 100, has_rows={1: has_rows})
+    monkeypatch.undo()
+    simulator.run_until_finished()
+    assert_weights(simulator, 1)
+
+
+def test_an_export_names_a_worker_that_lost_its_rows_before_the_upgrade(monkeypatch):
+    core = list_cores(create_emptied_job(monkeypatch, 50, has_rows={1: True}))[0]
+    assert describe_version(core.relay.version, None, core.membership).missing_workers == (1,)
 
 
 def compute_errors(is_present, is_new=None, rounds=2000):

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from gradmesh.protocol import WorkerCore, create_state, import_model
+from gradmesh.simulation.faults import Partition
 from tests.protocol.cluster import (
     TOPOLOGIES,
     assert_equal_weights,
@@ -21,7 +22,7 @@ ROUNDS = 400
 FINISHED = ROUNDS + 1
 
 
-def create_imported_simulator(topology, numbers, accepts_imports=True, **options):
+def create_imported_simulator(topology, numbers, accepts_imports=True, loss=0.0, **options):
     """`numbers` has the round of each worker with a stored model."""
     worker_count = len(TOPOLOGIES[topology][1])
 
@@ -30,7 +31,7 @@ def create_imported_simulator(topology, numbers, accepts_imports=True, **options
         if number := numbers.get(index):
             model = np.random.default_rng(index).uniform(0.8, 1.2, worker_count) / worker_count
             model, position = model.astype(np.float32), min(number, ROUNDS)
-            state = create_state(state.owner.job_id, index, model, step_index=30 + index)
+            state = create_state(state.owner.job_id, index, model, step_index=30 + index, loss=loss)
             state = import_model(
                 dataclasses.replace(state, round=position),
                 model,
@@ -93,3 +94,26 @@ def test_a_new_job_refuses_an_unsigned_version():
     run_until(simulator, lambda: list_events(simulator, "invalid_message"))
 
     assert [c.index for c in list_cores(simulator) if c.relay.version.header.is_imported] == [3]
+
+
+@pytest.mark.parametrize("objective_weight", [1.0, 0.0])
+def test_an_absent_worker_that_may_have_gained_rows_before_the_import_is_named(objective_weight):
+    options = {"has_rows": {1: False}, "objective_weights": {1: objective_weight}}
+    numbers = dict.fromkeys(range(6), 200)
+    simulator = create_imported_simulator("flat", numbers, empty_workers=[1], **options)
+    simulator.inject_fault(Partition(workers=(1,)))
+
+    simulator.run_until_finished()
+
+    assert_equal_weights(simulator, **{"missing" if objective_weight else "excluded": [1]})
+
+
+@pytest.mark.parametrize("has_rows", [{}, {1: False}])
+@pytest.mark.parametrize("loss", [0.5, 0.0])
+def test_an_empty_worker_is_named_only_if_it_had_rows_before_the_import(has_rows, loss):
+    options = {"loss": loss, "has_rows": has_rows, "empty_workers": [1]}
+    simulator = create_imported_simulator("flat", dict.fromkeys(range(6), 200), **options)
+
+    simulator.run_until_finished()
+
+    assert_equal_weights(simulator, **{"missing" if loss else "excluded": [1]})

@@ -31,6 +31,7 @@ class GossipProgress(Struct):
     step_index: int
     is_finished: bool
     missing_workers: tuple[int, ...]
+    loss: float = 0.0
 
 
 class _Format(Struct):

@@ -17,7 +17,9 @@ _MIN_REMAINING_ROUNDS = 300
 def convert_state(stored: GossipState, job: Job, membership: Membership) -> DurableState:
     progress, rounds = stored.progress, job.training.rounds
     model = append_flag_block(stored.model) if job.model.kind == "external" else stored.model
-    state = create_state(stored.job_id, stored.index, model, progress.step_index, progress.round)
+    state = create_state(
+        stored.job_id, stored.index, model, progress.step_index, progress.round, progress.loss
+    )
     state = replace(state, amendments=stored.signed_amendments)
     is_trained = progress.model_round or progress.step_index or progress.is_finished
     if not (is_trained and np.isfinite(model).all()):

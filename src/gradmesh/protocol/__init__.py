@@ -22,6 +22,7 @@ from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.exchange.weights import (
     WeightSummary,
     add_late_changes,
+    clear_stale_empty_flags,
     summarize_version,
     summarize_weights,
 )
@@ -142,6 +143,7 @@ __all__ = [
     "add_late_changes",
     "check_share",
     "check_state_size",
+    "clear_stale_empty_flags",
     "compute_digest",
     "compute_dither",
     "compute_max_message_bytes",

@@ -87,6 +87,7 @@ class WorkerCore:
         )
         self.contributor.first_step_index = state.owner.first_step_index
         self.contributor.recovered_totals = state.totals
+        self.contributor.first_loss = state.owner.first_loss
         self.relay = Relay(state.version, self._handle_version, self._add_action)
         self.control = control = ControlPlane(settings, state, self._verifier, self.relay, now)
         self._tunnels = Tunnels(index, control.links, signer)

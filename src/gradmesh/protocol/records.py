@@ -33,7 +33,10 @@ _MAX_FINDING_COUNT = 4
 
 
 class Owner(Struct, frozen=True):
-    """Whose log it is, the shape of its model, and where an earlier release had stopped."""
+    """Whose log it is, the shape of its model, and where an earlier release had stopped.
+
+    `first_loss` is that release's training loss, which is 0 for a worker that never had rows.
+    """
 
     job_id: str
     index: int
@@ -41,6 +44,7 @@ class Owner(Struct, frozen=True):
     dtype: str
     first_step_index: int = 0
     first_round: int = 0
+    first_loss: float = 0.0
 
 
 class Record(Struct, frozen=True, omit_defaults=True):
@@ -114,9 +118,14 @@ decode_record = msgspec.msgpack.Decoder(Record).decode
 
 
 def create_state(
-    job_id: str, index: int, model: FloatVector, step_index: int = 0, round_number: int = 0
+    job_id: str,
+    index: int,
+    model: FloatVector,
+    step_index: int = 0,
+    round_number: int = 0,
+    loss: float = 0.0,
 ) -> DurableState:
-    owner = Owner(job_id, index, len(model), model.dtype.str, step_index, round_number)
+    owner = Owner(job_id, index, len(model), model.dtype.str, step_index, round_number, loss)
     return DurableState(owner, create_initial_version(model), round=round_number)
 
 

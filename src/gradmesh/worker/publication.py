@@ -10,6 +10,7 @@ from gradmesh.protocol import (
     Membership,
     Version,
     add_late_changes,
+    clear_stale_empty_flags,
     list_term_members,
     summarize_version,
 )
@@ -50,6 +51,7 @@ def describe_version(
 ) -> TrainedModel:
     header = final.header if final else version.header
     members = list_term_members(membership, header.term)
+    version = clear_stale_empty_flags(version, membership)
     summary = summarize_version(version, members)
     # The position of an import is that from which the upgraded job will resume.
     position = header.progress.round if header.is_imported else header.progress.position

@@ -91,6 +91,7 @@ class Contributor:
         # An imported tally has the data position of only one worker.
         self.first_step_index = 0
         self.recovered_totals: tuple[EncodedTotal, ...] = ()
+        self.first_loss = 0.0
         self.is_defended = self.needs_fresh_totals = False
 
     @property
@@ -349,7 +350,8 @@ class Contributor:
     ) -> EncodedTotal:
         create_total = partial(Total, version_number, task.step_index, gradient.next_step_index)
         if (values := gradient.values) is None:
-            return EncodedTotal(create_total(0.0, 0, 0.0), None)
+            first_loss = self.first_loss if gradient.weight else 0.0
+            return EncodedTotal(create_total(0.0, 0, first_loss), None)
         bits = self._settings.tracking.share_bits
         dither = compute_dither(self._index, version_number)
         _, exponent = math.frexp(gradient.weight * compute_magnitude(values) / MAX_GRADIENT_VALUE)

@@ -122,14 +122,22 @@ class _Planner(NamedTuple):
         if not position or budget.tally["reported_rate"].any():
             return None
         expected_rate = self._compute_rates(position - 1).expected_rate
-        rates = estimate_prior_rates(settings, table, parent.state.tally, position, expected_rate)
+        empty_indexes = closed.roster.membership.list_workers_without_rows()
+        rates = estimate_prior_rates(
+            settings, table, parent.state.tally, position, expected_rate, empty_indexes
+        )
         if not rates:
             return None
         if best := parent.best:
             best_rates = estimate_prior_rates(
-                settings, table, best.tally, progress.best_position, 0
+                settings, table, best.tally, progress.best_position, 0, empty_indexes
             )
-        delta = Delta(prior_rates=(rates, best_rates))
+        # Release 0.4.0 set `is_empty` from a worker's report alone.
+        nonempty_mask = create_mask(closed.roster.membership.list_workers_with_rows())
+        if not settings.accepts_imports:
+            # An import gives a `weight` also to workers without rows.
+            nonempty_mask |= create_mask(np.flatnonzero(budget.tally["weight"]).tolist())
+        delta = Delta(prior_rates=(rates, best_rates), nonempty=encode_mask(nonempty_mask))
         progress = replace(progress, idle_count=progress.idle_count + 1)
         return RoundPlan(delta, None, progress, parent.header.max_age + 1)
 

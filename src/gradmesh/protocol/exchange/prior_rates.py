@@ -5,6 +5,8 @@
 The columns describe the worst history within both bounds: journal/upgrade-forgot-absences.md.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -19,9 +21,18 @@ _ROUNDING_ERROR = 1e-15
 
 
 def estimate_prior_rates(
-    settings: ProtocolSettings, table: RateTable, tally: Tally, position: int, expected_rate: int
+    settings: ProtocolSettings,
+    table: RateTable,
+    tally: Tally,
+    position: int,
+    expected_rate: int,
+    empty_indexes: Sequence[int] = (),
 ) -> bytes:
-    """Return the encoded rate columns of the model at `position`, or b"" if it has no step."""
+    """Return the encoded rate columns of the model at `position`, or b"" if it has no step.
+
+    Args:
+        empty_indexes: The workers that were provisioned without rows.
+    """
     if not (position and tally["weight"].any()):
         return b""
 
@@ -39,6 +50,8 @@ def estimate_prior_rates(
     step_count = max(1, int(known_counts.max()))
     # Early stopping and imports skip positions, so a step can stand for several.
     missed_counts = (known_counts.max() - known_counts) * max(1.0, position / step_count)
+    # `total_count` includes totals without rows, so it gives no bound for these workers.
+    missed_counts[tally["is_empty"] | np.isin(np.arange(len(tally)), empty_indexes)] = position
 
     tally = tally.copy()
     for index, row in enumerate(tally):

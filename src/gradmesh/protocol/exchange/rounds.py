@@ -57,14 +57,18 @@ class ClosedRound:
         return max(len(self.parent.state.tally), self.member_mask.bit_length())
 
     def find_present_rows(self) -> NDArray[np.bool_]:
-        """A total without rows counts as absent if its worker should have some, or has had some."""
+        """A total without rows counts as absent if its worker should have some, or has had some.
+
+        Such a total has a `loss` only if its worker had rows before an import.
+        """
         has_rows = self.roster.membership.has_rows
         has_contributed = find_past_contributors(
             resize_tally(self.parent.state.tally, self.row_count)
         )
         is_present = np.zeros(self.row_count, bool)
         for i, total in self.totals.items():
-            is_present[i] = total.weight or not (has_rows.get(i) or has_contributed[i])
+            requires_rows = has_rows.get(i) or has_contributed[i] or total.loss
+            is_present[i] = total.weight or not requires_rows
         return is_present
 
     def select_added_or_empty_rows(self, tally: Tally) -> NDArray[np.bool_]:

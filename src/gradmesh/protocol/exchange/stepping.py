@@ -250,8 +250,11 @@ class Stepper:
             step, exact_step = self._compute_step(parent, mean, position, target)
         if is_calibrating or target is not None:
             medians = None
-        has_rows = closed.roster.membership.has_rows
-        empty_mask = create_mask(index for index in has_rows if not has_rows[index])
+        empty_mask = create_mask(closed.roster.membership.list_workers_without_rows())
+        if self.settings.accepts_imports:
+            # An import does not show which shards have gained rows, so their workers must report.
+            weights = closed.roster.membership.objective_weights
+            empty_mask &= create_mask(index for index in weights if not weights[index])
         delta = replace(
             delta,
             empty=encode_mask(empty_mask & closed.member_mask),

@@ -81,7 +81,8 @@ def compute_numerators(
 def create_clip_input(push: Push) -> ClipInput:
     assert push.share is not None
     weights = {entry.index: entry.total.weight for entry in push.entries if entry.total}
-    losses = [entry.total.loss for entry in push.entries if entry.total and entry.total.loss > 0]
+    totals = (entry.total for entry in push.entries if entry.total)
+    losses = [total.loss for total in totals if total.weight and total.loss > 0]
     loss = statistics.median_low(losses or [0.0])
     return ClipInput(push.share, push.shift, weights, loss, push.medians)
 

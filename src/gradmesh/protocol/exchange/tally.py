@@ -173,6 +173,12 @@ def mark_empty_workers(tally: Tally, empty_mask: int) -> Tally:
     return tally
 
 
+def clear_empty_flags(tally: Tally, nonempty_mask: int) -> Tally:
+    tally = tally.copy()
+    tally["is_empty"][[i for i in list_indexes(nonempty_mask) if i < len(tally)]] = False
+    return tally
+
+
 def add_times(tally: Tally, seconds: float, overtime_seconds: float, late_mask: int) -> Tally:
     tally = resize_tally(tally, late_mask.bit_length())
     tally["silent_seconds"] += seconds

@@ -28,6 +28,7 @@ from gradmesh.protocol.exchange.tally import (
     add_contributions,
     add_rate,
     add_times,
+    clear_empty_flags,
     decode_tally,
     encode_tally,
     mark_empty_workers,
@@ -206,6 +207,7 @@ class Delta(Struct, frozen=True, array_like=True):
         rewinds_data: Whether the data positions return to the savepoint's after `ROLL_BACK`, and
             otherwise to 0. Stored rollbacks can be without it, and their digests depend on that.
         reported: The workers that are present in the round of a `ROLL_BACK`.
+        nonempty: The workers whose `is_empty` is cleared together with `prior_rates`.
     """
 
     validation_losses: _Rows = b""
@@ -226,6 +228,7 @@ class Delta(Struct, frozen=True, array_like=True):
     missing: Mask = b""
     rewinds_data: bool = False
     reported: Mask = b""
+    nonempty: Mask = b""
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
@@ -372,8 +375,8 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
         state = create_model_state(state.model, state.tally)
     parent_digest = state.model_digest
     if delta.prior_rates:
-        state = _replace_rates(state, delta.prior_rates[0])
-        best = best and _replace_rates(best, delta.prior_rates[1])
+        state = _replace_rates(state, delta.prior_rates[0], delta.nonempty)
+        best = best and _replace_rates(best, delta.prior_rates[1], delta.nonempty)
     seconds, overtime_seconds, late = astuple(delta.times)
     state = replace(
         state, tally=add_times(state.tally, seconds, overtime_seconds, decode_mask(late))
@@ -421,8 +424,9 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
     )
 
 
-def _replace_rates(state: ModelState, rates: bytes) -> ModelState:
-    return replace(state, tally=decode_tally(encode_tally(state.tally)[0], rates))
+def _replace_rates(state: ModelState, rates: bytes, nonempty: bytes) -> ModelState:
+    tally = clear_empty_flags(state.tally, decode_mask(nonempty))
+    return replace(state, tally=decode_tally(encode_tally(tally)[0], rates))
 
 
 def _select_savepoint(parent: Version, action: SavepointAction) -> Savepoint | None:

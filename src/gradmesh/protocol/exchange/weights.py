@@ -1,15 +1,19 @@
 """The weights that users see. The schedule repairs only those before clipping."""
 
 from collections.abc import Collection, Iterable, Mapping
+from dataclasses import replace
 from typing import NamedTuple
 
 from gradmesh.protocol.exchange.tally import (
     WEIGHT_TOLERANCE,
     Tally,
+    clear_empty_flags,
     compute_applied_weights,
     find_missing_workers,
 )
 from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.membership.members import Membership
+from gradmesh.protocol.membership.roster import create_mask
 
 
 class WeightSummary(NamedTuple):
@@ -50,6 +54,12 @@ def add_late_changes(
     added = set(member_indexes).difference(term_indexes)
     removed = compute_applied_weights(tally, term_indexes).keys() - member_indexes
     return tuple(sorted(added.union(removed, missing_workers)))
+
+
+def clear_stale_empty_flags(version: Version, membership: Membership) -> Version:
+    """Release 0.4.0 stored `is_empty` also for workers that were provisioned with rows."""
+    tally = clear_empty_flags(version.state.tally, create_mask(membership.list_workers_with_rows()))
+    return replace(version, state=replace(version.state, tally=tally))
 
 
 def summarize_version(version: Version, member_indexes: Collection[int]) -> WeightSummary:

@@ -140,6 +140,12 @@ class Membership:
         """Return the members that an amendment has added."""
         return sorted(self.members.keys() - {member.index for member in self._history[0][0]})
 
+    def list_workers_with_rows(self) -> list[int]:
+        return [index for index, has_rows in self.has_rows.items() if has_rows]
+
+    def list_workers_without_rows(self) -> list[int]:
+        return [index for index, has_rows in self.has_rows.items() if not has_rows]
+
     def list_waived_workers(self, version: int, reporters: Collection[int] = ()) -> list[int]:
         """Return the workers that the amendments after the first `version` have waived.
 
