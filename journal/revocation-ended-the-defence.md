@@ -9,4 +9,6 @@
 **Fix.** `remove` and `revoke` warn, and `status` says so for as long as it holds. A revocation is never refused, because a stolen key must be
 revocable. The rule stays: one attacker of 19 is over the 5% for which the bound was measured.
 
+**Again,** in a review of that fix: `status --watch` and `report` omitted the warning, and that of outdated workers. All three now share one list.
+
 **Test:** `tests/client/test_lost_defense.py`.
