@@ -134,6 +134,18 @@ def test_a_rollback_records_the_latest_files_before_it_uses_them(
     np.testing.assert_array_equal(read_rows(open_shard(40), range(40, 80)), expected)
 
 
+def test_a_short_rollback_replays_no_step_without_rows(open_shard, write_file):
+    shard = open_shard(replay_step_count=3)
+    shard.start_scanning(3600)
+    shard.read_batch(0)
+    empty_columns = {name: values[:0] for name, values in create_columns(0).items()}
+    for step_index, columns in ((20, empty_columns), (22, create_columns(1))):
+        write_file("shard/0.parquet", columns)
+        scan_twice(shard)
+        shard.read_batch(step_index)
+    assert len(shard.read_batch(20).labels) and find_used_files(shard, 20) == {1}
+
+
 @pytest.mark.parametrize("open_shard", ["memory"], indirect=True)
 @pytest.mark.parametrize("replay_step_count", [0, 100])
 @pytest.mark.parametrize("damaged_name", ["0.parquet", "1.parquet", None])

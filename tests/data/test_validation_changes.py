@@ -147,6 +147,10 @@ def test_selection_of_an_earlier_release_is_kept_if_only_trained_rows_remain(tmp
         assert sorted(apply_change(shard, source, 10)) == expected
         (tmp_path / "shard" / "a.parquet").unlink()
         assert sorted(apply_change(shard, source, 20)) == expected
+        for step_index, values in ((30, range(0)), (40, range(1000, 4000))):
+            write_values(tmp_path, "b.parquet", values)
+            selected = apply_change(shard, source, step_index)
+        assert sorted(selected) == expected
 
 
 def test_selection_of_an_earlier_release_gains_only_later_rows(tmp_path):

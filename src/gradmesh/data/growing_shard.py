@@ -224,9 +224,11 @@ class GrowingShard:
         latest = self._latest_selection or self._load_initial_files()
         self._latest_selection = latest
         is_history_valid = latest.files == self._history.get_files() and not self._is_rolled_back()
-        if is_history_valid and (selection := self._load_step_files(latest)):
+        selection = self._load_step_files(latest) if is_history_valid else None
+        if selection:
             self._select_files(selection, latest)
-        else:
+        # The job rolls back over steps without rows, so their replay would repeat that rollback.
+        if not selection or (latest.sampler.row_count and not selection.sampler.row_count):
             self._select_latest_files(latest)
 
     def _load_initial_files(self) -> _Selection:

@@ -213,7 +213,7 @@ class ShardSplit:
             previous = None
         selection = _select_rows(source, fraction, row_count, previous, self._encoding)
         is_too_small = len(selection.rows) < _MIN_UPGRADED_FRACTION * fraction * row_count
-        if previous and is_too_small:
+        if previous and (is_too_small or not row_count):
             selection = _add_inherited_rows(selection, previous)
         return selection._replace(
             files_digest=digest, file_hashes=file_hashes, selected_fraction=np.array(fraction)
