@@ -4,6 +4,6 @@
 
 **Cause.** A rollback by a few steps looks like the replay after a restart, so the worker loaded the recorded files again. It had no rows in the same rounds, which caused the next rollback.
 
-**Fix.** A step without rows is not replayed if the latest files have rows.
+**Fix.** A step without rows is not replayed if the latest files have rows. That also ends a stall that the same test found: while all shards were empty, a restarted worker stayed in its replay, and took no new file.
 
-**Test:** `test_a_short_rollback_replays_no_step_without_rows`.
+**Tests:** `test_a_short_rollback_replays_no_step_without_rows` and `test_a_restarted_empty_shard_takes_new_rows_in_a_replayed_step`.

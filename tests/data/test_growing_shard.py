@@ -134,16 +134,28 @@ def test_a_rollback_records_the_latest_files_before_it_uses_them(
     np.testing.assert_array_equal(read_rows(open_shard(40), range(40, 80)), expected)
 
 
+EMPTY_COLUMNS = {name: values[:0] for name, values in create_columns(0).items()}
+
+
 def test_a_short_rollback_replays_no_step_without_rows(open_shard, write_file):
     shard = open_shard(replay_step_count=3)
     shard.start_scanning(3600)
     shard.read_batch(0)
-    empty_columns = {name: values[:0] for name, values in create_columns(0).items()}
-    for step_index, columns in ((20, empty_columns), (22, create_columns(1))):
-        write_file("shard/0.parquet", columns)
+    for index, columns in enumerate([EMPTY_COLUMNS, create_columns(1)]):
+        write_file(f"shard/{index}.parquet", columns)
         scan_twice(shard)
-        shard.read_batch(step_index)
+        shard.read_batch(20 + 2 * index)
     assert len(shard.read_batch(20).labels) and find_used_files(shard, 20) == {1}
+
+
+def test_a_restarted_empty_shard_takes_new_rows_in_a_replayed_step(open_shard, write_file):
+    write_file("shard/0.parquet", EMPTY_COLUMNS)
+    open_shard().read_batch(0)
+    shard = open_shard(20, replay_step_count=3)
+    assert not len(shard.read_batch(20).labels)
+    write_file("shard/1.parquet", create_columns(1))
+    scan_twice(shard)
+    assert len(shard.read_batch(20).labels)
 
 
 @pytest.mark.parametrize("open_shard", ["memory"], indirect=True)

@@ -129,12 +129,13 @@ def test_selection_of_an_earlier_release_is_kept_if_most_rows_are_unknown(tmp_pa
         write_values(tmp_path, "c.parquet", range(5000, 5100))
         values = set(apply_change(shard, source, 140))
         assert (values - set(range(5000, 5100)), len(values)) == (set(expected), 110)
+        earlier_values = values - set(expected)
         source, _ = split_shard(shard, 0.1, tmp_path)
         (tmp_path / "shard" / "b.parquet").unlink()
         write_values(tmp_path, "d.parquet", range(5100, 7000))
         values = set(apply_change(shard, source, 150))
         assert read_values(source, range(150, 250)) ^ values == set(range(5000, 7000))
-        assert len(values) == 200
+        assert len(values) == 200 and values & set(range(5000, 5100)) == earlier_values
 
 
 def test_selection_of_an_earlier_release_is_kept_if_only_trained_rows_remain(tmp_path):

@@ -210,7 +210,8 @@ class GrowingShard:
 
     def _is_change_due(self) -> bool:
         is_replay = self._step_index in (self._replay_steps or ())
-        return self._next_selection is not None and not is_replay
+        is_empty = self._selection is not None and not self.row_count
+        return self._next_selection is not None and (is_empty or not is_replay)
 
     def _is_rolled_back(self) -> bool:
         # Before `start_scanning`, the selection of validation rows may read the first steps again.
