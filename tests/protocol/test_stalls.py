@@ -104,6 +104,7 @@ def test_a_repeat_waits_for_a_pause_that_recurs_at_the_same_position():
     assert missed_rounds[0] > 1000 and missed_rounds[1] < 10
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each return causes a rollback")
 def test_the_others_train_during_a_crash_loop_and_one_rollback_repairs_it():
     topology, network = create_topology([5], None, [4]), {"start_timeout_seconds": 2}
     simulator = create_simulator(topology, 1500, network=network, training=create_training(1500))

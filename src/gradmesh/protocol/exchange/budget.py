@@ -102,18 +102,6 @@ class Budget:
         count = max(rollback_rounds - self._free_rounds, -(-max_count // 2))
         return min(count, rollback_rounds, max_count)
 
-    def select_flapping_rows(self) -> NDArray[np.bool_]:
-        """Select the workers that have cost a start timeout, until their presence has recovered.
-
-        A rollback at each of their returns would limit the job's progress to their uptime. Rounds
-        that require fresh totals wait for them anyway.
-        """
-        settings, tally = self._settings, self.tally
-        is_flapping: NDArray[np.bool_] = tally["recent_absence"] > WEIGHT_TOLERANCE
-        is_flapping &= tally["overtime_seconds"] > settings.network.start_timeout_seconds
-        is_flapping &= not schedule.requires_fresh_totals(settings, self._header.progress.position)
-        return is_flapping
-
     def find_stragglers(self, totals: dict[int, Total]) -> int:
         """The last part needs a fresh total from each member, and a repeat waits for any total."""
         header, progress = self._header, self._header.progress

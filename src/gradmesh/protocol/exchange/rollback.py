@@ -82,7 +82,6 @@ def find_rollback(closed: ClosedRound, budget: Budget, *, can_restart: bool) -> 
         count = max(1, min(position - savepoint.position, step_count))
     if (is_selected := is_late & is_covered & (affordable_counts >= count)).any():
         is_absent = ~find_repairable_rows(closed) & ~budget.tally["is_empty"]
-        is_absent |= budget.select_flapping_rows()
         return Rollback(savepoint, count, is_selected, not (is_absent & is_covered).any())
     return None
 
