@@ -11,8 +11,11 @@ It now takes about 730, as with a killed worker.
 The wait ends after the start timeout plus what that worker has cost before, and at most 30 start timeouts. With a constant timeout, a longer pause that recurs
 at one position, such as a loop's validation, would cause a rollback each time.
 
+The first form of this rule also gave up on a worker whose snapshot was still in transfer. The leader now keeps waiting during a transfer, and shows that to its
+co-signers by charging the worker. A rollback ends the backoff of the workers in its round, because a backoff hides their transfers.
+
 **Cost.** A longer pause in a repeat causes another rollback. A disk that stalled for 20 s, worked for 2 s and stalled again stopped the job for about 50 s.
 
 **Open.** The last part still waits for a hung worker until the budget is spent, because the job would otherwise end without it.
 
-**Tests.** `test_a_stalled_worker_does_not_stop_a_repeat` and `test_a_repeat_waits_for_a_pause_that_recurs_at_the_same_position`.
+**Tests.** `test_the_round_after_a_rollback_waits_for_a_transfer_beyond_the_start_timeout`, `test_a_stalled_worker_does_not_stop_a_repeat` and `test_a_repeat_waits_for_a_pause_that_recurs_at_the_same_position`.

@@ -11,8 +11,10 @@ from tests.protocol.cluster import (
     get_final_header,
     list_events,
     run_to_position,
+    run_until,
 )
 from tests.protocol.test_slow_links import create_job, finish_job
+from tests.protocol.test_stalls import inject_absence
 
 
 def test_idle_versions_in_the_last_rounds_depose_no_leader():
@@ -41,3 +43,13 @@ def test_a_handover_does_not_end_the_wait_for_a_restarted_worker(layout):
     simulator.remove_fault(stall)
     finish_job(simulator)
     assert_equal_weights(simulator)
+
+
+def test_the_round_after_a_rollback_waits_for_a_transfer_beyond_the_start_timeout():
+    simulator = create_job("worker", 1000)
+    run_to_position(simulator, 10)
+    inject_absence(simulator, Stall(workers=(3,), operation="gradients"), 100)
+    simulator.vector_seconds = 35.0
+    simulator.omitted_masks.clear()
+    run_until(simulator, lambda: simulator.omitted_masks)
+    assert not simulator.count_omissions()

@@ -55,6 +55,7 @@ class Budget:
         self._member_mask = roster.mask
         progress, tally = version.header.progress, version.state.tally
         self.tally = tally = resize_tally(tally, roster.mask.bit_length())
+        self._idle_seconds = progress.idle_count * settings.network.link_timeout_seconds
         self.round_seconds = progress.regular_seconds / max(1, version.header.number)
         step_count = int(tally["total_count"].max()) - progress.repeated_rounds
         round_count = max(step_count, settings.rounds - progress.skipped_rounds)
@@ -103,31 +104,31 @@ class Budget:
         return min(count, rollback_rounds, max_count)
 
     def find_stragglers(self, totals: dict[int, Total]) -> int:
-        """The last part needs a fresh total from each member, and a repeat waits for any total."""
+        """The last part needs a fresh total from each member.
+
+        A repeat needs any total from each worker of the latest step or rollback.
+        """
         header, progress = self._header, self._header.progress
         must_be_fresh = schedule.requires_fresh_totals(self._settings, progress.position)
         if not schedule.requires_all_totals(self._settings, progress):
             return 0
         oldest_number = header.model_number if must_be_fresh else 0
         mask = create_mask(i for i in totals if totals[i].version_number >= oldest_number)
-        is_awaited = ~self.tally["is_empty"] & (must_be_fresh | self._select_repeating_rows())
+        max_seconds = _MAX_REPEAT_START_TIMEOUTS * self._settings.network.start_timeout_seconds
+        is_repeating = (self.tally["absent_rounds"] == 0) & (self._idle_seconds < max_seconds)
+        is_awaited = ~self.tally["is_empty"] & (must_be_fresh | is_repeating)
         return self.select_members(is_awaited) & ~mask
 
-    def _select_repeating_rows(self) -> NDArray[np.bool_]:
-        """Select the workers of the latest step or rollback, until the wait for them times out.
+    def find_timed_out_workers(self) -> int:
+        """Return those that a repeated round awaits only while a transfer is in progress.
 
-        That timeout grows by what a worker has cost before, so it soon covers a recurring pause.
+        The timeout grows by what a worker has cost before, so it soon covers a recurring pause.
         """
-        network = self._settings.network
-        wait_seconds = self._header.progress.idle_count * network.link_timeout_seconds
-        earlier_seconds = (self.tally["overtime_seconds"] - wait_seconds).clip(0)
-        timeouts = np.minimum(
-            network.start_timeout_seconds + earlier_seconds,
-            _MAX_REPEAT_START_TIMEOUTS * network.start_timeout_seconds,
-        )
-        is_selected: NDArray[np.bool_] = self.tally["absent_rounds"] == 0
-        is_selected &= wait_seconds < timeouts
-        return is_selected
+        if schedule.requires_fresh_totals(self._settings, self._header.progress.position):
+            return 0
+        earlier_seconds = (self.tally["overtime_seconds"] - self._idle_seconds).clip(0)
+        timeouts = self._settings.network.start_timeout_seconds + earlier_seconds
+        return self.select_members(self._idle_seconds >= timeouts)
 
     def find_restarting_workers(self, connected_mask: int) -> int:
         """Return those that the result would name, until they are absent for the start timeout."""

@@ -34,7 +34,7 @@ from gradmesh.protocol.learning import (
     has_moments,
     has_unscheduled_rates,
 )
-from gradmesh.protocol.membership.roster import create_mask, encode_mask
+from gradmesh.protocol.membership.roster import create_mask, decode_mask, encode_mask
 from gradmesh.protocol.settings import ProtocolSettings
 
 # A rollback that another worker may need again is shorter if it is early. Beyond this part of the
@@ -154,6 +154,7 @@ class _Planner(NamedTuple):
         closed, budget = self.closed, self.budget
         timeout = self.settings.network.link_timeout_seconds
         late_mask = budget.find_stragglers(closed.totals)
+        late_mask &= late_mask and ~budget.find_timed_out_workers() | decode_mask(closed.times.late)
         late_mask &= closed.connected_mask | budget.find_restarting_workers(closed.connected_mask)
         late_mask &= late_mask and budget.select_members(budget.spare_seconds > timeout)
         if not late_mask:

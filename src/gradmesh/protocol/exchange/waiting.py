@@ -96,6 +96,8 @@ class RoundTimer:
             self.missing_mask = late_mask
             return late_end if self.is_extended else self._grace_end
         restarting_mask = budget.find_restarting_workers(connected_mask) & self._funded_mask
+        if version.header.progress.idle_count and now > limits.busy_at + self._late_timeout_seconds:
+            expected_mask &= ~budget.find_timed_out_workers()
         if awaited_mask := budget.find_stragglers(totals) & (expected_mask | restarting_mask):
             self.awaited_mask = self.missing_mask = awaited_mask
             seconds = float(budget.seconds[list_indexes(awaited_mask)].max())

@@ -9,7 +9,7 @@ from collections import defaultdict, deque
 from gradmesh.protocol.exchange.tally import get_listed_mask
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.membership.roster import create_mask, list_indexes
+from gradmesh.protocol.membership.roster import create_mask, decode_mask, list_indexes
 
 # A backoff is the sum of the failed waits, times that sum in liveness timeouts, up to this factor.
 _MAX_BACKOFF_FACTOR = 16
@@ -51,6 +51,7 @@ class BackoffTable:
             return
         if not version.header.progress.idle_count:
             listed_mask = get_listed_mask(version.state.tally)
+            listed_mask |= decode_mask(version.delta.reported) if version.delta else 0
             for index in list_indexes(listed_mask & create_mask(self._failed_seconds)):
                 del self._failed_seconds[index]
                 self._end_times.pop(index, None)
