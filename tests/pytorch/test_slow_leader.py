@@ -13,6 +13,7 @@ from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer
 from tests.protocol.cluster import TOPOLOGIES, create_settings, list_cores, run_to_position
@@ -37,7 +38,7 @@ def test_slow_leader_multiplies_the_rate_in_every_round(provision_kits, tmp_path
     assert run_workers(run_worker, 3) == pytest.approx([expected] * 3, rel=1e-5)
 
 
-def simulate_loop(topology, fault, edit_rounds):
+def simulate_loop(topology, fault, edit_rounds, other_faults=()):
     """Return the model after 100 of 400 rounds, and PyTorch's. Each edit lowers the rate by 1%."""
 
     class LoopSource:
@@ -58,10 +59,10 @@ def simulate_loop(topology, fault, edit_rounds):
 
     scenario = Scenario(
         create_settings(400),
-        *TOPOLOGIES[topology],
+        *(TOPOLOGIES[topology] if isinstance(topology, str) else topology),
         np.zeros(1, np.float32),
         lambda index: LoopSource(index).learner,
-        faults=msgspec.convert({"faults": [fault]}, FaultPlan),
+        faults=msgspec.convert({"faults": [fault, *other_faults]}, FaultPlan),
     )
     run_to_position(simulator := Simulator(scenario), 100)
     version = max((core.relay.version for core in list_cores(simulator)), key=lambda item: item.id)
@@ -92,6 +93,13 @@ FIRST_EDIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no ot
 @pytest.mark.parametrize("edit_rounds", [[], pytest.param([33], marks=FIRST_EDIT)])
 def test_job_continues_while_the_loop_of_its_only_candidate_pauses(edit_rounds):
     actual, expected = simulate_loop("outbound_only", PAUSE | {"workers": [5]}, edit_rounds)
+    assert actual == expected
+
+
+def test_job_continues_while_its_only_running_candidate_pauses():
+    topology = create_topology([5], outbound_only=[2, 3, 4])
+    kill = {"kind": "kill", "workers": [1], "start": 0.02}
+    actual, expected = simulate_loop(topology, PAUSE | {"workers": [0]}, [], [kill])
     assert actual == expected
 
 
