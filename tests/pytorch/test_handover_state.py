@@ -344,3 +344,45 @@ def test_cosigner_accepts_an_attribute_that_differs_by_worker(is_timed):
         return root
 
     assert create_root(0).matches_state(create_root(1).export_state())
+
+
+class SharedCounter(torch.optim.Optimizer):
+    def __init__(self, module, rebinds_counter, last_norm):
+        defaults = {"lr": 0.1, "counter": [0], "rebinds": rebinds_counter, "last_norm": last_norm}
+        super().__init__([{"params": [item]} for item in module.parameters()], defaults)
+
+    def step(self):
+        for group in self.param_groups:
+            if group["rebinds"] and not group["counter"][0]:
+                group["counter"] = [0]
+            group["counter"][0] += 1
+            group["last_norm"] = torch.tensor(1.0)
+            group["params"][0].data -= group["counter"][0]
+
+
+@pytest.mark.parametrize("last_norm", [0.0, float("nan"), torch.tensor(float("nan"))])
+@pytest.mark.parametrize("rebinds_counter", [False, True])
+def test_items_that_groups_share_survive_every_handover(rebinds_counter, last_norm):
+    plain_module, state = nn.Linear(1, 1), None
+    plain = SharedCounter(plain_module, rebinds_counter, last_norm)
+    for position in range(4):
+        nn.utils.vector_to_parameters(torch.zeros(2), plain_module.parameters())
+        plain.step()
+        optimizer = SharedCounter(module := nn.Linear(1, 1), rebinds_counter, last_norm)
+        root = TorchRootOptimizer(FlatModule(module), [optimizer], [])
+        root.load_state(state)
+        step = root.compute_step(np.zeros(2, np.float32), np.ones(2, np.float32), position)
+        assert step.tolist() == [-item.item() for item in plain_module.parameters()]
+        state = root.export_state()
+
+
+def test_group_item_with_parameter_keys_is_refused():
+    def store_momentum(own, *_):
+        own.param_groups[0]["momenta"] = dict.fromkeys(own.param_groups[0]["params"], 0.0)
+
+    optimizer = torch.optim.SGD((module := nn.Linear(3, 2)).parameters(), 1.0)
+    optimizer.register_step_post_hook(store_momentum)
+    root = TorchRootOptimizer(FlatModule(module), [optimizer], [])
+    root.compute_step(np.ones(8, np.float32), np.ones(8, np.float32), 0)
+    with pytest.raises(InputError, match="unsupported key"):
+        root.export_state()

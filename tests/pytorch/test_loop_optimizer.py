@@ -164,3 +164,11 @@ def test_hook_that_steps_a_scheduler_of_the_original_optimizer_is_refused():
     leader.record_step(set(), False)
     with pytest.raises(InputError, match="a step hook changed param_groups"):
         compute_step(leader, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the snapshot may be of an earlier round")
+def test_loop_reloads_the_state_dict_of_the_current_round():
+    _, sgd, leader = create_leader()
+    leader.record_step(set(), False)
+    sgd.load_state_dict(sgd.state_dict())
+    leader.record_step(set(), False)

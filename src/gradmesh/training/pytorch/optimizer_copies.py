@@ -1,7 +1,7 @@
 """Private copies of the user's optimizers and schedulers, for the thread of the root optimizer."""
 
 import copy
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from types import MethodType
 from typing import Any, cast
 
@@ -96,6 +96,14 @@ def copy_item(item: Any) -> Any:
     return item.clone() if is_tensor(item) and not isinstance(item, nn.Parameter) else item
 
 
+def find_first_alias(groups: Sequence[Group], group_index: int, name: str) -> int:
+    """Return the index of the first group that shares the mutable item `name` of `group_index`."""
+    item = groups[group_index].get(name)
+    if not isinstance(item, Tensor | list | dict):
+        return group_index
+    return next(index for index, group in enumerate(groups) if group.get(name) is item)
+
+
 def find_group_changes(before: Group, after: Group) -> Group:
     """Return the items of `after` that `before` does not have."""
     return {
@@ -114,8 +122,13 @@ def are_items_equal(first: Any, second: Any) -> bool:
     if isinstance(first, dict) and isinstance(second, dict):
         return are_items_equal(list(first.items()), list(second.items()))
     if is_tensor(first) and is_tensor(second):
-        return first.shape == second.shape and bool((first == second.to(first.device)).all())
+        if first.shape != second.shape:
+            return False
+        second = second.to(first.device)
     result = first == second
+    if isinstance(first, float | Tensor) and isinstance(second, float | Tensor):
+        # An item that remains NaN is unchanged.
+        result |= (first != first) & (second != second)
     return bool(result.all() if is_tensor(result) else result)
 
 

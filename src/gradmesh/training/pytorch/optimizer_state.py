@@ -38,7 +38,13 @@ def encode_state(optimizers: Sequence[Optimizer], content: dict[str, Any]) -> by
         return {_TENSOR_KEY: [str(value.dtype).removeprefix("torch."), value.shape]}
 
     header = {"format_version": _FORMAT_VERSION, "optimizers": _get_type_names(optimizers)}
-    encoded = json.dumps(header | content, default=extract_tensor).encode()
+    try:
+        encoded = json.dumps(header | content, default=extract_tensor).encode()
+    except TypeError as error:
+        raise InputError(
+            f"a dict in the optimizer's param_groups has an unsupported key ({error}); store the "
+            "values of a parameter in optimizer.state"
+        ) from error
     return b"".join((encoded, b"\n", *contents))
 
 

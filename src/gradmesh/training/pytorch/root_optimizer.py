@@ -30,6 +30,7 @@ from gradmesh.training.pytorch.optimizer_copies import (
     copy_groups,
     copy_optimizer,
     copy_scheduler,
+    find_first_alias,
     find_group_changes,
 )
 from gradmesh.training.pytorch.optimizer_state import are_states_close, decode_state, encode_state
@@ -179,13 +180,16 @@ class TorchRootOptimizer:
         content = {"states": states, "group_states": list(self._group_states.items())}
         indexes = {"stepped": self._stepped_indexes, "zeroed": self._zeroed_indexes}
         overwritten = {"overwritten": list(self._overwritten_items.items())}
-        return encode_state(self._optimizers, content | indexes | overwritten)
+        aliases = {"aliases": list(self._alias_indexes.items())}
+        return encode_state(self._optimizers, content | indexes | overwritten | aliases)
 
     def load_state(self, state: Buffer | None) -> None:
         parameters: dict[Tensor, Tensor] = {item: item for item in self._copies.values()}
         self._optimizers = [copy_optimizer(template, parameters) for template in self._templates]
         self._group_states: dict[tuple[int, ...], Group] = defaultdict(dict)
         self._overwritten_items: dict[tuple[int, ...], Group] = defaultdict(dict)
+        # The result of `find_first_alias` for each item of `_group_states`.
+        self._alias_indexes: dict[tuple[int, ...], dict[str, int]] = {}
         self._stepped_indexes, self._zeroed_indexes = [], []
         if state is None:
             return
@@ -193,6 +197,7 @@ class TorchRootOptimizer:
         self._stepped_indexes, self._zeroed_indexes = content["stepped"], content.get("zeroed", [])
         for key, items in content.get("overwritten", ()):
             self._overwritten_items[tuple(key)] = items
+        self._alias_indexes = {tuple(key): items for key, items in content.get("aliases", ())}
         self._group_states.update((tuple(key), items) for key, items in content["group_states"])
         self._group_all_parameters()
         for optimizer, attributes in zip(self._optimizers, content["states"], strict=True):
@@ -257,6 +262,7 @@ class TorchRootOptimizer:
             parameters = [self._copies.get(tensor, tensor) for tensor in group["params"]]
             groups.append(group | {"params": parameters})
         optimizer.param_groups[:] = map(copy_group, groups)
+        self._restore_aliases(index)
         if isinstance(optimizer, SparseAdam):
             for parameter in (parameter for group in groups for parameter in group["params"]):
                 if parameter.grad is not None:
@@ -270,6 +276,23 @@ class TorchRootOptimizer:
                 name: group[name] for name in changes if name in group and name not in written
             }
             written |= changes
+            self._alias_indexes[index, group_index] = {
+                name: find_first_alias(optimizer.param_groups, group_index, name)
+                for name in written
+            }
+
+    def _restore_aliases(self, index: int) -> None:
+        """PyTorch's groups share the objects in `defaults`, which a step may change in place."""
+        template, groups = self._templates[index], self._optimizers[index].param_groups
+        initial_groups = [*template.param_groups, *[template.defaults] * len(groups)]
+        for group_index, group in enumerate(groups):
+            recorded = self._alias_indexes.get((index, group_index), {})
+            for name, value in group.items():
+                alias_index = recorded.get(
+                    name, find_first_alias(initial_groups, group_index, name)
+                )
+                if are_items_equal(shared := groups[alias_index].get(name), value):
+                    group[name] = shared
 
     def _run_step(self, original: Optimizer, optimizer: Optimizer) -> None:
         period = self._idle_period
