@@ -18,3 +18,9 @@ Each broken promise has its own file here, and the README lists those that are s
 A prototype of `benchmarks.faults.sites` passed 24 jobs at the same commit. Two had six outbound-only sites, a neutral zone, 300 ms to one site,
 1 Mbit/s to another, a tenth of the workers at a third of the speed, and kills: their true weights were within 0.01% with short rounds,
 and within 0.9% with rounds of several seconds. No alert's condition held for over 12 s at the scraped worker.
+
+## The core again, at abb3934
+
+Another independent test checked 37 random fault histories of 2 to 28 workers in six layouts. Rounds, equal bytes, unnamed weights, naming, recovery and membership changes held.
+Broken were the full weight of [a worker behind a slow link](snapshots-starved-slow-links.md), and the progress of the others beside a hung or crash-looping worker.
+One defended job of 50 rounds left a worker 9% off and unnamed, which was not repeated. It did not check attackers, power loss or the full size.

@@ -12,4 +12,4 @@ eight, that average spans eight times the rounds, and the roots invert only the 
 honest slow workers. In a simulation of 20 equal shards with 80 rounds of 32 minibatches, a worker at 3% of the speed kept a weight of 0.968 instead of 1.000, and 0.996 with 8 minibatches.
 Requiring all minibatches was rejected on paper: it would slow the last 128 rounds by the worker's factor, and leave out a worker that delivers one minibatch in time but not 64.
 
-**Test.** The stored case `1007001` is an expected failure in `tests/verification/test_fuzz.py`.
+**Test.** The stored cases `1007001` and `1100888`, in which seven workers had one minibatch too few in the first rounds, are expected failures in `tests/verification/test_fuzz.py`.

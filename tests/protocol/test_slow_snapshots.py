@@ -40,13 +40,13 @@ def restart_distant_worker(simulator):
     simulator.remove_fault(fault)
 
 
-@pytest.mark.parametrize("vector_seconds", [2.5, 3.5])
+EXCEEDS_WAIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no wait is that long")
+
+
+@pytest.mark.parametrize("vector_seconds", [2.5, 3.5, pytest.param(5.5, marks=EXCEEDS_WAIT)])
 def test_a_worker_that_skips_versions_is_in_every_step(vector_seconds):
     finish_job(simulator := create_job(vector_seconds, round_seconds=0.01))
     assert not simulator.count_omissions()
-
-
-EXCEEDS_WAIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no wait is that long")
 
 
 @pytest.mark.parametrize(

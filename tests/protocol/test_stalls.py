@@ -8,6 +8,7 @@ from gradmesh.protocol import NetworkConfig
 from gradmesh.protocol.membership.failures import FailureNotice
 from gradmesh.protocol.membership.leader_timer import LeaderTimer
 from gradmesh.simulation.faults import Kill, Stall
+from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     block_messages,
@@ -90,6 +91,24 @@ def test_a_stalled_worker_does_not_stop_a_repeat(operation, is_stalled_before, m
     if not is_stalled_before:
         simulator.inject_fault(stall)
     run_until(simulator, lambda: simulator.workers[0].get_position() > 150, max_seconds)
+
+
+def test_the_timeout_in_a_repeat_of_long_rounds_does_not_grow_with_its_own_wait():
+    topology, timing = create_topology([7], None, [5, 6]), Timing(round_seconds=3.0)
+    simulator = create_simulator(topology, 400, timing=timing)
+    run_to_position(simulator, 5)
+    inject_absence(simulator, Kill(workers=(5,)), 20)
+    simulator.inject_fault(Stall(workers=(6,), operation="gradients"))
+    run_until(simulator, lambda: simulator.workers[0].get_position() > 20, 150)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is awaited for the whole budget")
+def test_a_stalled_worker_delays_the_last_part_only_briefly():
+    topology, timing = create_topology([4], None, [3]), Timing(round_seconds=1.0)
+    simulator = create_simulator(topology, 300, timing=timing)
+    run_until(simulator, lambda: (simulator.workers[0].get_position() or 0) >= 280, 1000)
+    simulator.inject_fault(Stall(workers=(3,), operation="gradients"))
+    run_until(simulator, lambda: simulator.workers[0].get_position() > 285, 100)
 
 
 def test_a_repeat_waits_for_a_pause_that_recurs_at_the_same_position():

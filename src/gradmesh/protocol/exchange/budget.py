@@ -55,7 +55,8 @@ class Budget:
         self._member_mask = roster.mask
         progress, tally = version.header.progress, version.state.tally
         self.tally = tally = resize_tally(tally, roster.mask.bit_length())
-        self._idle_seconds = progress.idle_count * settings.network.link_timeout_seconds
+        # The time since the latest step or rollback, as idle versions charge it.
+        self._idle_seconds = float(min(version.state.tally["silent_seconds"].tolist(), default=0))
         self.round_seconds = progress.regular_seconds / max(1, version.header.number)
         step_count = int(tally["total_count"].max()) - progress.repeated_rounds
         round_count = max(step_count, settings.rounds - progress.skipped_rounds)

@@ -217,7 +217,8 @@ def retain_absences(tally: Tally, discarded_tally: Tally, mask: int) -> Tally:
 
 def reset_absent_rounds(tally: Tally, reported_mask: int) -> Tally:
     tally = resize_tally(tally, reported_mask.bit_length())
-    tally["absent_rounds"][list_indexes(reported_mask)] = 0
+    indexes = list_indexes(reported_mask)
+    tally["absent_rounds"][indexes] = tally["silent_seconds"][indexes] = 0
     return tally
 
 
