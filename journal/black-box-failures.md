@@ -1,6 +1,6 @@
 # Five black-box fault scenarios fail their own limits
 
-An independent set of 29 fault scenarios ran once at 3ee7ce0, on real processes in network namespaces and on overloaded cores. Twenty-four passed.
+An independent set of 29 fault scenarios ran at 3ee7ce0 and at faad08e, on real processes in network namespaces and on overloaded cores. The same 24 passed.
 None of the other five had a wrong weight that the result did not name, but each shows a cost of a safety rule.
 
 | Scenario | Result | Cause |

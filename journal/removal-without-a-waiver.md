@@ -12,3 +12,5 @@ log has their rounds. Otherwise it prints the `members waive` command. Unfinishe
 **Cost.** A run whose members are no quorum of an earlier membership reads its logs twice more at each start.
 
 **Tests:** `test_a_run_resumes_after_a_removal_without_a_waiver`, and `test_the_launcher_waives_no_rounds_that_only_a_former_member_has`.
+
+An independent test of this fix found that 0.3.0 then cannot read the run's kit. A return to that release needs a backup of it.

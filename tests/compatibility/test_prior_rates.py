@@ -149,6 +149,12 @@ def test_rows_that_arrived_before_the_upgrade_have_their_full_weight(monkeypatch
     assert_weights(simulator, 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="empty totals count")
+def test_rows_that_arrived_before_the_first_round_cause_no_repeat():
+    simulator = run_upgraded_job(500, rounds=800, has_rows={1: False})
+    assert get_final_header(simulator).progress.repeated_rounds == 0
+
+
 def test_an_export_names_a_worker_that_lost_its_rows_before_the_upgrade(monkeypatch):
     core = list_cores(create_emptied_job(monkeypatch, 50, has_rows={1: True}))[0]
     assert describe_version(core.relay.version, None, core.membership).missing_workers == (1,)
