@@ -3,6 +3,6 @@
 - **Finder:** an independent test of the PyTorch fixes.
 - **Symptom:** a loop that assigns `0.05 * 0.9 ** (optimizer.round // 30)` when its epoch changes raised `InputError` after a restart. This was a regression of 19bab95.
 - **Cause:** the confirmation of an ambiguous edit repeated one round, in which such an epoch never ends.
-- **Fix:** before it refuses, the confirmation runs the previous round and then the current one. That costs two iterations. A replayed multiplication is still refused.
-- **Test:** `test_rate_that_is_assigned_when_the_epoch_changes_survives_a_restart`.
-- **Open:** a loop whose stored epoch only increases never repeats its edit, so it is still refused: `test_rate_that_is_assigned_when_the_epoch_increases_survives_a_restart`. A revert would bring back the [silently wrong rates](compared-rates.md).
+- **Attempt, undone:** d8c4d15 let the confirmation run the previous round first. An independent test then had a loop with counted epochs leave at half of the job, without an error.
+- **Open:** such loops are refused. Undoing 19bab95 would bring back the [silently wrong rates](compared-rates.md).
+- **Test:** an expected failure of `test_rate_that_is_assigned_when_the_epoch_changes_survives_a_restart`.

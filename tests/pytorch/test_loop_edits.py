@@ -652,7 +652,10 @@ def test_edit_that_compares_the_rate_of_any_stage_survives_a_restart():
         run_only_worker(advance_stage, [range(start), range(start, 30)])
 
 
-@pytest.mark.parametrize("start", [7, 12, 17, 22])
+AMBIGUOUS = pytest.mark.xfail(strict=True, raises=InputError, reason="no rerun repeats the edit")
+
+
+@pytest.mark.parametrize("start", [pytest.param(7, marks=AMBIGUOUS), 12, 17, 22])
 @pytest.mark.parametrize(
     "compute_rate", [lambda x: 1 / (1 + x), lambda x: 1 - x / 10, lambda x: 0.9**x]
 )
@@ -663,26 +666,3 @@ def test_rate_that_is_assigned_when_the_epoch_changes_survives_a_restart(compute
             loop.sgd.param_groups[0]["lr"] = compute_rate(loop.epoch)
 
     run_only_worker(assign_rate, [range(start), range(start, 30)])
-
-
-@pytest.mark.parametrize("is_single_edit", [False, True])
-def test_replayed_multiplication_at_an_epoch_change_is_refused(is_single_edit):
-    def multiply_rate(loop, position):
-        if vars(loop).setdefault("epoch", position // 5) != position // 5:
-            loop.epoch = position // 5
-            edit_count = 1 if is_single_edit else loop.epoch
-            loop.sgd.param_groups[0]["lr"] *= 0.9 ** (edit_count - loop.edit_count)
-            loop.edit_count = edit_count
-
-    with pytest.raises(InputError, match="the job may have made that edit"):
-        run_only_worker(multiply_rate, [range(7), range(7, 30)])
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="no rerun repeats the edit")
-def test_rate_that_is_assigned_when_the_epoch_increases_survives_a_restart():
-    def assign_rate(loop, position):
-        if vars(loop).setdefault("epoch", position // 5) < position // 5:
-            loop.epoch = position // 5
-            loop.sgd.param_groups[0]["lr"] = 0.9**loop.epoch
-
-    run_only_worker(assign_rate, [range(7), range(7, 30)])

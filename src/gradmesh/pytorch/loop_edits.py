@@ -29,8 +29,6 @@ from gradmesh.pytorch.loop_schedule import (
 
 # The part of the body after `step` may depend on the previous round, so the first run cannot count.
 _VERIFICATION_RUN_COUNT = 2
-# A confirmation ends with a run of the previous round, and then one of the current round.
-_TRANSITION_RUN_COUNT = 2
 # The rounding error of a few dozen multiplications.
 _PRODUCT_TOLERANCE = 1e-13
 # It is below the tolerance of `math.isclose`, and changes the result of any multiplication.
@@ -77,9 +75,6 @@ class EditRecorder:
     @property
     def loop_round(self) -> int:
         """The round that the loop sees in the current run."""
-        if self._confirmation_run_count == _TRANSITION_RUN_COUNT:
-            # An epoch that the loop derives from the round ends only if the round changes.
-            return self._schedule.round - 1
         return self._probe_round if self._reset_rates else self._schedule.round
 
     def start_round(
@@ -303,8 +298,7 @@ class EditRecorder:
             if isinstance(value, int) or self._may_reset(key, value):
                 self._refuse_ambiguous_edit(key)
         # The first epoch may have had fewer steps, because `GradScaler` skips some.
-        self._confirmation_run_count = 2 * self._run_count + _TRANSITION_RUN_COUNT
-        self.needs_rerun = True
+        self._confirmation_run_count, self.needs_rerun = 2 * self._run_count, True
         logging.getLogger(__name__).warning(
             "round %d runs up to %d more times, to confirm the restarted loop's edit of "
             "param_groups; to avoid that, assign the value in every iteration",
@@ -313,10 +307,7 @@ class EditRecorder:
         )
 
     def _finish_confirmation_run(self) -> None:
-        is_previous_round = self.loop_round != self._schedule.round
         self._confirmation_run_count -= 1
-        if is_previous_round:
-            return
         for key, value in list(self._ambiguous_changes.items()):
             if encode_value(self._changes.get(key)) == value:
                 del self._ambiguous_changes[key]
