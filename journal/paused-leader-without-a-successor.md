@@ -6,4 +6,6 @@
 
 **Fix.** A candidate counts only if it is connected, or contributed to the latest version. If it pauses too, the job still waits: both loops may be about to edit their rate.
 
+**Open.** A candidate that dies during the pause stays a contributor to the latest version, so the job waits.
+
 **Test:** `test_job_continues_while_its_only_running_candidate_pauses`.

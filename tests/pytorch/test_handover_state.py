@@ -14,6 +14,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from gradmesh.errors import InputError
 from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.optimizer_copies import copy_group
 from gradmesh.training.pytorch.root_optimizer import TorchRootOptimizer
 
 
@@ -386,3 +387,17 @@ def test_group_item_with_parameter_keys_is_refused():
     root.compute_step(np.ones(8, np.float32), np.ones(8, np.float32), 0)
     with pytest.raises(InputError, match="unsupported key"):
         root.export_state()
+
+
+UNRECORDED_ALIAS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is copied")
+
+
+@pytest.mark.parametrize("is_shared", [False, pytest.param(True, marks=UNRECORDED_ALIAS)])
+def test_added_groups_share_an_item_only_if_pytorchs_do(is_shared):
+    optimizer = SharedCounter(module := nn.Linear(1, 1), False, 0.0)
+    root = TorchRootOptimizer(FlatModule(module), [optimizer], [])
+    root.load_state(None)
+    groups, counter = root._optimizers[0].param_groups, [0]
+    groups += [copy_group({"params": [], "counter": counter if is_shared else [0]}) for _ in "ab"]
+    root._restore_aliases(0)
+    assert (groups[2]["counter"] is groups[3]["counter"]) == is_shared

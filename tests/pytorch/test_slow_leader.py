@@ -96,9 +96,15 @@ def test_job_continues_while_the_loop_of_its_only_candidate_pauses(edit_rounds):
     assert actual == expected
 
 
-def test_job_continues_while_its_only_running_candidate_pauses():
+LATE_KILL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it is still a contributor"
+)
+
+
+@pytest.mark.parametrize("kill_start", [0.02, pytest.param(0.05, marks=LATE_KILL)])
+def test_job_continues_while_its_only_running_candidate_pauses(kill_start):
     topology = create_topology([5], outbound_only=[2, 3, 4])
-    kill = {"kind": "kill", "workers": [1], "start": 0.02}
+    kill = {"kind": "kill", "workers": [1], "start": kill_start}
     actual, expected = simulate_loop(topology, PAUSE | {"workers": [0]}, [], [kill])
     assert actual == expected
 

@@ -284,7 +284,8 @@ class TorchRootOptimizer:
     def _restore_aliases(self, index: int) -> None:
         """PyTorch's groups share the objects in `defaults`, which a step may change in place."""
         template, groups = self._templates[index], self._optimizers[index].param_groups
-        initial_groups = [*template.param_groups, *[template.defaults] * len(groups)]
+        # Nothing records which items an added group shares.
+        initial_groups: list[Group] = [*template.param_groups, *({} for _ in groups)]
         for group_index, group in enumerate(groups):
             recorded = self._alias_indexes.get((index, group_index), {})
             for name, value in group.items():
