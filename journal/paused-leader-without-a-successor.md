@@ -4,8 +4,6 @@
 
 **Cause.** The leader resigned if the roster had another candidate, whether or not that one was running.
 
-**Fix.** A candidate counts only if it is connected, or contributed to the latest version. If it pauses too, the job still waits: both loops may be about to edit their rate.
+**Open.** With faad08e, only a connected candidate counted. An independent test then lost a loop's first rate edit in a pause of 5 s, and ended with a loss of 1,576 instead of 452. That is worse than the wait, so it is undone.
 
-**Open.** A candidate that dies during the pause stays a contributor to the latest version, so the job waits.
-
-**Test:** `test_job_continues_while_its_only_running_candidate_pauses`.
+**Test:** the expected failure `test_job_continues_while_its_only_running_candidate_pauses`.

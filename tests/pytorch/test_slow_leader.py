@@ -96,12 +96,8 @@ def test_job_continues_while_the_loop_of_its_only_candidate_pauses(edit_rounds):
     assert actual == expected
 
 
-LATE_KILL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it is still a contributor"
-)
-
-
-@pytest.mark.parametrize("kill_start", [0.02, pytest.param(0.05, marks=LATE_KILL)])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its loop may edit the rate")
+@pytest.mark.parametrize("kill_start", [0.02, 0.05])
 def test_job_continues_while_its_only_running_candidate_pauses(kill_start):
     topology = create_topology([5], outbound_only=[2, 3, 4])
     kill = {"kind": "kill", "workers": [1], "start": kill_start}

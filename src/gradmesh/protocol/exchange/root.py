@@ -14,7 +14,6 @@ from gradmesh.protocol.exchange.aggregator import Inbox, sign_own_push
 from gradmesh.protocol.exchange.collector import SignatureCollector
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.stepping import RootResult, Stepper
-from gradmesh.protocol.exchange.tally import Presence, get_presence_mask
 from gradmesh.protocol.exchange.totals import Entry
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.exchange.votes import Report, Votes, select_damaged_workers
@@ -149,12 +148,9 @@ class Root:
         ):
             return actions
         lacks_settings = self._lacks_loop_settings(version, entries[self._inbox.index])
-        if lacks_settings and self.is_source_paused:
-            if self._has_other_candidate(version, connected_mask):
-                self.needs_successor = True
-                return actions
-            # The only candidate continues, unless its loop is known to edit the rates.
-            lacks_settings = has_unscheduled_rates(self._stepper.optimizer)
+        if lacks_settings and self.is_source_paused and self._has_other_candidate():
+            self.needs_successor = True
+            return actions
         if self._timer is None or self._timer.version is not version:
             self._timer = RoundTimer(self._settings, self._inbox, self._roster, now)
         deadline = self._timer.compute_deadline(entries, connected_mask, limits, now)
@@ -191,15 +187,22 @@ class Root:
         return [*actions, Compute("optimizer", run, self.collector.add_result)]
 
     def _lacks_loop_settings(self, version: Version, own: Entry) -> bool:
-        """Return whether the step must wait until this worker's loop has run its round."""
+        """Return whether the step must wait until this worker's loop has run its round.
+
+        The only candidate continues during a pause, unless its loop is known to edit the rates.
+        """
         header = version.header
         is_fresh = own.total and header.has_model_of(own.total.version_number)
-        return self.needs_own_gradient and not (header.is_proposal or is_fresh)
+        if not self.needs_own_gradient or header.is_proposal or is_fresh:
+            return False
+        return (
+            not self.is_source_paused
+            or self._has_other_candidate()
+            or has_unscheduled_rates(self._stepper.optimizer)
+        )
 
-    def _has_other_candidate(self, version: Version, connected_mask: int) -> bool:
-        """A contributor to `version` may still be connecting to this leader."""
-        mask = connected_mask | get_presence_mask(version.state.tally, Presence.CONTRIBUTING)
-        return bool(mask & self._roster.candidate_mask & ~(1 << self._inbox.index))
+    def _has_other_candidate(self) -> bool:
+        return self._roster.get_leader(self._term + 1) != self._inbox.index
 
     def _has_newest_version(self, version: Version, entries: dict[int, Entry]) -> bool:
         """The first round waits for a newer version that is on its way up the tree.

@@ -93,7 +93,6 @@ class Roster:
         for index in sorted(ranks, key=ranks.__getitem__):
             self.site_orders.setdefault(self.members[index].site, []).append(index)
         candidates = membership.find_candidates()
-        self.candidate_mask = create_mask(candidates)
         groups = ([i for i in order if i in candidates] for order in self.site_orders.values())
         self._candidate_groups = [group for group in groups if group]
         self.attacker_count = count_attackers(len(self.members))
