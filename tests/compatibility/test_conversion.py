@@ -1,5 +1,6 @@
 """The rules that convert a stored job, and a conversion that is interrupted."""
 
+import dataclasses
 import errno
 import json
 import random
@@ -8,6 +9,7 @@ from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -17,13 +19,15 @@ from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_state
 from gradmesh.launcher.run_setup import open_run
 from gradmesh.migration.jobs import convert_manifest
-from gradmesh.migration.logs import is_gossip_log
+from gradmesh.migration.logs import back_up_log, is_gossip_log, read_backup_state, read_gossip_state
+from gradmesh.migration.states import convert_state, restore_first_loss
+from gradmesh.packing import UnpackedRecords
 from gradmesh.protocol import create_state, import_model, select_typical_state
 from gradmesh.protocol.records import Committer
-from gradmesh.provisioning.kit import read_manifest
+from gradmesh.provisioning.kit import read_manifest, read_membership
 from gradmesh.provisioning.profiles import add_partial_profiles
 from gradmesh.simulation.simulated_disk import SimulatedCrash, SimulatedDisk
-from gradmesh.storage.log import CommitLog
+from gradmesh.storage.log import CommitLog, read_records
 from gradmesh.storage.segments import FILE_NAMES
 from gradmesh.worker.job_worker import create_checked_trainer
 from gradmesh.worker.observer import Observer
@@ -167,3 +171,42 @@ def test_an_import_records_that_its_worker_had_rows(workspace):
     extract_job("deployed_worker")
 
     assert read_durable_state(Path("state")).owner.first_loss > 0
+
+
+@pytest.mark.parametrize(
+    ("name", "directory", "expected"),
+    [("own_loop", Path("state-0"), True), ("deployed_worker", Path("state"), False)],
+)
+def test_a_gradient_without_a_loss_shows_rows_only_in_a_loop(workspace, name, directory, expected):
+    extract_job(name)
+    back_up_log(directory)
+    stored, job = read_backup_state(directory), read_manifest(directory).job
+    stored = dataclasses.replace(stored, progress=replace(stored.progress, loss=0.0))
+    membership = read_membership(directory, stored.signed_amendments)
+
+    assert bool(np.float32(convert_state(stored, job, membership).owner.first_loss)) == expected
+    stored = dataclasses.replace(stored, may_have_gradient=False)
+    assert not convert_state(stored, job, membership).owner.first_loss
+
+
+def test_a_converted_log_gets_its_evidence_of_rows_from_an_intact_backup(workspace):
+    extract_job("deployed_worker")
+    directory = Path("state")
+    expected, job = read_durable_state(directory), read_manifest(directory).job
+    state = dataclasses.replace(expected, owner=replace(expected.owner, first_loss=0.0))
+    assert restore_first_loss(state, job, directory) is state
+
+    back_up_log(directory)
+
+    assert restore_first_loss(state, job, directory).owner == expected.owner
+    (directory / "commits-0.log.gossip").write_bytes(b"corrupt")
+    assert restore_first_loss(state, job, directory) is state
+
+
+@pytest.mark.parametrize("value", [0.0, 0.5])
+def test_a_checkpoint_after_a_step_shows_whether_the_gradient_was_zero(workspace, value):
+    extract_job("own_loop")
+    fields = msgspec.msgpack.decode(UnpackedRecords(read_records(Path("state-0")))[0])
+    fields["progress"]["step_index"], fields["gradient_projection"][0] = 16, value
+
+    assert read_gossip_state([msgspec.msgpack.encode(fields)]).may_have_gradient == bool(value)

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from gradmesh.protocol import WorkerCore, create_state, import_model
-from gradmesh.simulation.faults import Partition
+from gradmesh.simulation.faults import Kill, Partition
 from tests.protocol.cluster import (
     TOPOLOGIES,
     assert_equal_weights,
@@ -15,6 +15,7 @@ from tests.protocol.cluster import (
     create_simulator,
     list_cores,
     list_events,
+    run_to_position,
     run_until,
 )
 
@@ -117,3 +118,29 @@ def test_an_empty_worker_is_named_only_if_it_had_rows_before_the_import(has_rows
     simulator.run_until_finished()
 
     assert_equal_weights(simulator, **{"missing" if loss else "excluded": [1]})
+
+
+@pytest.mark.parametrize(
+    "is_restarted",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="only its log shows rows")),
+    ],
+)
+def test_a_worker_with_rows_before_the_import_is_named_despite_is_empty(is_restarted):
+    """Release 0.4.0 sent no `first_loss`, and so stored `is_empty` for that worker."""
+    numbers = dict.fromkeys(range(6), 200)
+    simulator = create_imported_simulator("flat", numbers, loss=0.5, empty_workers=[1])
+    run_until(simulator, lambda: simulator.workers[1].core)
+    simulator.workers[1].core.contributor.first_loss = 0.0
+    run_to_position(simulator, 150)
+    assert simulator.workers[0].core.relay.version.state.tally["is_empty"][1]
+
+    simulator.inject_fault(
+        fault := Kill(workers=(1,), end=1.0) if is_restarted else Partition(workers=(1,))
+    )
+    if is_restarted:
+        simulator.remove_fault(fault)
+    simulator.run_until_finished()
+
+    assert_equal_weights(simulator, missing=[1])

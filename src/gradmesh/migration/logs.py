@@ -6,6 +6,7 @@ process writes first.
 
 import shutil
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,8 +16,10 @@ from msgspec import Struct
 
 from gradmesh.arrays import Buffer, FloatVector, view_bytes
 from gradmesh.errors import GradmeshError
+from gradmesh.packing import UnpackedRecords
+from gradmesh.storage.disk import DirectoryReader
 from gradmesh.storage.files import open_replacement
-from gradmesh.storage.segments import FILE_NAMES
+from gradmesh.storage.segments import FILE_NAMES, CorruptLogError, read_live_segment
 
 _BACKUP_SUFFIX = ".gossip"
 _DELTA_BLOCK_TYPE = np.dtype([("exponent", "u1"), ("mantissas", "i1", 64)])
@@ -45,6 +48,7 @@ class _Checkpoint(Struct):
     signed_amendments: tuple[bytes, ...]
     dtype: str
     model: Buffer
+    gradient_projection: tuple[float, ...] = ()
 
 
 class _Commit(Struct, array_like=True):
@@ -63,6 +67,8 @@ class GossipState:
     progress: GossipProgress
     signed_amendments: tuple[bytes, ...]
     model: FloatVector
+    # False if the checkpoint follows a step with a zero gradient, or the log has no step.
+    may_have_gradient: bool
 
 
 def is_gossip_log(records: Sequence[Buffer]) -> bool:
@@ -80,7 +86,24 @@ def read_gossip_state(records: Sequence[Buffer]) -> GossipState:
         if commit.model_delta:
             _apply_delta(model, commit.model_delta)
     amendments = checkpoint.signed_amendments
-    return GossipState(checkpoint.job_id, checkpoint.index, progress, amendments, model)
+    return GossipState(
+        checkpoint.job_id,
+        checkpoint.index,
+        progress,
+        amendments,
+        model,
+        any(checkpoint.gradient_projection)
+        or checkpoint.progress.step_index == 0 < progress.step_index,
+    )
+
+
+def read_backup_state(directory: Path) -> GossipState | None:
+    """Read the copy from `back_up_log`. Return None if it is absent or corrupt."""
+    with suppress(CorruptLogError):
+        segment = read_live_segment(DirectoryReader(directory, _BACKUP_SUFFIX))
+        if segment and segment.records:
+            return read_gossip_state(UnpackedRecords(segment.records))
+    return None
 
 
 def back_up_log(directory: Path) -> None:

@@ -51,20 +51,24 @@ class Disk(ReadableDisk, Protocol):
 
 
 class DirectoryReader:
-    """Reads the files of a directory without a lock."""
+    """Reads the files of a directory without a lock. `suffix` is appended to each name."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, suffix: str = "") -> None:
         self.path = path
+        self._suffix = suffix
+
+    def get_path(self, name: str) -> Path:
+        return self.path / f"{name}{self._suffix}"
 
     def get_size(self, name: str) -> int:
         try:
-            return (self.path / name).stat().st_size
+            return self.get_path(name).stat().st_size
         except FileNotFoundError:
             return 0
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         try:
-            with open(self.path / name, "rb") as file:
+            with open(self.get_path(name), "rb") as file:
                 file.seek(offset)
                 return file.read(size)
         except FileNotFoundError:
@@ -72,7 +76,7 @@ class DirectoryReader:
 
     def read_large(self, name: str, offset: int, size: int) -> Buffer:
         buffer = allocate_bytes(size)
-        with open(self.path / name, "rb") as file:
+        with open(self.get_path(name), "rb") as file:
             file.seek(offset)
             return buffer[: file.readinto(buffer)]
 

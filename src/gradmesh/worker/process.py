@@ -9,6 +9,7 @@ from pathlib import Path
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.migration.logs import back_up_log, is_gossip_log
+from gradmesh.migration.states import restore_first_loss
 from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import (
     TICKS_PER_TIMEOUT,
@@ -63,7 +64,8 @@ def run_learner(
     def decode_records(records: Sequence[Buffer]) -> DurableState:
         if is_gossip_log(records):
             back_up_log(state_directory)
-        return decode_state(records, kit.directory or state_directory)
+        state = decode_state(records, kit.directory or state_directory)
+        return restore_first_loss(state, manifest.job, state_directory)
 
     with (
         ExitStack() as exit_stack,

@@ -71,6 +71,12 @@ class ClosedRound:
             is_present[i] = total.weight or not requires_rows
         return is_present
 
+    def list_stale_empty_flags(self) -> list[int]:
+        """Return the workers with `is_empty` whose totals show rows before an import."""
+        indexes = np.flatnonzero(self.parent.state.tally["is_empty"]).tolist()
+        entries = filter(None, map(self.entries.get, indexes))
+        return [e.index for e in entries if e.total and e.total.loss and not e.total.weight]
+
     def select_added_or_empty_rows(self, tally: Tally) -> NDArray[np.bool_]:
         is_selected: NDArray[np.bool_] = tally["is_empty"].copy()
         is_selected[self.roster.membership.list_added_workers()] = True

@@ -258,6 +258,7 @@ class Stepper:
         delta = replace(
             delta,
             empty=encode_mask(empty_mask & closed.member_mask),
+            nonempty=encode_mask(create_mask(closed.list_stale_empty_flags())),
             calibration=calibration,
             contributions=_encode_contributions(closed, totals),
             discount=discount if target is None else 1.0,

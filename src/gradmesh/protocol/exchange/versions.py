@@ -207,7 +207,7 @@ class Delta(Struct, frozen=True, array_like=True):
         rewinds_data: Whether the data positions return to the savepoint's after `ROLL_BACK`, and
             otherwise to 0. Stored rollbacks can be without it, and their digests depend on that.
         reported: The workers that are present in the round of a `ROLL_BACK`.
-        nonempty: The workers whose `is_empty` is cleared together with `prior_rates`.
+        nonempty: The workers whose `is_empty` is cleared with `prior_rates` or `contributions`.
     """
 
     validation_losses: _Rows = b""
@@ -401,6 +401,8 @@ def apply_delta(parent: Version, header: Header, delta: Delta) -> Version:
         rows = np.frombuffer(delta.contributions, CONTRIBUTION_TYPE)
         tally = add_contributions(state.tally, rows, delta.discount, delta.clip_factors)
         tally = mark_empty_workers(tally, decode_mask(delta.empty))
+        if nonempty_mask := decode_mask(delta.nonempty):
+            tally = clear_empty_flags(tally, nonempty_mask)
         if delta.rates:
             tally = add_rate(tally, rows["presence"] >= Presence.EMPTY.value, delta.rates)
         state = replace(state, tally=tally)
