@@ -126,3 +126,60 @@ def test_duration_or_amount_with_a_unit_is_refused(list_features, text):
 )
 def test_similar_keys_are_features(list_features, text):
     assert list_features("v7", [text.format(row % 50) for row in ROWS]) == {"v7"}
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".parquet"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "{:.1f} days",
+        "{:.0f} hours",
+        "{:.0f}days",
+        "{:.0f} dollars",
+        "1 year 2 mons {:.0f} days",
+        "{:.0f}h30m",
+        "{:.1f} km/h",
+        "{:.1f}°C",
+        "{:.1f}k",
+        "KES {:.0f}",
+        "KES -{:.1f}",
+        "KES{:.0f}",
+        "{:.0f}KES",
+        "UGX 1,{:03.0f}",
+        "Rs. {:.0f}",
+        "US${:.0f}",
+    ],
+)
+def test_quantity_is_refused_unless_it_has_few_values(list_features, text, suffix):
+    with pytest.raises(InputError, match=r"column 'v7', data row \d+: .* or a unit"):
+        list_features("v7", values := [text.format(amount) for amount in AMOUNTS], suffix)
+    assert list_features("v7", values, suffix, categorical=("v7",)) == {"v7"}
+    assert list_features("v7", [text.format(row % 50) for row in ROWS], suffix) == {"v7"}
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("v7", "ATM {}"),
+        ("v7", "Store {}"),
+        ("v7", "{} Main Street"),
+        ("v7", "{} Miles Road"),
+        ("v7", "{}G"),
+        ("v7", "{}d4"),
+        ("v7", "SAR{:05}"),
+        ("v7", "1.{}.0b"),
+        ("report_id", "SAR {}"),
+    ],
+)
+def test_keys_with_many_numbers_are_features(list_features, name, text):
+    assert list_features(name, [text.format(row % 500) for row in ROWS]) == {name}
+
+
+def test_many_keys_with_few_decimal_numbers_are_features(list_features):
+    engines = [f"{1 + row % 31 / 10:.1f} {('Turbo', 'Diesel', 'Hybrid')[row % 3]}" for row in ROWS]
+    assert list_features("v7", engines) == {"v7"}
+
+
+def test_amount_with_a_currency_is_refused_under_a_key_name(list_features):
+    with pytest.raises(InputError, match="or a unit"):
+        list_features("payment", [f"KES {amount:.2f}" for amount in AMOUNTS])

@@ -51,8 +51,23 @@ _CURRENCY_AMOUNT_PATTERN = (
 )
 # As pandas and ISO 8601 write them.
 _DURATION_PATTERN = r"^(-?\d+ days?,? \+?\d\d?:.*|p(\d+d)?t([\d.]+[hms])+)$"
-# Categories such as `30 days` and `Mac 10.15` have these forms too, but few distinct values.
-_QUANTITY_OR_KEY_PATTERN = r"^(-?\d+ days?|[a-z]{3} -?[\d.,]*\d[.,]\d\d)$"
+_CURRENCY_AFFIX = (
+    rf"({_CURRENCY_CODE}|bdt|bgn|bhd|btc|crc|dop|dzd|etb|ghs|gtq|iqd|isk|jod|kwd|kzt|lkr|mad|mwk"
+    r"|mzn|npr|omr|pen|php|qar|rsd|rwf|tnd|tzs|ugx|uyu|xaf|xof|zmw|[ktu]shs?|kr|r[mps]"
+    r"|[a-z]{1,3}\p{Sc})"
+)
+_UNIT_NAME = (
+    rf"({_UNIT}|((milli|centi|kilo)?(second|met(er|re)|lit(er|re)|gram)|minute|hour|day|week"
+    "|mon(th)?|year|yr|mile|byte|dollar|euro|pound|cent|percent)s?)"
+)
+# A leading zero indicates a key.
+_UNPADDED_NUMBER = r"[-+]?(0|0?[.,]\d+|[1-9]\d*([.,'\pZ]\d+)*)"
+# Categories such as `30 days` and `Mac 10.15` have these forms too, but few distinct numbers.
+_QUANTITY_OR_KEY_PATTERN = (
+    rf"^(({_UNPADDED_NUMBER}\pZ?({_UNIT_NAME}|{_CURRENCY_AFFIX}),? ?)+|(\d+[dhm] ?)+[\d.]+[hms]"
+    rf"|{_CURRENCY_AFFIX}\.?\pZ?{_UNPADDED_NUMBER}|[a-z]{{3}} -?[\d.,]*\d[.,]\d\d"
+    r"|-?\d[\d,]*\.\d+\pZ?[a-z°µ][a-z/²³]*)$"
+)
 _MAX_QUANTITY_KEY_COUNT = 64
 _DOT_GROUPED_PATTERN = r"^(0|[1-9]\d{0,2}(\.\d{3}){0,2})$"
 _ZERO_PADDED_PATTERN = r"^0\d+$"
@@ -265,9 +280,9 @@ class ColumnProfiler:
             self._add_keys(column)
 
     def _has_many_quantities(self, text: pa.Array) -> bool:
-        """Add `text` to the values of `_QUANTITY_OR_KEY_PATTERN` in the earlier chunks."""
+        """Add the numbers in `text` to those of `_QUANTITY_OR_KEY_PATTERN` in earlier chunks."""
         if len(self._quantities) <= _MAX_QUANTITY_KEY_COUNT:
-            self._quantities.update(text.to_pylist())
+            self._quantities.update(pc.replace_substring_regex(text, r"[^-\d.,]", "").to_pylist())
         return len(self._quantities) > _MAX_QUANTITY_KEY_COUNT
 
     def _add_numbers(self, column: Column) -> int:
@@ -318,7 +333,8 @@ def _has_identifiers(column: Column, has_key_name: bool) -> bool:
         return bool(pa.types.is_binary(data_type))
     if pa.types.is_string(data_type):
         text = values.normalize_text(column.values.unique())
-        if 2 * pc.match_substring_regex(text, _AMOUNT_PATTERN).true_count > len(text):
+        pattern = f"{_AMOUNT_PATTERN}|{_CURRENCY_AMOUNT_PATTERN}"
+        if 2 * pc.match_substring_regex(text, pattern).true_count > len(text):
             return False
         numbers = values.cast_plain_numbers(text)
     elif values.is_number_type(data_type):
