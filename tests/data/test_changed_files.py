@@ -501,3 +501,26 @@ def test_new_log_that_outgrew_the_rotated_one_is_not_its_continuation(worker):
     worker.read_rows(scan_count=1)
     worker.append_bytes("log.csv", format_rows(50, 51))
     assert worker.read_rows(scan_count=1) == list(range(51))
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [("export.csv", b"label\n"), ("export.csv", b"label,ro\n"), ("export.csv.gz", b"label,ro")],
+)
+def test_file_that_is_overwritten_by_an_incomplete_header_keeps_its_rows(worker, name, content):
+    worker.append_bytes(name, HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    (worker.path / name).write_bytes(b"")
+    worker.append_bytes(name, content)
+    assert worker.read_rows(scan_count=3) == list(range(20))
+    assert worker.events == ["file_rejected"]
+    with pytest.raises(InputError, match=f"{name}: no column named 'row'"):
+        worker.restart_shard()
+
+
+def test_header_of_an_emptied_file_needs_no_partition_column(worker):
+    (worker.path / "label=1").mkdir()
+    worker.append_bytes("label=1/export.csv", b"row\n10\n")
+    assert worker.restart_shard() == list(range(11))
+    (worker.path / "label=1/export.csv").write_bytes(b"row\n")
+    assert worker.read_rows(scan_count=3) == list(range(10))

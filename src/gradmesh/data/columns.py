@@ -44,6 +44,7 @@ class ColumnSelection:
         is_optional: Selects further columns.
         is_verbatim: Keep blank CSV rows between others, and leading zeros of partition values.
         has_later_file: With `is_verbatim`, keep the blank rows at the end of a CSV file too.
+        is_header_only: Read no CSV rows, and check the header also if no row follows it.
         spellings: Receives each selected name as the first header spells it.
     """
 
@@ -51,6 +52,7 @@ class ColumnSelection:
     is_optional: Callable[[str], bool] = lambda name: False
     is_verbatim: bool = False
     has_later_file: bool = False
+    is_header_only: bool = False
     spellings: dict[str, str] = field(default_factory=dict)
 
     def match_header(self, file: Path, header: Sequence[str]) -> dict[str, int]:

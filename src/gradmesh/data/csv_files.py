@@ -8,7 +8,7 @@ import csv
 import io
 import itertools
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import lru_cache, reduce
 from typing import NamedTuple, TextIO
@@ -40,10 +40,12 @@ class _Header(NamedTuple):
 
 def read_csv(file: DataFile, selection: ColumnSelection) -> Iterator[pa.RecordBatch]:
     """Yield the selected columns of `file` in chunks, without its blank rows."""
-    header = _find_header(file, selection.required)
+    header = _find_header(file, selection)
     if header is None:
         return
     indices = selection.match_header(file.path, header.names)
+    if selection.is_header_only:
+        return
     blocks = _read_file_blocks(file, header)
     if not selection.is_verbatim:
         blocks = map(_drop_blank_rows, blocks)
@@ -140,8 +142,9 @@ def is_blank(file: DataFile) -> bool:
         return not any(block.strip() for block in iter(lambda: stream.read(_BLOCK_BYTES), ""))
 
 
-def _find_header(file: DataFile, required: Collection[str]) -> _Header | None:
-    """Return the line and delimiter that give the most `required` names; None if no row exists."""
+def _find_header(file: DataFile, selection: ColumnSelection) -> _Header | None:
+    """Return the line and delimiter that give the most required names; None if no row exists."""
+    required = selection.required
     csv.field_size_limit(max(csv.field_size_limit(), 2 * _BLOCK_BYTES))
     with _translate_encoding_errors(file):
         with _open_text(file) as stream:
@@ -166,7 +169,7 @@ def _find_header(file: DataFile, required: Collection[str]) -> _Header | None:
             "data.label"
         )
     has_rows = lines[-1] or any(lines[header.line_index + 1 :])
-    return header if has_rows else None
+    return header if has_rows or selection.is_header_only else None
 
 
 def _parse_blocks(

@@ -26,7 +26,7 @@ from gradmesh.data.file_history import (
     read_file_version,
 )
 from gradmesh.data.files import is_parquet, translate_read_errors
-from gradmesh.data.reader import encode_file
+from gradmesh.data.reader import check_columns, encode_file
 from gradmesh.errors import InputError, ReadError, is_io_error, translate_os_errors
 from gradmesh.paths import (
     suppress_absence,
@@ -347,6 +347,8 @@ class FileScanner:
                 f"{file}: the last line has no line break, so the file may be truncated; "
                 "copy it again, or add the line break"
             )
+        if accepted and accepted.size != size:
+            check_columns(file, self._encoding)
         self._check_rows(file)
 
     def _has_valid_prefix(self, file: DataFile, size: int, prefix_size: int) -> bool:

@@ -51,6 +51,12 @@ def encode_file(
         yield _encode_chunk(chunk, encoding, with_labels=True)
 
 
+def check_columns(file: DataFile, encoding: FeatureEncoding) -> None:
+    """Raise `InputError` if `file` lacks a column of `encoding`, also if it has only a header."""
+    selection = ColumnSelection(_list_columns(encoding, with_labels=True), is_header_only=True)
+    next(read_raw_chunks(file, selection), None)
+
+
 def iterate_batches_with_column(
     path: Path, encoding: FeatureEncoding, column_name: str
 ) -> Iterator[tuple[Batch, Column]]:
