@@ -121,6 +121,10 @@ class GrowingShard:
         if self._replay_steps is None:
             step_count = 0 if self._history.is_empty else self._replay_step_count
             self._replay_steps = range(step_index, step_index + step_count)
+        if self._is_rolled_back() and self._selection and self._selection is self._latest_selection:
+            # No selection changes, so this step does not wait for a scan that holds `_lock`.
+            self._record_files(self._selection)
+            self._selected_steps = self._history.find_unchanged_steps(step_index)
         if (
             self._is_change_due()
             or self._is_rolled_back()
@@ -284,13 +288,16 @@ class GrowingShard:
 
     def _select_latest_files(self, selection: _Selection) -> None:
         """Record and use `selection` for the current step and every later one."""
+        self._record_files(selection)
+        self._select_files(selection, selection)
+
+    def _record_files(self, selection: _Selection) -> None:
         previous_files, is_first = self._history.get_files(self._step_index), self._history.is_empty
         self._history.record_files(
             0 if is_first else self._step_index, selection.files, self._scanner.get_tail_digests()
         )
         if not is_first and selection.files != previous_files:
             self._report_change(previous_files, selection)
-        self._select_files(selection, selection)
 
     def _select_files(self, selection: _Selection, latest: _Selection) -> None:
         self._close_selections(selection, latest)
