@@ -11,6 +11,6 @@ A half that had ever been withheld stayed so, and those accumulated.
 **Fix.** The split is where both halves distinguish the most rows. A half has only the role of its latest row, and the more identifying half decides a conflict.
 The history has at most twice the halves of the largest file set. On real processes, the correction changes no role, and the fraction stays at 5.0%.
 
-**Open.** An edit of the only continuous column leaves nothing that identifies a row.
+An edit of the only continuous column leaves no half that identifies a row: see rows-edited-in-place.md.
 
 **Tests.** `test_rows_with_keys_keep_their_roles_through_repeated_edits` and `test_validation_fraction_is_constant_in_a_retention_window`.

@@ -37,7 +37,7 @@ If files arrived faster than a selection took, the worker validated the best ver
 and scans pause for four times a selection's duration. With 900,000 rows and a file each second, the job continues at about 50 rounds a second.
 The tests are `test_validations_at_one_step_use_the_same_rows_while_files_arrive` and `test_no_periodic_scan_runs_during_a_pause`.
 
-**Open.** A rewrite that edits both halves still makes rows look new. The hashes of a shard of over 1,048,576 rows would cost too much, so it gets an independent sample. With 1.1 million rows and 130,000 keys,
+**Open.** A rewrite that edits both halves can make rows look new (rows-edited-in-place.md). The hashes of a shard of over 1,048,576 rows would cost too much, so it gets an independent sample. With 1.1 million rows and 130,000 keys,
 one small new file cost an MLP 0.4% of loss, and 26 of them 1.8%.
 
 **Tests:** `tests/data/test_validation_changes.py`, and `test_best_version_is_validated_again_on_revised_rows` in `tests/protocol/test_changed_validation_rows.py`.

@@ -9,6 +9,7 @@
 **Fix.** The roles are stored at once, and later files give their fraction. The old rows stay beside them until the present ones give half of that fraction.
 After a further replacement of its file, a real worker validated on 198 new rows, and had trained on none of them.
 
-**Open.** Without later files, the old rows are the only ones that were not trained on.
+**Open.** Without later files, the old rows are the only ones that are known not to have been trained on.
+`test_rows_that_changed_before_an_upgrade_are_validated` is the expected failure.
 
 **Test.** `test_selection_of_an_earlier_release_is_kept_if_most_rows_are_unknown`.

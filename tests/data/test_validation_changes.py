@@ -154,6 +154,21 @@ def test_selection_of_an_earlier_release_is_kept_if_only_trained_rows_remain(tmp
         assert sorted(selected) == expected
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Release 0.4.0 stored no roles")
+def test_rows_that_changed_before_an_upgrade_are_validated(tmp_path):
+    write_values(tmp_path, "a.parquet", range(1000))
+    with open_shard(tmp_path) as shard:
+        split_shard(shard, 0.1, tmp_path)
+    downgrade_selection(tmp_path)
+    write_values(tmp_path, "a.parquet", range(1000, 2500))
+    with open_shard(tmp_path) as shard:
+        trained = read_values(shard, range(2))
+    with open_shard(tmp_path) as shard:
+        source, _ = split_shard(shard, 0.1, tmp_path)
+        values = set(apply_change(shard, source, 10))
+    assert values and values <= set(range(1000, 2500)) - trained
+
+
 def test_selection_of_an_earlier_release_gains_only_later_rows(tmp_path):
     write_values(tmp_path, "a.parquet", range(1000))
     with open_shard(tmp_path) as shard:
@@ -287,6 +302,53 @@ def test_rows_with_keys_keep_their_roles_through_repeated_edits(
                 assert set(values) == set(list_values(validation)) & set(range(row_count))
 
 
+UNIDENTIFIED_ROWS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Neither a half nor the position identifies a row"
+)
+
+
+@pytest.mark.parametrize("is_reordered", [False, pytest.param(True, marks=UNIDENTIFIED_ROWS)])
+@pytest.mark.parametrize("changed_names", [("value",), ("value", "x0", "x1")])
+def test_rows_keep_their_roles_if_all_continuous_columns_are_edited(
+    tmp_path, create_columns, changed_names, is_reordered
+):
+    columns = create_columns(np.arange(3000), len(changed_names) - 1, (10, 4))
+    (path := tmp_path / "shard" / "a.parquet").parent.mkdir()
+    pq.write_table(pa.table(columns), path)
+    with open_shard(tmp_path) as shard:
+        expected = set(list_values(split_shard(shard, 0.1, tmp_path)[1]))
+        for offset in (0.125, 0.25):
+            source, _ = split_shard(shard, 0.1, tmp_path)
+            table = pa.table(columns | {name: columns[name] + offset for name in changed_names})
+            pq.write_table(table.sort_by("key0") if is_reordered else table, path)
+            assert set(apply_change(shard, source, 10)) == expected
+            assert (source.validation_rows.numeric[:, 0] % 1 == offset).all()
+
+
+def test_unchanged_half_overrides_the_position_of_a_row(tmp_path, create_columns):
+    columns = create_columns(np.arange(0, 2000, 2), 1, ())
+    (path := tmp_path / "shard" / "a.parquet").parent.mkdir()
+    pq.write_table(pa.table(columns), path)
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path)
+        for index in range(1, 6):
+            table = pa.table(columns | {"x0": np.roll(columns["x0"], index) + index})
+            pq.write_table(table.sort_by("x0"), path)
+            assert set(apply_change(shard, source, index)) == set(list_values(validation))
+
+
+def test_new_rows_of_a_retention_window_inherit_no_role_by_position(tmp_path):
+    for index in range(100):
+        write_values(tmp_path, f"{index}.parquet", [2 * index])
+    with open_shard(tmp_path) as shard:
+        source, _ = split_shard(shard, 0.3, None)
+        for index in range(100, 140):
+            write_values(tmp_path, f"{index}.parquet", [2 * index])
+            (tmp_path / "shard" / f"{index - 100}.parquet").unlink()
+            values = apply_change(shard, source, index)
+    assert 4 <= sum(value >= 200 for value in values) <= 20
+
+
 def test_validation_fraction_is_constant_in_a_retention_window(tmp_path, create_columns):
     def write_file(index):
         columns = create_columns(500 * index + np.arange(500), 0, (100, 10, 4))
@@ -394,3 +456,27 @@ def test_no_periodic_scan_runs_during_a_pause(tmp_path, monkeypatch):
             shard.start_scanning(0.001)
             assert not has_scanned.wait(0.05)
         assert has_scanned.wait(60)
+
+
+def test_rollback_does_not_wait_for_the_selection_of_a_scan(tmp_path):
+    has_started, has_rolled_back = Event(), Event()
+    wait_results = []
+
+    def prepare_files(*_):
+        has_started.set()
+        wait_results.append(has_rolled_back.wait(20))
+
+    write_values(tmp_path, "a.parquet", range(10))
+    with open_shard(tmp_path) as shard:
+        source, _ = split_shard(shard, 0.1, tmp_path)
+        write_values(tmp_path, "b.parquet", range(10, 20))
+        apply_change(shard, source, 100)
+        shard.prepare_files = prepare_files
+        write_values(tmp_path, "c.parquet", range(20, 30))
+        shard.start_scanning(0.001)
+        assert has_started.wait(60)
+        values = read_values(shard, range(50, 55))
+        has_rolled_back.set()
+    assert (values, wait_results) == (set(range(20)), [True])
+    with open_shard(tmp_path) as shard:
+        assert read_values(shard, [50]) == values

@@ -86,6 +86,8 @@ class _Selection(NamedTuple):
         recurring_hashes: The hashes of the rows that chance repeated.
         split_index: The number of inputs in the first half of a row.
         half_hashes: With the next two fields, those of `HalfRoles`.
+        labels_digest: That of the sample's labels in their order.
+        excluded_positions: The positions in the sample of the rows of `excluded_hashes`.
     """
 
     rows: Rows
@@ -105,6 +107,8 @@ class _Selection(NamedTuple):
     half_hashes: NDArray[np.uint64] = _NO_HASHES
     is_half_withheld: NDArray[np.bool_] = np.empty(0, np.bool_)
     half_capacity: NDArray[np.int64] = np.array(0)
+    labels_digest: NDArray[np.uint64] = np.array(0, np.uint64)
+    excluded_positions: NDArray[np.intp] = np.empty(0, np.intp)
 
 
 def split_shard(
@@ -399,6 +403,7 @@ def _select_rows(
             was_withheld[positions][index.find_matches(unpack_rows(rows, numeric_count))[0]] = True
         numeric_hashes[positions] = _hash_rows(rows[:, :numeric_count], multipliers[:numeric_count])
         keys[positions], labels[positions] = rows[:, numeric_count:-1], rows[:, -1]
+    labels_digest = np.array(xxhash.xxh3_64_intdigest(labels.tobytes()), np.uint64)
     _, first, inverse, counts = np.unique(hashes, True, True, True)
     labels, numeric_hashes = labels[first], numeric_hashes[first]
     is_identified = _find_identified_rows(numeric_hashes, labels, _MIN_IDENTIFIED_FRACTION)
@@ -433,6 +438,15 @@ def _select_rows(
         was_withheld[is_unknown], was_trained[is_unknown] = earlier_roles.match_rows(
             half_hashes[is_unknown], is_unique_half[is_unknown]
         )
+        if labels_digest == previous.labels_digest:
+            # The shuffled order depends only on the row count, so an edit keeps each position.
+            # A retention window can keep the labels too, but it moves the withheld rows.
+            is_withheld_position = np.isin(first, previous.excluded_positions)
+            is_edited = is_unrepeated & ~(was_withheld | was_trained)
+            moved_count = np.count_nonzero(was_withheld & ~is_withheld_position)
+            if moved_count < np.count_nonzero(is_edited & is_withheld_position):
+                was_withheld |= is_edited & is_withheld_position
+                was_trained |= is_edited & ~is_withheld_position
         was_recurring = _find_hashes(hashes[first], previous.recurring_hashes)
         was_recurring &= counts > copy_factor
         is_copied = (counts <= copy_limit) & ~was_recurring
@@ -477,6 +491,8 @@ def _select_rows(
         half_hashes=roles.hashes,
         is_half_withheld=roles.is_withheld,
         half_capacity=np.array(roles.capacity),
+        labels_digest=labels_digest,
+        excluded_positions=np.flatnonzero(is_excluded[inverse]),
     )
 
 
