@@ -1,6 +1,7 @@
 """A leader steps a round only after its own loop has run that round."""
 
 import time
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -20,7 +21,30 @@ from tests.protocol.cluster import TOPOLOGIES, create_settings, list_cores, run_
 from tests.pytorch.test_training_scripts import run_workers, start_worker
 
 
-def test_slow_leader_multiplies_the_rate_in_every_round(provision_kits, tmp_path):
+def create_recording_optimizer(steps, *arguments):
+    """Return a `LoopOptimizer` that appends the round and the size of each step to `steps`."""
+
+    class RecordingOptimizer(LoopOptimizer):
+        def compute_step(self, model, gradient, position):
+            # SGD's step does not depend on the model, and at 0 it has no cancellation error.
+            step = super().compute_step(np.zeros_like(model), gradient, position)
+            steps.append((position, float(step[0])))
+            return step
+
+    return RecordingOptimizer(*arguments)
+
+
+def assert_equal_steps(steps, model, edit_rounds, round_count):
+    rates = np.cumprod([0.99 if position in edit_rounds else 1 for position in range(400)])
+    assert {position for position, _ in steps} >= set(range(round_count))
+    for position, step in steps:
+        assert step == pytest.approx(rates[position], abs=1e-6), position
+    assert model == pytest.approx(-rates[:round_count].sum(), rel=1e-5)
+
+
+def test_slow_leader_multiplies_the_rate_in_every_round(provision_kits, tmp_path, monkeypatch):
+    create_optimizer = partial(create_recording_optimizer, steps := [])
+    monkeypatch.setattr("gradmesh.pytorch.round_loop.LoopOptimizer", create_optimizer)
     provision_kits(tmp_path, 3, "rounds = 200\nlocal_steps = 1\n[network]\nreroute_rounds = 15")
 
     def run_worker(index):
@@ -34,18 +58,19 @@ def test_slow_leader_multiplies_the_rate_in_every_round(provision_kits, tmp_path
                 optimizer.step()
         return module[0].item()
 
-    expected = -sum(0.99**count for count in range(1, 201))
-    assert run_workers(run_worker, 3) == pytest.approx([expected] * 3, rel=1e-5)
+    for model in run_workers(run_worker, 3):
+        assert_equal_steps(steps, model, range(200), 200)
 
 
 def simulate_loop(topology, fault, edit_rounds, other_faults=()):
-    """Return the model after 100 of 400 rounds, and PyTorch's. Each edit lowers the rate by 1%."""
+    """Compare the first 100 of 400 steps with PyTorch's. Each edit lowers the rate by 1%."""
+    steps = []
 
     class LoopSource:
         def __init__(self, index):
             self._index, flat_module = index, FlatModule(nn.ParameterList([torch.zeros(1)]))
             self._sgd = torch.optim.SGD(flat_module.module.parameters(), 1.0)
-            self._loop = LoopOptimizer(flat_module, [self._sgd], [], None)
+            self._loop = create_recording_optimizer(steps, flat_module, [self._sgd], [], None)
             self.learner = self, BufferAveragingOptimizer(flat_module, self._loop)
 
         def compute_gradient(self, task):
@@ -67,8 +92,7 @@ def simulate_loop(topology, fault, edit_rounds, other_faults=()):
     run_to_position(simulator := Simulator(scenario), 100)
     version = max((core.relay.version for core in list_cores(simulator)), key=lambda item: item.id)
     assert fault.get("speed") or version.header.progress.repeated_rounds == 0
-    rates = np.cumprod([0.99 if position in edit_rounds else 1 for position in range(100)])
-    return version.state.model[0], pytest.approx(-rates.sum(), rel=1e-5)
+    assert_equal_steps(steps, version.state.model[0], edit_rounds, 100)
 
 
 PAUSE = {"kind": "stall", "start": 0.05}
@@ -78,33 +102,36 @@ PAUSE = {"kind": "stall", "start": 0.05}
 @pytest.mark.parametrize("edit_rounds", [range(400), [33, 77]])
 def test_no_slow_or_paused_worker_changes_the_rates(fault, edit_rounds):
     for index in range(6):
-        actual, expected = simulate_loop("flat", fault | {"workers": [index]}, edit_rounds)
-        assert actual == expected, index
+        simulate_loop("flat", fault | {"workers": [index]}, edit_rounds)
 
 
 def test_pause_from_the_first_round_of_a_term_causes_no_rollback():
-    actual, expected = simulate_loop("flat", PAUSE | {"workers": [0], "start": 0.15}, range(400))
-    assert actual == expected
+    simulate_loop("flat", PAUSE | {"workers": [0], "start": 0.15}, range(400))
 
 
-FIRST_EDIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other worker leads")
+AWAITED_PAUSE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its loop may edit the rate"
+)
 
 
-@pytest.mark.parametrize("edit_rounds", [[], pytest.param([33], marks=FIRST_EDIT)])
-def test_job_continues_while_the_loop_of_its_only_candidate_pauses(edit_rounds):
-    actual, expected = simulate_loop("outbound_only", PAUSE | {"workers": [5]}, edit_rounds)
-    assert actual == expected
+@AWAITED_PAUSE
+def test_job_continues_while_the_loop_of_its_only_candidate_pauses():
+    simulate_loop("outbound_only", PAUSE | {"workers": [5]}, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its loop may edit the rate")
+@AWAITED_PAUSE
 @pytest.mark.parametrize("kill_start", [0.02, 0.05])
 def test_job_continues_while_its_only_running_candidate_pauses(kill_start):
     topology = create_topology([5], outbound_only=[2, 3, 4])
     kill = {"kind": "kill", "workers": [1], "start": kill_start}
-    actual, expected = simulate_loop(topology, PAUSE | {"workers": [0]}, [], [kill])
-    assert actual == expected
+    simulate_loop(topology, PAUSE | {"workers": [0]}, [], [kill])
 
 
 def test_only_candidate_waits_for_a_paused_loop_that_has_edited_its_rate():
     with pytest.raises(AssertionError, match="not reached"):
         simulate_loop("outbound_only", PAUSE | {"workers": [5]}, range(400))
+
+
+@pytest.mark.parametrize("edit_rounds", [[], [33], range(400)])
+def test_job_resumes_with_every_edit_after_a_pause_of_its_only_candidate(edit_rounds):
+    simulate_loop("outbound_only", PAUSE | {"workers": [5], "end": 0.15}, edit_rounds)

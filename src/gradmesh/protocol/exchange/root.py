@@ -18,7 +18,7 @@ from gradmesh.protocol.exchange.totals import Entry
 from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.exchange.votes import Report, Votes, select_damaged_workers
 from gradmesh.protocol.exchange.waiting import RoundTimer, WaitLimits, has_fresh_totals
-from gradmesh.protocol.learning import has_loop_settings, has_unscheduled_rates
+from gradmesh.protocol.learning import has_loop_settings
 from gradmesh.protocol.membership.admission import LOG_FLAGS
 from gradmesh.protocol.membership.certificates import FinalCertificate, list_acknowledgements
 from gradmesh.protocol.membership.links import LinkTable
@@ -187,19 +187,10 @@ class Root:
         return [*actions, Compute("optimizer", run, self.collector.add_result)]
 
     def _lacks_loop_settings(self, version: Version, own: Entry) -> bool:
-        """Return whether the step must wait until this worker's loop has run its round.
-
-        The only candidate continues during a pause, unless its loop is known to edit the rates.
-        """
+        """Return whether the step must wait until this worker's loop has run its round."""
         header = version.header
         is_fresh = own.total and header.has_model_of(own.total.version_number)
-        if not self.needs_own_gradient or header.is_proposal or is_fresh:
-            return False
-        return (
-            not self.is_source_paused
-            or self._has_other_candidate()
-            or has_unscheduled_rates(self._stepper.optimizer)
-        )
+        return self.needs_own_gradient and not (header.is_proposal or is_fresh)
 
     def _has_other_candidate(self) -> bool:
         return self._roster.get_leader(self._term + 1) != self._inbox.index
