@@ -6,7 +6,7 @@ import pytest
 import torch
 from torch import nn
 
-from gradmesh.errors import InputError
+from gradmesh.errors import GradmeshError, InputError
 from gradmesh.pytorch import MeshOptimizer, TorchTrainer
 from gradmesh.training.config import ModelConfig
 from tests.training.problems import create_batch, create_encoding
@@ -81,6 +81,44 @@ def test_scripted_module_has_the_gradient_of_its_source():
     scripted = TorchTrainer(ModelConfig(), lambda: torch.jit.script(NestedLinear()))
     arguments = plain.create_parameters(1), create_batch(create_encoding(), 8)
     torch.testing.assert_close(*(item.compute_gradient(*arguments) for item in (plain, scripted)))
+
+
+class ScriptableNetwork(nn.Module):
+    def __init__(self, width):
+        super().__init__()
+        self.layers = nn.Sequential(
+            nn.Linear(width, 4), nn.BatchNorm1d(4), nn.ReLU(), nn.Linear(4, 1)
+        )
+
+    def forward(self, numeric, categorical):
+        return self.layers(numeric)
+
+
+def test_scripted_module_predicts_the_scores_of_its_source():
+    width = (encoding := create_encoding()).numeric_count
+    plain = TorchTrainer(ModelConfig(), lambda: ScriptableNetwork(width))
+    scripted = TorchTrainer(ModelConfig(), lambda: torch.jit.script(ScriptableNetwork(width)))
+    arguments = plain.create_parameters(1), create_batch(encoding, 8)
+    torch.testing.assert_close(*(item.predict(*arguments) for item in (plain, scripted)))
+
+
+def test_onnx_error_for_batch_norm_in_float16_names_a_working_remedy():
+    pytest.importorskip("onnxscript")
+    from gradmesh.training.pytorch.onnx_export import trace_module
+
+    class MixedPrecision(nn.Sequential):
+        def forward(self, numeric, categorical):
+            with torch.autocast("cpu", torch.float16, enabled=self.training or is_always_enabled):
+                return super().forward(numeric).float()
+
+    encoding, is_always_enabled = create_encoding(), True
+    module = MixedPrecision(
+        nn.Linear(encoding.numeric_count, 4), nn.BatchNorm1d(4), nn.Linear(4, 1)
+    )
+    with pytest.raises(GradmeshError, match=r"pass enabled=self\.training"):
+        trace_module(module, encoding)
+    is_always_enabled = False
+    trace_module(module, encoding)
 
 
 def test_onnx_graph_in_bfloat16_is_refused():

@@ -27,6 +27,7 @@ _ZERO_FRACTION = _OUTLIER_FRACTION = 0.1
 _UNCLIPPED_MAGNITUDE = 10.0
 _EXPORTER_LOGGERS = ("torch.onnx", "onnxscript", "onnx_ir")
 _FATAL_SEVERITY = 4
+_AUTOCAST_REMEDY = "pass enabled=self.training to torch.autocast"
 _SCORE_TOLERANCE, _HALF_PRECISION_TOLERANCE = 0.002, 0.05
 # A row can be at a discontinuity of the module.
 _MAX_MISMATCH_FRACTION = 0.002
@@ -114,18 +115,17 @@ def trace_module(module: nn.Module, encoding: FeatureEncoding) -> ModelProto:
     if TensorProto.BFLOAT16 in value_types:
         raise InputError(
             f"{type(module).__name__} computes in bfloat16, which ONNX Runtime cannot load on a "
-            "CPU; pass enabled=self.training to torch.autocast, or export to .safetensors"
+            f"CPU; {_AUTOCAST_REMEDY}, or export to .safetensors"
         )
-    is_half = TensorProto.FLOAT16 in value_types
-    tolerance = _HALF_PRECISION_TOLERANCE if is_half else _SCORE_TOLERANCE
-    _compare_scores(model, module, encoding, tolerance)
+    _compare_scores(model, module, encoding, TensorProto.FLOAT16 in value_types)
     return model
 
 
 @torch.no_grad()
 def _compare_scores(
-    model: ModelProto, module: nn.Module, encoding: FeatureEncoding, tolerance: float
+    model: ModelProto, module: nn.Module, encoding: FeatureEncoding, is_half: bool
 ) -> None:
+    tolerance = _HALF_PRECISION_TOLERANCE if is_half else _SCORE_TOLERANCE
     session, generator = None, np.random.default_rng(0)
     options = onnxruntime.SessionOptions()
     options.log_severity_level = _FATAL_SEVERITY
@@ -138,9 +138,11 @@ def _compare_scores(
             (scores,) = session.run(None, {"numeric": numeric, "categorical": categorical})
         # The errors of ONNX Runtime have no other common base.
         except Exception as error:
+            # The exporter omits the cast to float16 after some layers, such as BatchNorm.
+            remedy = _AUTOCAST_REMEDY if is_half else "change its forward method"
             raise GradmeshError(
                 f"ONNX Runtime cannot run the graph of {type(module).__name__} on {row_count} "
-                f"rows; change its forward method, or export to .safetensors: {error}"
+                f"rows; {remedy}, or export to .safetensors: {error}"
             ) from error
         if scores.shape != expected.shape or (
             np.mean(~np.isclose(scores, expected, tolerance, 1e-12, equal_nan=True))

@@ -133,7 +133,8 @@ class TorchTrainer:
                 rows = Batch(batch.numeric[:2], batch.categorical[:2], batch.labels)
                 check_evaluation(flat_module.module, lambda: _compute_logits(flat_module, rows))
                 self._has_evaluated = len(batch.numeric) > 0
-            return _compute_logits(flat_module, batch).float()
+            # TorchScript can reuse the differentiable graph of that check despite `no_grad`.
+            return _compute_logits(flat_module, batch).detach().float()
         finally:
             # `eval` may merge or cache weights, which must not outlast these `parameters`.
             flat_module.module.train()
