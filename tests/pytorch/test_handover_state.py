@@ -77,6 +77,18 @@ class Wrapper(Optimizer):
         self.base.step()
 
 
+class UninitializedWrapper(Optimizer):
+    def __init__(self, parameters):
+        self.base, self.state = torch.optim.Adam(parameters, 0.1), {}
+        self.param_groups = self.base.param_groups
+
+    @torch.no_grad()
+    def step(self):
+        self.base.step()
+        for item in self.param_groups[0]["params"]:
+            item.copy_(self.state.setdefault(item, {"slow": item.clone()})["slow"].lerp_(item, 0.5))
+
+
 class Rebinding(CountingOptimizer):
     def step(self):
         for parameter in self.param_groups[0]["params"]:
@@ -109,7 +121,7 @@ def create_module():
     "create_optimizer",
     [
         *(GlobalKey, Attribute, TypedContainers, ExtendedStateDict, Wrapper, create_fused_adagrad),
-        TaggedParameters,
+        *(TaggedParameters, UninitializedWrapper),
         *(Rebinding, torch.optim.NAdam, torch.optim.ASGD, torch.optim.Rprop, torch.optim.Adafactor),
     ],
 )

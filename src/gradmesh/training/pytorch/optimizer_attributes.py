@@ -64,6 +64,20 @@ class AttributeCodec:
             else:
                 vars(optimizer)[name] = value
 
+    def pack_parameter_attributes(self, attributes: dict[int, dict[str, Any]]) -> list[Any]:
+        rows = []
+        for index, items in attributes.items():
+            for name, value in items.items():
+                with suppress(InputError):
+                    rows.append([index, name, self._pack_value(value)])
+        return rows
+
+    def unpack_parameter_attributes(self, rows: list[Any]) -> dict[int, dict[str, Any]]:
+        attributes: dict[int, dict[str, Any]] = {}
+        for index, name, packed in rows:
+            attributes.setdefault(index, {})[name] = self._unpack_value(packed)
+        return attributes
+
     def _pack_value(self, value: Any) -> Any:
         """A list in the result is the name of a type, followed by its content."""
         if id(value) in self._indexes:

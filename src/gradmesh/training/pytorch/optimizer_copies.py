@@ -21,7 +21,8 @@ def copy_optimizer(optimizer: Optimizer, replacements: Mapping[Tensor, Tensor]) 
     attributes = {name: value for name, value in vars(optimizer).items() if name != "step"}
     memo: dict[int, Any] = {id(key): item for key, item in replacements.items()}
     # Each step takes the hooks from the original.
-    memo |= {id(hooks): type(hooks)() for hooks in list_hook_tables(optimizer)}
+    hook_tables = list_hook_tables(optimizer)
+    memo |= {id(hooks): type(hooks)() for hooks in hook_tables}
     result = object.__new__(type(optimizer))
     vars(result).update(copy.deepcopy(attributes, memo))
     _replace_ids(result, {id(key): id(item) for key, item in replacements.items()}, set())

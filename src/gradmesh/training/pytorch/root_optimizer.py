@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import zip_longest
+from typing import Any
 
 import numpy as np
 import torch
@@ -22,6 +23,7 @@ from gradmesh.optimizers.wrapper import OptimizerWrapper
 from gradmesh.protocol import RootOptimizer
 from gradmesh.training.pytorch.buffer_averaging import compute_buffer_step
 from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters, find_sparse_tables
+from gradmesh.training.pytorch.hook_tensors import HookTensors
 from gradmesh.training.pytorch.optimizer_attributes import AttributeCodec
 from gradmesh.training.pytorch.optimizer_copies import (
     Group,
@@ -34,6 +36,7 @@ from gradmesh.training.pytorch.optimizer_copies import (
     find_group_changes,
 )
 from gradmesh.training.pytorch.optimizer_state import are_states_close, decode_state, encode_state
+from gradmesh.training.pytorch.parameter_attributes import attach_attributes
 from gradmesh.training.pytorch.schedule import ClockSchedule
 from gradmesh.training.pytorch.step_hooks import check_step_hooks, redirect_step_hooks
 
@@ -129,6 +132,7 @@ class TorchRootOptimizer:
         self._zeroed_indexes: list[int] = []
         # A new object for each period in which the program cannot edit `optimizers`, or else None.
         self._idle_period: object | None = object()
+        self._hook_tensors = HookTensors()
         self.load_state(None)
 
     def compute_step(self, model: FloatVector, gradient: FloatVector, position: int) -> FloatVector:
@@ -147,8 +151,6 @@ class TorchRootOptimizer:
         rows = zip(self._copies.items(), *views, strict=True)
         for index, ((tensor, parameter), view, mean) in enumerate(rows):
             parameter.data, parameter.requires_grad = view, tensor.requires_grad
-            # An optimizer may read an attribute such as `lr_mult`.
-            vars(parameter).update(vars(tensor))
             is_used = tensor in settings.used_parameters or index in kept_indexes
             if isinstance(tensor, nn.Parameter) and (is_used or mean.any()):
                 parameter.grad = mean
@@ -157,8 +159,9 @@ class TorchRootOptimizer:
             nn.utils.clip_grad_norm_(self._copies.values(), self._max_gradient_norm)
         # A step hook may clear the gradients.
         skipped = {parameter for parameter in self._copies.values() if parameter.grad is None}
-        for index, edits in enumerate(settings.group_edits):
-            self._step_optimizer(index, edits)
+        with attach_attributes(self._copies, self._parameter_attributes):
+            for index, edits in enumerate(settings.group_edits):
+                self._step_optimizer(index, edits)
         for parameter, view in zip(
             self._copies.values(), flat_module.split_tensor(values), strict=True
         ):
@@ -172,6 +175,7 @@ class TorchRootOptimizer:
                 # The difference is NaN for a frozen mask with infinite values.
                 step.nan_to_num_(0)
             parameter.grad, parameter.data = None, _create_placeholder(parameter)
+        self._hook_tensors.finish_step(self._optimizers)
         return result
 
     def export_state(self) -> Buffer:
@@ -181,6 +185,8 @@ class TorchRootOptimizer:
         indexes = {"stepped": self._stepped_indexes, "zeroed": self._zeroed_indexes}
         overwritten = {"overwritten": list(self._overwritten_items.items())}
         aliases = {"aliases": list(self._alias_indexes.items())}
+        if packed := self._codec.pack_parameter_attributes(self._parameter_attributes):
+            content["parameter_attributes"] = packed
         return encode_state(self._optimizers, content | indexes | overwritten | aliases)
 
     def load_state(self, state: Buffer | None) -> None:
@@ -191,10 +197,13 @@ class TorchRootOptimizer:
         # The result of `find_first_alias` for each item of `_group_states`.
         self._alias_indexes: dict[tuple[int, ...], dict[str, int]] = {}
         self._stepped_indexes, self._zeroed_indexes = [], []
+        self._parameter_attributes: dict[int, dict[str, Any]] = {}
         if state is None:
             return
         content = decode_state(self._optimizers, state)
         self._stepped_indexes, self._zeroed_indexes = content["stepped"], content.get("zeroed", [])
+        packed = content.get("parameter_attributes", [])
+        self._parameter_attributes = self._codec.unpack_parameter_attributes(packed)
         for key, items in content.get("overwritten", ()):
             self._overwritten_items[tuple(key)] = items
         self._alias_indexes = {tuple(key): items for key, items in content.get("aliases", ())}
@@ -245,7 +254,9 @@ class TorchRootOptimizer:
         """The state may be of groups that this worker's loop has not added yet."""
         for optimizer in self._optimizers:
             parameters = list(self._copies.values())
-            optimizer.param_groups[:] = [optimizer.defaults | {"params": parameters}]
+            optimizer.param_groups[:] = [
+                getattr(optimizer, "defaults", {}) | {"params": parameters}
+            ]
 
     def _step_optimizer(self, index: int, edits: Sequence[Group]) -> None:
         optimizer, groups = self._optimizers[index], list[Group]()
@@ -298,7 +309,7 @@ class TorchRootOptimizer:
     def _run_step(self, original: Optimizer, optimizer: Optimizer) -> None:
         period = self._idle_period
         groups = copy_groups(original) if period else None
-        with redirect_step_hooks(original, optimizer, self._copies):
+        with redirect_step_hooks(original, optimizer, self._copies, self._hook_tensors):
             optimizer.step()
         is_changed = period and not are_items_equal(groups, copy_groups(original))
         if is_changed and self._idle_period is period:

@@ -18,17 +18,20 @@ from torch.optim import Optimizer
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import tree_leaves, tree_map_only
+from torch.utils._pytree import tree_map_only
 
 from gradmesh.errors import InputError
+from gradmesh.training.pytorch.hook_tensors import HookTensors, collect_storages
 
 # The leader's copy of each parameter, on the thread and for the duration of its step.
 _copies: ContextVar[Mapping[Tensor, Tensor] | None] = ContextVar("copies", default=None)
-_SET_DATA = inspect.getattr_static(Tensor, "data").__set__
+_hook_tensors: ContextVar[HookTensors] = ContextVar("hook_tensors")
+_SET_DATA, _SET_GRAD = (inspect.getattr_static(Tensor, name).__set__ for name in ("data", "grad"))
 
 
 def list_hook_tables(optimizer: Optimizer) -> list[dict[int, Any]]:
-    return [optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks]
+    """A wrapper such as Lookahead lacks them if it does not call `Optimizer.__init__`."""
+    return [getattr(optimizer, f"_optimizer_step_{phase}_hooks", {}) for phase in ("pre", "post")]
 
 
 def check_step_hooks(optimizer: Optimizer) -> None:
@@ -58,7 +61,7 @@ def _unwrap_function(function: Any) -> Any:
 
 @contextmanager
 def redirect_step_hooks(
-    original: Optimizer, optimizer: Optimizer, copies: Mapping[Tensor, Tensor]
+    original: Optimizer, optimizer: Optimizer, copies: Mapping[Tensor, Tensor], tensors: HookTensors
 ) -> Iterator[None]:
     """In this context, the copy `optimizer` runs the current hooks of `original` on `copies`."""
     for hooks in (_global_optimizer_pre_hooks, _global_optimizer_post_hooks):
@@ -66,9 +69,11 @@ def redirect_step_hooks(
         hooks.update({k: _Hook(h) for k, h in list(hooks.items()) if not isinstance(h, _Hook)})
     tables = _lend_hooks(original, optimizer)
     token = _copies.set({key: copies[key] for key in copies if isinstance(key, nn.Parameter)})
+    tensors_token = _hook_tensors.set(tensors)
     try:
         yield
     finally:
+        _hook_tensors.reset(tensors_token)
         _copies.reset(token)
         for table in tables:
             table.clear()
@@ -96,13 +101,19 @@ class _Hook:
         if (copies := _copies.get()) is None:
             return self._function(optimizer, *args)
         owned = [(item, item.grad) for item in copies.values()], list(optimizer.state.values())
-        guard = _WriteGuard(_collect_addresses(owned))
+        guard = _WriteGuard(owned, _hook_tensors.get())
+        attributes = {parameter: dict(vars(parameter)) for parameter in copies}
         _replace_parameters(optimizer, {item: key for key, item in copies.items()})
         try:
             with guard, _Redirection(copies, guard):
                 return self._function(optimizer, *args)
         finally:
             _replace_parameters(optimizer, copies)
+            for parameter, previous in attributes.items():
+                for name, value in dict(vars(parameter)).items():
+                    # The rest of the step may read it.
+                    if name not in previous or previous[name] is not value:
+                        vars(copies[parameter])[name] = value
 
 
 def _replace_parameters(optimizer: Optimizer, replacements: Mapping[Any, Tensor]) -> None:
@@ -125,15 +136,31 @@ class _Redirection(TorchFunctionMode):
         # An assignment to `data` reaches no dispatcher.
         if func == _SET_DATA:
             self._guard.check_write(args[0])
+        if func in (_SET_DATA, _SET_GRAD):
+            self._guard.check_inputs(args[0], args[1])
         return func(*args, **kwargs)
 
 
 class _WriteGuard(TorchDispatchMode):
-    """Allows writes only to the storages at `addresses`, and to those that it has seen created."""
+    """Allows writes only to the storages of `owned`, and to those that it has seen created."""
 
-    def __init__(self, addresses: set[int]) -> None:
+    def __init__(self, owned: Any, tensors: HookTensors) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self._addresses = addresses
+        self._addresses = _collect_addresses(owned)
+        self._owned, self._tensors = owned, tensors
+        tensors.add_sources(owned)
+
+    def check_inputs(self, targets: Any, inputs: Any) -> None:
+        if not self._tensors.has_stale_tensor(inputs):
+            return
+        # The hook may have replaced a gradient.
+        gradients = [item.grad for item in (_copies.get() or {}).values()]
+        if collect_storages(targets) & collect_storages((self._owned, gradients)):
+            raise InputError(
+                "a step hook applies a tensor that it has kept from an earlier step, as in an "
+                "attribute of a parameter, but only the leader runs it; keep that tensor in the "
+                "state of the hook's first argument"
+            )
 
     def check_write(self, tensors: Any) -> None:
         if not _collect_addresses(tensors) <= self._addresses:
@@ -146,8 +173,12 @@ class _WriteGuard(TorchDispatchMode):
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         parameters = func._schema.arguments
         values = dict(zip((item.name for item in parameters), args, strict=False)) | (kwargs or {})
-        self.check_write([values.get(item.name) for item in parameters if item.is_write])
+        targets = [values.get(item.name) for item in parameters if item.is_write]
+        if targets:
+            self.check_write(targets)
+            self.check_inputs(targets, values)
         result = func(*args, **(kwargs or {}))
+        self._tensors.record_operation(func.__name__, values, (result, targets))
         # `torch.tensor` passes its new tensor as an argument.
         inputs = () if func is torch.ops.aten.lift_fresh.default else values
         self._addresses |= _collect_addresses(result) - _collect_addresses(inputs)
@@ -155,8 +186,7 @@ class _WriteGuard(TorchDispatchMode):
 
 
 def _collect_addresses(values: Any) -> set[int]:
-    tensors = (item for item in tree_leaves(values) if isinstance(item, Tensor))
-    return {item.untyped_storage().data_ptr() for item in tensors if item.layout == torch.strided}
+    return {item.data_ptr() for item in collect_storages(values)}
 
 
 def _list_captures(hook: Any) -> list[Any]:
