@@ -84,20 +84,21 @@ def test_scripted_module_has_the_gradient_of_its_source():
 
 
 class ScriptableNetwork(nn.Module):
-    def __init__(self, width):
+    def __init__(self, encoding):
         super().__init__()
+        self.keys, width = nn.EmbeddingBag(encoding.bucket_count, 2), encoding.numeric_count + 2
         self.layers = nn.Sequential(
             nn.Linear(width, 4), nn.BatchNorm1d(4), nn.ReLU(), nn.Linear(4, 1)
         )
 
     def forward(self, numeric, categorical):
-        return self.layers(numeric)
+        return self.layers(torch.cat([numeric, self.keys(categorical)], 1))
 
 
 def test_scripted_module_predicts_the_scores_of_its_source():
-    width = (encoding := create_encoding()).numeric_count
-    plain = TorchTrainer(ModelConfig(), lambda: ScriptableNetwork(width))
-    scripted = TorchTrainer(ModelConfig(), lambda: torch.jit.script(ScriptableNetwork(width)))
+    encoding = create_encoding()
+    plain = TorchTrainer(ModelConfig(), lambda: ScriptableNetwork(encoding))
+    scripted = TorchTrainer(ModelConfig(), lambda: torch.jit.script(ScriptableNetwork(encoding)))
     arguments = plain.create_parameters(1), create_batch(encoding, 8)
     torch.testing.assert_close(*(item.predict(*arguments) for item in (plain, scripted)))
 
