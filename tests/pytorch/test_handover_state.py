@@ -13,8 +13,8 @@ from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from gradmesh.errors import InputError
+from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from gradmesh.training.pytorch.flat_module import FlatModule
-from gradmesh.training.pytorch.optimizer_copies import copy_group
 from gradmesh.training.pytorch.root_optimizer import TorchRootOptimizer
 
 
@@ -401,15 +401,37 @@ def test_group_item_with_parameter_keys_is_refused():
         root.export_state()
 
 
-UNRECORDED_ALIAS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is copied")
+@pytest.mark.parametrize("rebinds_counter", [False, True])
+@pytest.mark.parametrize("own_indexes", [(), (2,), (3,), (2, 3)])
+@pytest.mark.parametrize("added_rounds", [(0, 0), (2, 2), (1, 3)])
+def test_added_groups_share_an_item_only_if_pytorchs_do(rebinds_counter, own_indexes, added_rounds):
+    def create_program():
+        module = nn.ParameterList([torch.zeros(1) for _ in range(4)])
+        optimizer = SharedCounter(module[:2], rebinds_counter, 0.0)
+        return module, optimizer
 
+    def add_groups(module, optimizer, position):
+        for index, added_round in enumerate(added_rounds, 2):
+            if position >= added_round and len(optimizer.param_groups) == index:
+                items = {"counter": [0]} if index in own_indexes else {}
+                optimizer.add_param_group({"params": [module[index]], "rebinds": False} | items)
 
-@pytest.mark.parametrize("is_shared", [False, pytest.param(True, marks=UNRECORDED_ALIAS)])
-def test_added_groups_share_an_item_only_if_pytorchs_do(is_shared):
-    optimizer = SharedCounter(module := nn.Linear(1, 1), False, 0.0)
-    root = TorchRootOptimizer(FlatModule(module), [optimizer], [])
-    root.load_state(None)
-    groups, counter = root._optimizers[0].param_groups, [0]
-    groups += [copy_group({"params": [], "counter": counter if is_shared else [0]}) for _ in "ab"]
-    root._restore_aliases(0)
-    assert (groups[2]["counter"] is groups[3]["counter"]) == is_shared
+    (plain_module, plain), state, summary = create_program(), None, b""
+    for position in range(8):
+        nn.utils.vector_to_parameters(torch.zeros(4), plain_module.parameters())
+        add_groups(plain_module, plain, position)
+        plain.step()
+        if position in (0, 5):
+            module, optimizer = create_program()
+            root = LoopOptimizer(FlatModule(module), [optimizer], [], None)
+        while True:
+            add_groups(module, optimizer, root.start_round(position, summary))
+            root.record_step(set(), False)
+            if not root.needs_rerun:
+                break
+        root.load_state(state)
+        root.load_summary(summary)
+        root.load_settings(root.propose_settings())
+        step = root.compute_step(np.zeros(4, np.float32), np.ones(4, np.float32), position)
+        assert step.tolist() == [-item.item() for item in plain_module], position
+        state, summary = root.export_state(), root.export_summary()

@@ -5,7 +5,11 @@ from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, check_share, compute_dither
 from gradmesh.protocol.exchange.contributor import ComputedTotals
 from gradmesh.protocol.exchange.rebasing import BufferGradient
-from gradmesh.protocol.exchange.root_state import check_state_size, has_handovers
+from gradmesh.protocol.exchange.root_state import (
+    check_state_size,
+    extract_optimizer_state,
+    has_handovers,
+)
 from gradmesh.protocol.exchange.stopping import restore_best_version
 from gradmesh.protocol.exchange.summing import is_conserved, merge_pushes, sum_shares
 from gradmesh.protocol.exchange.tally import (
@@ -153,6 +157,7 @@ __all__ = [
     "create_status",
     "decode_message",
     "encode_message",
+    "extract_optimizer_state",
     "get_block_shapes",
     "has_handovers",
     "has_moments",

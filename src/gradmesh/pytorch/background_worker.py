@@ -110,5 +110,5 @@ def record_layout(state_directory: Path, kit: Kit) -> None:
     elif not layout.startswith(recorded := path.read_text()):
         raise InputError(
             f"{path}: the state has the model layout {recorded}, but the module has {layout}; "
-            "create the same module, after the same torch.manual_seed"
+            "create the same module, after the same torch.manual_seed, and load no later checkpoint"
         )

@@ -1,4 +1,4 @@
-"""Observes calls that leave no trace, because the loop has no gradients and no optimizer state."""
+"""Observes calls that leave no trace, because the loop has no gradients."""
 
 import functools
 import threading
@@ -10,7 +10,6 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from gradmesh.errors import InputError
 from gradmesh.training.pytorch.flat_module import collect_parameters
 
 _local = threading.local()
@@ -59,44 +58,3 @@ def _wrap_zero_grad(owner_type: Any, get_parameters: Callable[[Any], Iterable[Te
         original(self, set_to_none)
 
     owner_type.zero_grad = zero_grad
-
-
-class _ObservedState(dict[Any, Any]):
-    is_edited = False
-
-    def __missing__(self, key: Any) -> Any:
-        return self.setdefault(key, {})
-
-    def __setitem__(self, key: Any, value: Any) -> None:
-        self.is_edited = True
-        super().__setitem__(key, value)
-
-    def pop(self, *arguments: Any) -> Any:
-        self.is_edited = True
-        return super().pop(*arguments)
-
-    def clear(self) -> None:
-        self.is_edited = True
-        super().clear()
-
-
-class StateGuard:
-    """Refuses a loop that resets `optimizer.state`, which the leader's copy would not follow."""
-
-    def __init__(self, optimizers: Sequence[Optimizer]) -> None:
-        self._optimizers: list[Any] = [item for item in optimizers if "state" in vars(item)]
-        self._has_checked = False
-        for optimizer in self._optimizers:
-            optimizer.state = _ObservedState(optimizer.state)
-
-    def check_states(self) -> None:
-        for optimizer in self._optimizers:
-            # A program may load its own checkpoint before its first step.
-            if not (self._has_checked or isinstance(optimizer.state, _ObservedState)):
-                optimizer.state = _ObservedState(optimizer.state)
-            if getattr(optimizer.state, "is_edited", True):
-                raise InputError(
-                    "the loop cleared or replaced optimizer.state, but the leader steps a copy of "
-                    "the optimizer; do that in a step hook, to the state of its first argument"
-                )
-        self._has_checked = True

@@ -21,11 +21,11 @@ from gradmesh.pytorch.loop_schedule import (
     GRADIENT_FLAG,
     RECORD_START,
     UNKNOWN,
-    ItemKey,
     LoopSchedule,
     Origin,
     encode_value,
 )
+from gradmesh.training.pytorch.optimizer_copies import ItemKey
 
 # The part of the body after `step` may depend on the previous round, so the first run cannot count.
 _VERIFICATION_RUN_COUNT = 2

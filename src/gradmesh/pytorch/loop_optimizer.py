@@ -6,7 +6,7 @@ version's summary records in which rounds the edits were made, for loops that ha
 """
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
@@ -14,10 +14,10 @@ from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.pytorch.loop_calls import StateGuard, ZeroGradRecord
+from gradmesh.pytorch.loop_calls import ZeroGradRecord
 from gradmesh.pytorch.loop_edits import EditRecorder
 from gradmesh.pytorch.loop_schedule import (
     ADDITION,
@@ -25,13 +25,20 @@ from gradmesh.pytorch.loop_schedule import (
     MAX_PEAK_RATIO,
     MAX_RATE_RATIO,
     RECORD_START,
-    ItemKey,
     LoopSchedule,
     Origin,
     decode_value,
 )
+from gradmesh.pytorch.state_guard import State, StateGuard, remove_state_guards
 from gradmesh.training.pytorch.flat_module import FlatModule
-from gradmesh.training.pytorch.optimizer_copies import Group, copy_groups
+from gradmesh.training.pytorch.optimizer_attributes import AttributeCodec
+from gradmesh.training.pytorch.optimizer_copies import (
+    Group,
+    ItemKey,
+    copy_groups,
+    find_default_items,
+)
+from gradmesh.training.pytorch.optimizer_state import decode_state
 from gradmesh.training.pytorch.root_optimizer import LoopSettings, TorchRootOptimizer
 from gradmesh.training.pytorch.step_hooks import list_hook_tables
 
@@ -72,6 +79,7 @@ class LoopOptimizer(TorchRootOptimizer):
 
     Attributes:
         edit_flag: The last value of this worker's gradient.
+        get_job_state: Returns the job's latest result of `export_state`.
     """
 
     has_loop_settings = True
@@ -84,8 +92,10 @@ class LoopOptimizer(TorchRootOptimizer):
         max_gradient_norm: float | None,
         scheduler_rounds: int = 1,
     ) -> None:
+        remove_state_guards(optimizers)
         super().__init__(flat_module, optimizers, schedulers, max_gradient_norm, scheduler_rounds)
         self.edit_flag = 0.0
+        self.get_job_state: Callable[[], Buffer | None] = lambda: None
         self._loop_optimizers = optimizers
         parameters = list(flat_module.module.parameters())
         self._loop_schedule = LoopSchedule(parameters, optimizers, schedulers, scheduler_rounds)
@@ -95,8 +105,9 @@ class LoopOptimizer(TorchRootOptimizer):
         # Replaced as a whole, because the thread of the step reads it.
         self._loop_state: tuple[list[list[Group]], _Proposal] = [], _Proposal()
         self._summary = b""
+        self._loop_default_items: frozenset[ItemKey] = frozenset()
         self._zero_grad_calls = ZeroGradRecord()
-        self._state_guard = StateGuard(optimizers)
+        self._state_guard = StateGuard(optimizers, self._read_job_states)
         self._hook_ids = self._list_hook_ids()
         self._tensors = list(flat_module.get_tensors())
         self._proposal: _Proposal | None = None
@@ -129,7 +140,7 @@ class LoopOptimizer(TorchRootOptimizer):
     def record_step(
         self, used_parameters: set[Tensor], is_loader_empty: bool, *, ends_round: bool = True
     ) -> None:
-        self._state_guard.check_states()
+        self._state_guard.check_states(ends_round=ends_round)
         if self._record_edits():
             self.edit_flag = _EDIT_FLAG
         if ends_round:
@@ -261,7 +272,7 @@ class LoopOptimizer(TorchRootOptimizer):
                 edits[index][group_index]["params"] = []
         used = (tensor for i, tensor in enumerate(self._tensors) if i in proposal.used_indexes)
         trainable = frozenset(tensor for tensor in used if tensor.requires_grad)
-        return LoopSettings(edits, trainable, proposal.zeroed_indexes)
+        return LoopSettings(edits, trainable, proposal.zeroed_indexes, self._loop_default_items)
 
     def _scale_rates(self, proposal: _Proposal) -> dict[tuple[int, int], float]:
         """A slow loop is in another round than the step, so apply the schedule's change since."""
@@ -272,6 +283,8 @@ class LoopOptimizer(TorchRootOptimizer):
         return {key: rate * ratios.get(key[0], 1) for key, rate in proposal.rates.items()}
 
     def _record_edits(self, *, is_setup: bool = False) -> bool:
+        # Later rounds may find a copy in an added group.
+        self._loop_default_items |= find_default_items(self._loop_optimizers)
         keys = self._recorder.record_changes(is_setup=is_setup)
         keys = {key for key in keys if key[2] != GRADIENT_FLAG}
         if any(name == "params" for *_, name in keys):
@@ -279,6 +292,11 @@ class LoopOptimizer(TorchRootOptimizer):
         self._edited_keys |= keys
         previous_ids, self._hook_ids = self._hook_ids, self._list_hook_ids()
         return bool(keys) or previous_ids != self._hook_ids
+
+    def _read_job_states(self) -> list[State]:
+        state = self.get_job_state()
+        contents = decode_state(self._loop_optimizers, state)["states"] if state else []
+        return list(map(AttributeCodec(self._tensors).unpack_state, contents))
 
     def _list_hook_ids(self) -> list[list[int]]:
         return [list(table) for item in self._loop_optimizers for table in list_hook_tables(item)]

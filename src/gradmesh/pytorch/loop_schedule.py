@@ -15,14 +15,13 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.pytorch.mutable_items import MutableItems
 from gradmesh.training.pytorch.optimizer_copies import (
     Group,
+    ItemKey,
     copy_group,
     copy_groups,
     find_group_changes,
 )
 from gradmesh.training.pytorch.schedule import ClockSchedule
 
-# The index of the optimizer and of the group, and the item's name.
-ItemKey = tuple[int, int, str]
 # The name of the pseudo-item whose origin is the round in which the group was added.
 ADDITION = ""
 # Its origin is the first round that the job has a record of. Release 0.4.0 kept none.

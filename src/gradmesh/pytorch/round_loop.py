@@ -10,11 +10,18 @@ from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from gradmesh.arrays import FloatVector, append_flag_block
+from gradmesh.arrays import Buffer, FloatVector, append_flag_block
 from gradmesh.errors import InputError
-from gradmesh.protocol import BufferGradient, Gradient, GradientTask
+from gradmesh.protocol import BufferGradient, Gradient, GradientTask, extract_optimizer_state
 from gradmesh.provisioning.kit import Kit
 from gradmesh.pytorch.background_worker import BackgroundWorker, record_layout
+from gradmesh.pytorch.checkpoints import (
+    attach_scheduler_state,
+    count_scheduler_steps,
+    record_scheduler_steps,
+    register_checkpoint_hooks,
+    restore_initial_values,
+)
 from gradmesh.pytorch.loop_driver import LoopDriver
 from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from gradmesh.training.learner import RestartAdapter
@@ -42,10 +49,18 @@ class RoundLoop:
         self._flat_module = flat_module
         self._parameters = dict(flat_module.module.named_parameters())
         self._loop_optimizers = optimizers
-        training = kit.manifest.job.training
+        training, job_id = kit.manifest.job.training, kit.manifest.job_id
+        restore_initial_values(optimizers, schedulers, job_id)
+        self._scheduler_step_count = count_scheduler_steps(schedulers)
         self._optimizer = LoopOptimizer(
             flat_module, optimizers, schedulers, max_gradient_norm, training.scheduler_rounds
         )
+        for scheduler in schedulers:
+            attach_scheduler_state(scheduler, job_id)
+        self._load_hooks = [
+            hook for item in optimizers for hook in register_checkpoint_hooks(item, job_id)
+        ]
+        self._optimizer.get_job_state = self._get_optimizer_state
         self._worker = BackgroundWorker[GradientTask, Gradient](self._optimizer.close)
         self.close = self._worker.close
         self._rounds = training.rounds
@@ -77,6 +92,8 @@ class RoundLoop:
     def add_step(self, is_loader_empty: bool) -> bool:
         """Consume the module's gradients, and return whether the round is complete."""
         self._is_loader_empty = is_loader_empty
+        while self._load_hooks:
+            self._load_hooks.pop().remove()
         # `GradScaler` neither unscales nor checks the gradient of a parameter without an optimizer.
         optimized = collect_parameters(self._loop_optimizers)
         for tensor in set(self._flat_module.get_tensors()) - optimized:
@@ -104,6 +121,10 @@ class RoundLoop:
 
     def _get_summary(self) -> bytes:
         return self._driver.components.core.relay.version.header.optimizer_summary
+
+    def _get_optimizer_state(self) -> Buffer | None:
+        latest = self._driver.components.core.relay.version.latest_optimizer_state
+        return extract_optimizer_state(latest.state) if latest else None
 
     def _wait_for_current_task(self, task: GradientTask) -> GradientTask:
         """`task` is for the log's last checkpoint, which the program must not take for the model.
@@ -135,6 +156,7 @@ class RoundLoop:
 
         def open_learner(*_: object) -> nullcontext[Learner]:
             record_layout(state_directory, kit)
+            record_scheduler_steps(state_directory, self._scheduler_step_count)
             optimizer = BufferAveragingOptimizer(self._flat_module, self._optimizer)
             return nullcontext((self, RestartAdapter(optimizer, initial_model.copy)))
 

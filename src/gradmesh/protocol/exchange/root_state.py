@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from gradmesh.arrays import Buffer
 from gradmesh.errors import InputError
+from gradmesh.protocol.defense.smoothing import split_state
 from gradmesh.protocol.exchange.schedule import RECOVERY_ROUNDS
 from gradmesh.protocol.messages import compute_max_state_bytes
 from gradmesh.protocol.settings import ProtocolSettings
@@ -55,3 +56,8 @@ def decode_root_state(state: Buffer | None) -> tuple[Buffer, SavedState | None]:
     )
     saved = SavedState(position, recovery_rounds, summary, view[:state_bytes])
     return view[state_bytes:], saved if has_saved else None
+
+
+def extract_optimizer_state(root_state: Buffer) -> Buffer | None:
+    """Return the part that `RootOptimizer.export_state` has returned."""
+    return split_state(decode_root_state(root_state)[0])[1]

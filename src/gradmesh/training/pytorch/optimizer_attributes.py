@@ -64,6 +64,10 @@ class AttributeCodec:
             else:
                 vars(optimizer)[name] = value
 
+    def unpack_state(self, content: dict[str, Any]) -> Any:
+        """Return the attribute `state` from a result of `export_attributes`."""
+        return self._unpack_value(content["attributes"].get("state", {}))
+
     def pack_parameter_attributes(self, attributes: dict[int, dict[str, Any]]) -> list[Any]:
         rows = []
         for index, items in attributes.items():

@@ -12,6 +12,8 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.training.pytorch.step_hooks import list_hook_tables
 
 Group = dict[str, Any]
+# The index of the optimizer and of the group, and the item's name.
+ItemKey = tuple[int, int, str]
 
 
 def copy_optimizer(optimizer: Optimizer, replacements: Mapping[Tensor, Tensor]) -> Optimizer:
@@ -95,6 +97,18 @@ def copy_item(item: Any) -> Any:
     if type(item) is dict:
         return {key: copy_item(value) for key, value in item.items()}
     return item.clone() if is_tensor(item) and not isinstance(item, nn.Parameter) else item
+
+
+def find_default_items(optimizers: Sequence[Optimizer]) -> frozenset[ItemKey]:
+    """Return the mutable items whose object is that of their optimizer's `defaults`."""
+    return frozenset(
+        (index, group_index, name)
+        for index, optimizer in enumerate(optimizers)
+        for name, value in getattr(optimizer, "defaults", {}).items()
+        if isinstance(value, Tensor | list | dict)
+        for group_index, group in enumerate(optimizer.param_groups)
+        if group.get(name) is value
+    )
 
 
 def find_first_alias(groups: Sequence[Group], group_index: int, name: str) -> int:

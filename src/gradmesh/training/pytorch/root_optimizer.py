@@ -27,11 +27,13 @@ from gradmesh.training.pytorch.hook_tensors import HookTensors
 from gradmesh.training.pytorch.optimizer_attributes import AttributeCodec
 from gradmesh.training.pytorch.optimizer_copies import (
     Group,
+    ItemKey,
     are_items_equal,
     copy_group,
     copy_groups,
     copy_optimizer,
     copy_scheduler,
+    find_default_items,
     find_first_alias,
     find_group_changes,
 )
@@ -84,11 +86,13 @@ class LoopSettings:
             its mean gradient is nonzero, as PyTorch skips a parameter whose `grad` is None.
         zeroed_indexes: The tensors whose gradients the loop has zeroed without setting them to
             None. Each is stepped if the previous step had it. None repeats the previous value.
+        default_items: Those that an added group has taken from its optimizer's `defaults`.
     """
 
     group_edits: Sequence[Sequence[Group]]
     used_parameters: frozenset[Tensor]
     zeroed_indexes: frozenset[int] | None = None
+    default_items: frozenset[ItemKey] = frozenset()
 
 
 class TorchRootOptimizer:
@@ -123,6 +127,7 @@ class TorchRootOptimizer:
         self._codec = AttributeCodec(list(self._copies.values()))
         templates = {optimizer: copy_optimizer(optimizer, self._copies) for optimizer in optimizers}
         self._originals, self._templates = list(templates), list(templates.values())
+        self._default_items = find_default_items(optimizers)
         self._schedule = ClockSchedule(
             [copy_scheduler(scheduler, templates[scheduler.optimizer]) for scheduler in schedulers],
             scheduler_rounds,
@@ -161,7 +166,7 @@ class TorchRootOptimizer:
         skipped = {parameter for parameter in self._copies.values() if parameter.grad is None}
         with attach_attributes(self._copies, self._parameter_attributes):
             for index, edits in enumerate(settings.group_edits):
-                self._step_optimizer(index, edits)
+                self._step_optimizer(index, edits, settings.default_items)
         for parameter, view in zip(
             self._copies.values(), flat_module.split_tensor(values), strict=True
         ):
@@ -181,12 +186,17 @@ class TorchRootOptimizer:
     def export_state(self) -> Buffer:
         self._group_all_parameters()
         states = list(map(self._codec.export_attributes, self._optimizers, self._templates))
-        content = {"states": states, "group_states": list(self._group_states.items())}
+        content: dict[str, Any] = {
+            "states": states,
+            "group_states": list(self._group_states.items()),
+        }
         indexes = {"stepped": self._stepped_indexes, "zeroed": self._zeroed_indexes}
         overwritten = {"overwritten": list(self._overwritten_items.items())}
         aliases = {"aliases": list(self._alias_indexes.items())}
         if packed := self._codec.pack_parameter_attributes(self._parameter_attributes):
             content["parameter_attributes"] = packed
+        if self._replaced_defaults:
+            content["replaced_defaults"] = sorted(self._replaced_defaults)
         return encode_state(self._optimizers, content | indexes | overwritten | aliases)
 
     def load_state(self, state: Buffer | None) -> None:
@@ -198,10 +208,12 @@ class TorchRootOptimizer:
         self._alias_indexes: dict[tuple[int, ...], dict[str, int]] = {}
         self._stepped_indexes, self._zeroed_indexes = [], []
         self._parameter_attributes: dict[int, dict[str, Any]] = {}
+        self._replaced_defaults: set[ItemKey] = set()
         if state is None:
             return
         content = decode_state(self._optimizers, state)
         self._stepped_indexes, self._zeroed_indexes = content["stepped"], content.get("zeroed", [])
+        self._replaced_defaults = set(map(tuple, content.get("replaced_defaults", ())))
         packed = content.get("parameter_attributes", [])
         self._parameter_attributes = self._codec.unpack_parameter_attributes(packed)
         for key, items in content.get("overwritten", ()):
@@ -258,7 +270,9 @@ class TorchRootOptimizer:
                 getattr(optimizer, "defaults", {}) | {"params": parameters}
             ]
 
-    def _step_optimizer(self, index: int, edits: Sequence[Group]) -> None:
+    def _step_optimizer(
+        self, index: int, edits: Sequence[Group], added_items: frozenset[ItemKey]
+    ) -> None:
         optimizer, groups = self._optimizers[index], list[Group]()
         for scheduled, edited in zip_longest(copy_groups(self._templates[index]), edits):
             group = (scheduled or {}) | (edited or {})
@@ -274,11 +288,17 @@ class TorchRootOptimizer:
             groups.append(group | {"params": parameters})
         optimizer.param_groups[:] = map(copy_group, groups)
         self._restore_aliases(index)
+        shared_values = self._share_defaults(index, added_items)
         if isinstance(optimizer, SparseAdam):
             for parameter in (parameter for group in groups for parameter in group["params"]):
                 if parameter.grad is not None:
                     parameter.grad = parameter.grad.to_sparse(1)
         self._run_step(self._originals[index], optimizer)
+        self._replaced_defaults |= {
+            key
+            for key, value in shared_values.items()
+            if optimizer.param_groups[key[1]].get(key[2]) is not value
+        }
         # Some optimizers keep state in their groups, such as a step count.
         for group_index, group in enumerate(groups):
             changes = find_group_changes(group, optimizer.param_groups[group_index])
@@ -305,6 +325,26 @@ class TorchRootOptimizer:
                 )
                 if are_items_equal(shared := groups[alias_index].get(name), value):
                     group[name] = shared
+
+    def _share_defaults(self, index: int, added_items: frozenset[ItemKey]) -> dict[ItemKey, Any]:
+        """Give added groups the defaults as earlier steps have changed them. Return all of them."""
+        groups, values = self._optimizers[index].param_groups, {}
+        sources: dict[str, Any] = {}
+        for key in sorted((self._default_items | added_items) - self._replaced_defaults):
+            owner_index, group_index, name = key
+            group = (
+                groups[group_index] if owner_index == index and group_index < len(groups) else {}
+            )
+            # A scheduler or the loop may have set another value.
+            if name in group and (
+                name in self._group_states[index, group_index]
+                or are_items_equal(group[name], self._templates[index].defaults.get(name))
+            ):
+                source = sources.setdefault(name, group[name])
+                if key not in self._default_items:
+                    group[name] = source
+                values[key] = group[name]
+        return values
 
     def _run_step(self, original: Optimizer, optimizer: Optimizer) -> None:
         period = self._idle_period

@@ -66,7 +66,7 @@ class ClockSchedule:
         if self._get_step_counts() != self._step_counts:
             raise InputError(
                 "the loop called scheduler.step(), but MeshOptimizer steps that scheduler once a "
-                "round; remove the call"
+                "round; remove the call, and any scheduler.load_state_dict() after its constructor"
             )
         if schedule_round < self.round or self._find_checkpoint(schedule_round).round > self.round:
             self._restore_checkpoint(schedule_round)

@@ -1,0 +1,85 @@
+"""A restarted program may load the checkpoint that it has saved during the job."""
+
+import pytest
+import torch
+from torch import nn
+from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR, LinearLR, OneCycleLR, SequentialLR
+
+from gradmesh.errors import InputError
+from tests.pytorch.test_training_scripts import start_worker
+
+TRAINING = "rounds = 12\nlocal_steps = 1"
+SCHEDULERS = {
+    "cosine": lambda sgd: CosineAnnealingLR(sgd, 30),
+    "lambda": lambda sgd: LambdaLR(sgd, lambda position: 1 / (2 + position)),
+    "cycle": lambda sgd: OneCycleLR(sgd, 1.0, 13),
+    "sequence": lambda sgd: SequentialLR(sgd, [LinearLR(sgd), CosineAnnealingLR(sgd, 9)], [4]),
+}
+
+
+def create_program(name="cosine"):
+    module = nn.ParameterList([torch.zeros(1)])
+    sgd = torch.optim.SGD(module.parameters(), 1.0, momentum=0.5 * (name != "cosine"))
+    return module, sgd, SCHEDULERS[name](sgd)
+
+
+def compute_plain_value(round_count, name="cosine"):
+    module, sgd, scheduler = create_program(name)
+    for _ in range(round_count):
+        module[0].grad = torch.ones(1)
+        sgd.step()
+        scheduler.step()
+    return module[0].item()
+
+
+def run_program(directory, program, stop_round=12, late_checkpoint=None):
+    module, sgd, scheduler = program
+    with start_worker(directory, 0, *program) as optimizer:
+        if late_checkpoint:
+            sgd.load_state_dict(late_checkpoint)
+        while optimizer.round < stop_round:
+            if optimizer.round == 5:
+                torch.save([sgd.state_dict(), scheduler.state_dict()], directory / "checkpoint")
+            module[0].backward()
+            optimizer.step()
+    return module[0].item()
+
+
+def create_checkpoint(provision_kits, directory, name="cosine"):
+    provision_kits(directory, 1, TRAINING)
+    run_program(directory, create_program(name), stop_round=8)
+    return torch.load(directory / "checkpoint", weights_only=True)
+
+
+@pytest.mark.parametrize("name", SCHEDULERS)
+@pytest.mark.parametrize("target", ["both", "optimizer", "scheduler", "late_optimizer"])
+def test_own_checkpoint_does_not_shift_the_schedule(provision_kits, tmp_path, name, target):
+    optimizer_state, scheduler_state = create_checkpoint(provision_kits, tmp_path, name)
+    _, sgd, scheduler = program = create_program(name)
+    if target in ("both", "optimizer"):
+        sgd.load_state_dict(optimizer_state)
+    if target in ("both", "scheduler"):
+        scheduler.load_state_dict(scheduler_state)
+    value = run_program(tmp_path, program, 12, target == "late_optimizer" and optimizer_state)
+    assert value == pytest.approx(compute_plain_value(12, name))
+
+
+def test_new_job_continues_the_schedule_of_a_checkpoint(provision_kits, tmp_path):
+    program = create_program()
+    for owner, state in zip(program[1:], create_checkpoint(provision_kits, tmp_path), strict=True):
+        owner.load_state_dict(state)
+    (directory := tmp_path / "second").mkdir()
+    provision_kits(directory, 1, TRAINING)
+    expected = compute_plain_value(17) - compute_plain_value(5)
+    assert run_program(directory, program) == pytest.approx(expected)
+
+
+def test_scheduler_that_a_restart_advances_itself_is_refused(provision_kits, tmp_path):
+    module, sgd, _ = create_program()
+    sgd.load_state_dict(create_checkpoint(provision_kits, tmp_path)[0])
+    with pytest.raises(InputError, match="last_epoch = 5"):
+        run_program(tmp_path, (module, sgd, LambdaLR(sgd, lambda _: 1, last_epoch=4)))
+    module, sgd, _ = create_program()
+    sgd.load_state_dict(torch.load(tmp_path / "checkpoint", weights_only=True)[0])
+    with pytest.raises(InputError, match="changed 'lr' after it loaded"):
+        run_program(tmp_path, (module, sgd, LinearLR(sgd)))
