@@ -1,5 +1,6 @@
 """Writes a worker's durable model as a model file, also while the worker runs."""
 
+import logging
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,9 +16,12 @@ from gradmesh.errors import GradmeshError, InputError
 from gradmesh.protocol import restore_best_version
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import load_kit, read_manifest, read_membership
+from gradmesh.storage.segments import CorruptLogError
 from gradmesh.worker.furthest_state import FURTHEST_DIRECTORY_NAME, get_position
 from gradmesh.worker.model_output import save_trained_model
 from gradmesh.worker.publication import TrainedModel, describe_version
+
+_logger = logging.getLogger(__name__)
 
 
 def export_model(path: Path, output_path: Path, worker_index: int | None = None) -> TrainedModel:
@@ -42,16 +46,16 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             f"{path} is not a run; name the --output-directory of `gradmesh train`, or, without "
             "--worker, the --state-directory of `gradmesh worker`"
         )
-    state = current_state = read_durable_state(path)
+    state = current_state = read_durable_state(path, _raise_corruption_error)
     round_number = state.version.header.progress.round if state else 0
     amendments = state.amendments if state else ()
     if state and not state.final:
         # A worker retains a version before it replaces that, so this order of reads misses none.
         if run.is_set_up and worker_index is None:
             members = kit.create_membership().members
-            furthest = read_furthest_state(run, members)
+            furthest = read_furthest_state(run, members, _log_corruption_warning)
         else:
-            furthest = read_durable_state(path / FURTHEST_DIRECTORY_NAME)
+            furthest = read_durable_state(path / FURTHEST_DIRECTORY_NAME, _log_corruption_warning)
         if furthest and get_position(furthest) > get_position(state):
             state = furthest
     if state is None or not (get_position(state) or state.version.header.is_imported):
@@ -70,7 +74,12 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
 def _select_state_directory(run: RunDirectory, worker_index: int | None) -> Path:
     membership = load_kit(run.kits_directory).create_membership()
     if worker_index is None:
-        newest = read_newest_state(run, membership.members)
+        errors: list[CorruptLogError] = []
+        newest = read_newest_state(run, membership.members, errors.append)
+        if errors and newest is None:
+            _raise_corruption_error(errors[0])
+        for error in errors:
+            _log_corruption_warning(error)
         worker_index = newest.owner.index if newest else None
     if worker_index is None:
         raise GradmeshError(f"{run.path} has no trained model; retry once it is training")
@@ -80,3 +89,14 @@ def _select_state_directory(run: RunDirectory, worker_index: int | None) -> Path
             f"{membership.index_count - 1}"
         )
     return run.get_state_directory(worker_index)
+
+
+def _raise_corruption_error(error: CorruptLogError) -> None:
+    raise CorruptLogError(
+        f"{error} Export from a worker with an intact log, or start this one, which recovers the "
+        "intact records and fetches the model from its peers."
+    ) from None
+
+
+def _log_corruption_warning(error: CorruptLogError) -> None:
+    _logger.warning("%s It is skipped, and may have had a further trained model.", error)

@@ -1,7 +1,6 @@
 """Reads workers' state directories without a lock. A corrupt log counts as an empty one."""
 
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from gradmesh.arrays import Buffer
@@ -18,17 +17,26 @@ from gradmesh.worker.publication import WorkerProgress
 from gradmesh.worker.recovery import decode_state
 from gradmesh.worker.signer import CertificateSigner
 
+CorruptionHandler = Callable[[CorruptLogError], None]
+
 
 def is_state_directory(path: Path) -> bool:
     return (path / FILE_NAMES[0]).exists()
 
 
-def read_durable_state(directory: Path) -> DurableState | None:
+def read_durable_state(
+    directory: Path, handle_corruption: CorruptionHandler | None = None
+) -> DurableState | None:
     def decode_records(records: Sequence[Buffer]) -> DurableState | None:
         return decode_state(UnpackedRecords(records), directory) if records else None
 
-    with suppress(CorruptLogError, FileNotFoundError):
+    try:
         return scan_records(directory, decode_records)
+    except CorruptLogError as error:
+        if handle_corruption:
+            handle_corruption(error)
+    except FileNotFoundError:
+        pass
     return None
 
 
@@ -39,16 +47,22 @@ def read_durable_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, DurableS
     return {s.owner.index: s for s in states if s.owner.index in membership.members}, membership
 
 
-def read_newest_state(run: RunDirectory, indexes: Iterable[int]) -> DurableState | None:
+def read_newest_state(
+    run: RunDirectory, indexes: Iterable[int], handle_corruption: CorruptionHandler | None = None
+) -> DurableState | None:
     kit = load_kit(run.kits_directory)
-    return select_newest_state(_read_authentic_states(run, kit, kit.create_membership(), indexes))
+    return select_newest_state(
+        _read_authentic_states(run, kit, kit.create_membership(), indexes, "", handle_corruption)
+    )
 
 
-def read_furthest_state(run: RunDirectory, indexes: Iterable[int]) -> DurableState | None:
+def read_furthest_state(
+    run: RunDirectory, indexes: Iterable[int], handle_corruption: CorruptionHandler | None = None
+) -> DurableState | None:
     """Return the state with the highest position that the workers have retained in rollbacks."""
     kit = load_kit(run.kits_directory)
     states = _read_authentic_states(
-        run, kit, kit.create_membership(), indexes, FURTHEST_DIRECTORY_NAME
+        run, kit, kit.create_membership(), indexes, FURTHEST_DIRECTORY_NAME, handle_corruption
     )
     return max(states, key=lambda state: (get_position(state), state.version.id), default=None)
 
@@ -59,12 +73,13 @@ def _read_authentic_states(
     membership: Membership,
     indexes: Iterable[int],
     subdirectory: str = "",
+    handle_corruption: CorruptionHandler | None = None,
 ) -> Iterator[DurableState]:
     """A forged state counts as an empty one. `membership` gets the states' amendments."""
     signer = CertificateSigner(kit.manifest.job_id, kit.credentials, membership)
     verifier = StateVerifier(kit.manifest.create_protocol_settings(), membership, signer)
     for index in sorted(indexes):
-        state = read_durable_state(run.get_state_directory(index) / subdirectory)
+        state = read_durable_state(run.get_state_directory(index) / subdirectory, handle_corruption)
         if state and state.owner.index == index and verifier.is_authentic(state):
             yield state
 
