@@ -24,6 +24,23 @@ def suppress_absence() -> Iterator[None]:
             raise
 
 
+@contextmanager
+def add_error_filename(path: Path) -> Iterator[None]:
+    """Set the `filename` of an OSError, which a failed read, write or sync leaves as None."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno and error.filename is None:
+            error.filename = str(path)
+        raise
+
+
+def read_file(path: Path) -> bytes:
+    """As `Path.read_bytes`, with a `filename` in every OSError."""
+    with add_error_filename(path):
+        return path.read_bytes()
+
+
 def path_exists(path: Path) -> bool:
     return bool(_read_mode(path))
 

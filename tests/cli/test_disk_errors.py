@@ -3,16 +3,23 @@
 import errno
 import os
 import sys
+from contextlib import closing
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from gradmesh.client.run_directory import RunDirectory
+from gradmesh.errors import GradmeshError
 from gradmesh.launcher import processes
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, Kit
-from gradmesh.storage.files import write_atomically
+from gradmesh.storage.disk import DirectoryDisk
+from gradmesh.storage.files import sync_directory, write_atomically
 from gradmesh.worker.event_log import EventLog, read_event_messages
 from gradmesh.worker.kit_amendments import KitAmendmentWriter
+from gradmesh.worker.persistence import report_disk_errors
+from tests.provisioning.test_deployment import start_worker
+from tests.worker.jobs import provision_weight_job
 
 
 def raise_error(_):
@@ -52,3 +59,33 @@ def test_a_worker_that_cannot_write_its_error_records_its_exit_code(tmp_path, mo
         patch.setattr(sys, "stderr", SimpleNamespace(write=raise_error))
         processes.run_local_worker(run, 0, None, None)
     assert run.process_table.rows[0]["exit_code"] == 1
+
+
+@pytest.mark.parametrize("name", ["commits-0.log", "events.jsonl", "shard-identity.json"])
+def test_a_failed_read_names_the_file(workspace, name):
+    provision_weight_job(workspace, 1, 20)
+    Path("state/0").mkdir(parents=True)
+    # Address 0 is not mapped, so open() succeeds and read() fails with EIO.
+    Path("state/0", name).symlink_to("/proc/self/mem")
+
+    message = workspace.finish(start_worker(workspace, 0), exit_code=1)
+
+    assert f"state/0/{name}: Input/output error" in message
+
+
+@pytest.mark.parametrize("function_name", ["pwritev", "ftruncate", "fdatasync"])
+def test_a_failed_commit_names_the_file(tmp_path, monkeypatch, function_name):
+    with closing(DirectoryDisk(tmp_path)) as disk:
+        monkeypatch.setattr(os, function_name, lambda *_: raise_error(None))
+        with pytest.raises(GradmeshError) as error, report_disk_errors(0):
+            disk.write("commits-0.log", 0, b"record")
+            disk.truncate("commits-0.log", 1)
+            disk.sync("commits-0.log")
+    assert str(tmp_path / "commits-0.log") in str(error.value)
+
+
+def test_a_failed_directory_sync_names_the_directory(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "fsync", raise_error)
+    with pytest.raises(OSError) as error:
+        sync_directory(tmp_path)
+    assert error.value.filename == str(tmp_path)

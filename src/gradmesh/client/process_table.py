@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 
+from gradmesh.paths import add_error_filename
 from gradmesh.protocol import MAX_WORKER_COUNT, Member, NetworkConfig
 from gradmesh.provisioning.manifest import PROTOCOL_VERSION
 from gradmesh.storage.lock import find_lock_holder
@@ -145,7 +146,10 @@ def compute_local_timeout(network: NetworkConfig, worker_count: int) -> float:
 
 def map_array(path: Path, dtype: np.dtype) -> np.ndarray:
     """Return one element of `dtype` that processes share through `path`. It starts as zeros."""
-    with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b") as file:
+    with (
+        add_error_filename(path),
+        open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b") as file,
+    ):
         # Allocating, unlike truncating, makes a full disk an error here instead of a later SIGBUS.
         # Where glibc emulates it, it fails with O_APPEND and can overwrite concurrent writes.
         if os.fstat(file.fileno()).st_size < dtype.itemsize:

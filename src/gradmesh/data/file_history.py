@@ -12,6 +12,7 @@ from msgspec import Struct
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.shards import list_data_files
 from gradmesh.errors import GradmeshError, InputError, ReadError
+from gradmesh.paths import read_file
 from gradmesh.storage.files import write_atomically
 
 
@@ -81,7 +82,7 @@ class FileHistory:
         self._changes: list[_Change] = []
         # A damaged history counts as a lost one, so the worker uses all current files.
         with suppress(FileNotFoundError, ValueError):
-            self._changes = msgspec.json.decode(path.read_bytes(), type=_HistoryFile).changes
+            self._changes = msgspec.json.decode(read_file(path), type=_HistoryFile).changes
 
     @property
     def is_empty(self) -> bool:

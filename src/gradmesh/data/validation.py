@@ -25,6 +25,7 @@ from gradmesh.data.row_halves import HalfRoles, choose_split_index
 from gradmesh.data.row_index import RowIndex
 from gradmesh.errors import GradmeshError
 from gradmesh.kernels.hashing import generate_integers
+from gradmesh.paths import read_file
 from gradmesh.storage.files import write_atomically
 
 _FILE_NAME = "validation-rows.bin"
@@ -580,7 +581,7 @@ def _limit_copies(counts: NDArray[np.intp], sample_size: int) -> float:
 
 def _load_selection(path: Path) -> _Selection | None:
     """Return None if the file is missing or fails its checksum, because it is recomputable."""
-    content = path.read_bytes() if path.exists() else b""
+    content = read_file(path) if path.exists() else b""
     checksum, content = content[:_CHECKSUM_BYTES], content[_CHECKSUM_BYTES:]
     if checksum != xxhash.xxh3_64_digest(content):
         return None

@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from gradmesh.errors import InputError
+from gradmesh.paths import read_file
 
 _added_entries: list[str] = []
 
@@ -40,7 +41,7 @@ def _check_module_origin(name: str, directory: Path) -> None:
     with suppress(ImportError, ValueError):
         spec = importlib.util.find_spec(name)
         origin = Path(spec.origin) if spec and spec.has_location and spec.origin else None
-    if origin and not (origin.is_file() and origin.read_bytes() == path.read_bytes()):
+    if origin and not (origin.is_file() and read_file(origin) == read_file(path)):
         raise InputError(
             f"model.factory names the module {name!r}, and Python imports it from {origin}, which "
             f"differs from {path}; rename or remove one of the two"

@@ -14,6 +14,7 @@ from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.errors import InputError, ReadError
 from gradmesh.paths import (
     path_exists,
+    read_file,
 )
 from gradmesh.protocol import Amendment, Membership
 from gradmesh.provisioning.manifest import AmendmentRecord, Manifest, verify_document
@@ -166,13 +167,13 @@ def read_kit_file(path: Path) -> bytes:
 def read_membership(directory: Path, signed_amendments: tuple[bytes, ...]) -> Membership:
     """Apply amendments to the manifest of a kit or a state directory."""
     manifest = read_manifest(directory)
-    authority_pem = (directory / AUTHORITY_FILE_NAME).read_bytes()
+    authority_pem = read_file(directory / AUTHORITY_FILE_NAME)
     return _create_membership(manifest, authority_pem, signed_amendments)
 
 
 def read_row_counts(directory: Path, signed_amendments: tuple[bytes, ...]) -> dict[int, int]:
     """As `read_membership`, for the signed row count of each worker."""
-    authority_pem = (directory / AUTHORITY_FILE_NAME).read_bytes()
+    authority_pem = read_file(directory / AUTHORITY_FILE_NAME)
     return _collect_row_counts(read_manifest(directory), authority_pem, signed_amendments)
 
 

@@ -24,6 +24,7 @@ from gradmesh.data.shard_fingerprint import (
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.statistics import ShardStatistics
 from gradmesh.errors import InputError
+from gradmesh.paths import read_file
 from gradmesh.storage.files import write_atomically
 
 _RECORD_FILE_NAME = "shard-identity.json"
@@ -132,7 +133,7 @@ def _read_record(state_directory: Path) -> ShardRecord:
     """Without a valid record, the signed fingerprints decide alone."""
     path = state_directory / _RECORD_FILE_NAME
     try:
-        return msgspec.json.decode(path.read_bytes(), type=ShardRecord)
+        return msgspec.json.decode(read_file(path), type=ShardRecord)
     except (FileNotFoundError, ValueError):
         return ShardRecord()
 

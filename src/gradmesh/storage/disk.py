@@ -1,12 +1,15 @@
 """The file operations that the commit log needs, and their implementation on real files."""
 
 import os
+from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 from typing import Protocol
 
 from gradmesh.arrays import Buffer
 from gradmesh.buffers import allocate_bytes
 from gradmesh.paths import (
+    add_error_filename,
     path_exists,
 )
 from gradmesh.storage.files import (
@@ -55,10 +58,7 @@ class DirectoryReader:
 
     def __init__(self, path: Path, suffix: str = "") -> None:
         self.path = path
-        self._suffix = suffix
-
-    def get_path(self, name: str) -> Path:
-        return self.path / f"{name}{self._suffix}"
+        self.get_path: Callable[[str], Path] = cache(lambda name: path / f"{name}{suffix}")
 
     def get_size(self, name: str) -> int:
         try:
@@ -68,7 +68,7 @@ class DirectoryReader:
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         try:
-            with open(self.get_path(name), "rb") as file:
+            with add_error_filename(path := self.get_path(name)), open(path, "rb") as file:
                 file.seek(offset)
                 return file.read(size)
         except FileNotFoundError:
@@ -76,7 +76,7 @@ class DirectoryReader:
 
     def read_large(self, name: str, offset: int, size: int) -> Buffer:
         buffer = allocate_bytes(size)
-        with open(self.get_path(name), "rb") as file:
+        with add_error_filename(path := self.get_path(name)), open(path, "rb") as file:
             file.seek(offset)
             return buffer[: file.readinto(buffer)]
 
@@ -96,7 +96,8 @@ class DirectoryDisk(DirectoryReader):
         descriptor = self._open_file(name)
         remaining = [memoryview(chunk) for chunk in chunks]
         while remaining:
-            written_bytes = os.pwritev(descriptor, remaining[:_MAX_CHUNK_COUNT], offset)
+            with add_error_filename(self.get_path(name)):
+                written_bytes = os.pwritev(descriptor, remaining[:_MAX_CHUNK_COUNT], offset)
             offset += written_bytes
             while remaining and written_bytes >= len(remaining[0]):
                 written_bytes -= len(remaining.pop(0))
@@ -104,10 +105,12 @@ class DirectoryDisk(DirectoryReader):
                 remaining[0] = remaining[0][written_bytes:]
 
     def truncate(self, name: str, size: int) -> None:
-        os.ftruncate(self._open_file(name), size)
+        with add_error_filename(self.get_path(name)):
+            os.ftruncate(self._open_file(name), size)
 
     def sync(self, name: str) -> None:
-        os.fdatasync(self._open_file(name))
+        with add_error_filename(self.get_path(name)):
+            os.fdatasync(self._open_file(name))
 
     def rename(self, name: str, new_name: str) -> None:
         self._close_files()

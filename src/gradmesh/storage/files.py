@@ -8,6 +8,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
+from gradmesh.paths import add_error_filename
+
 _TEMPORARY_SUFFIX = ".gradmesh-tmp"
 _ACL_ATTRIBUTE = "system.posix_acl_access"
 
@@ -16,7 +18,8 @@ def sync_directory(directory: Path) -> None:
     """Make the creations, renames and removals in `directory` durable."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        os.fsync(descriptor)
+        with add_error_filename(directory):
+            os.fsync(descriptor)
     finally:
         os.close(descriptor)
 
@@ -52,17 +55,13 @@ def open_replacement(path: Path, mode: int = 0o644) -> Iterator[BinaryIO]:
     flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
     descriptor = os.open(temporary_path, flags, mode if is_new else 0o600)
     try:
-        if not is_new:
-            _copy_permissions(path, descriptor, mode)
-        with open(descriptor, "wb", closefd=False) as stream:
-            yield stream
-        os.fsync(descriptor)
+        with add_error_filename(path):
+            if not is_new:
+                _copy_permissions(path, descriptor, mode)
+            with open(descriptor, "wb", closefd=False) as stream:
+                yield stream
+            os.fsync(descriptor)
         temporary_path.replace(path)
-    except OSError as error:
-        # A failed write or sync names no file.
-        if error.errno and error.filename is None:
-            error.filename = str(path)
-        raise
     finally:
         os.close(descriptor)
         temporary_path.unlink(missing_ok=True)

@@ -11,6 +11,7 @@ from typing import NamedTuple, TypeVar
 from gradmesh.arrays import Buffer
 from gradmesh.chunks import Payload, list_buffers
 from gradmesh.errors import GradmeshError
+from gradmesh.paths import add_error_filename
 from gradmesh.storage.disk import DirectoryReader, Disk
 from gradmesh.storage.segments import (
     CORRUPT_FILE_NAMES,
@@ -181,7 +182,8 @@ def scan_records(directory: Path, convert: Callable[[Sequence[Buffer]], ResultTy
             raise CorruptLogError(f"The commit log in {directory} is corrupt. {error}") from None
         if segment and segment.end.offset > segment.synced_offset:
             # The caller may publish a round number, which a power loss must not take back.
-            with open(directory / get_file_name(segment.end.epoch), "rb") as file:
+            path = directory / get_file_name(segment.end.epoch)
+            with add_error_filename(path), open(path, "rb") as file:
                 os.fdatasync(file.fileno())
         return result
     raise GradmeshError(

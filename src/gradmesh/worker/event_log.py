@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from gradmesh.paths import read_file
 from gradmesh.storage.files import write_atomically
 
 LOG_FILE_NAME = "events.jsonl"
@@ -74,7 +75,7 @@ def read_event_messages(directory: Path, event: str) -> Iterator[str]:
     """Yield the message of each intact line with `event`, oldest first."""
     for name in _FILE_NAMES:
         with suppress(FileNotFoundError):
-            for line in (directory / name).read_bytes().splitlines():
+            for line in read_file(directory / name).splitlines():
                 with suppress(ValueError):
                     fields = msgspec.json.decode(line, type=dict)
                     if fields.get("event") == event:
@@ -83,7 +84,7 @@ def read_event_messages(directory: Path, event: str) -> Iterator[str]:
 
 def _remove_torn_lines(path: Path) -> None:
     """Events are not synced, so a power loss can leave NUL bytes or an incomplete last line."""
-    content = path.read_bytes() if path.exists() else b""
+    content = read_file(path) if path.exists() else b""
     lines = content.splitlines(keepends=True)
     intact = b"".join(line for line in lines if line.endswith(b"\n") and b"\0" not in line)
     if intact != content:

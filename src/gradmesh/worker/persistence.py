@@ -28,5 +28,6 @@ def report_disk_errors(index: int) -> Iterator[None]:
     except OSError as error:
         raise GradmeshError(
             f"worker {index} cannot write or sync its log: {error.strerror}; "
-            "check the disk of its state directory and its free space, then restart it"
+            f"check the disk of {error.filename or 'its state directory'} and its free space, "
+            "then restart it"
         ) from error
