@@ -214,6 +214,20 @@ def test_a_removal_after_the_end_is_not_confirmed(workspace):
     stop_workers(workspace, [worker])
 
 
+def test_a_revocation_after_the_end_says_that_the_model_includes_the_worker(workspace, caplog):
+    provision_weight_job(workspace, 3, 20)
+    workspace.set_step_seconds(0)
+    for worker in [start_worker(workspace, index) for index in range(3)]:
+        workspace.finish(worker)
+    worker = start_worker(workspace, 0)
+    wait_for_status(workspace, lambda status: status.workers[0].state == "finished")
+
+    gradmesh.remove_member("kits", 2, "revoke")
+
+    stop_workers(workspace, [worker])
+    assert "workers [2] were revoked, so its final model includes" in caplog.text
+
+
 def test_an_unwritable_copy_of_a_kit_does_not_delay_a_revocation(workspace):
     workers = start_job(workspace, 3)
     # Unlike a file mode, a directory at that path also stops the root user.

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from gradmesh.client.amendments import fetch_amendments, list_outdated_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.descriptions import describe_lost_defense
-from gradmesh.client.removals import plan_removal
+from gradmesh.client.removals import is_last_member_with_rows, plan_removal
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state
 from gradmesh.config_file import suggest_name
@@ -34,6 +34,7 @@ from gradmesh.data.shards import list_data_files
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
 from gradmesh.paths import (
+    add_error_filename,
     path_exists,
 )
 from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, Amendment, AmendmentAction, Member
@@ -110,11 +111,25 @@ def remove_member(path: Path, index: int, action: Literal["remove", "revoke"] = 
             raise InputError(f"worker {index} is the last member; stop it instead")
         amended = membership.revoked_indexes if action == "revoke" else membership.former_members
         if index not in amended:
+            _check_rows_remain(cluster, index, action)
             waived = plan_removal(cluster, index, is_revocation=action == "revoke")
             kit = _amend_kit(cluster, authority, action, member, waived_indexes=waived)
             _store_amendments(cluster, kit.signed_amendments)
         if cluster.has_lost_defense(member_count := len(membership.members.keys() - {index})):
             _logger.warning("%s", describe_lost_defense(member_count))
+
+
+def _check_rows_remain(cluster: Cluster, index: int, action: AmendmentAction) -> None:
+    if not is_last_member_with_rows(cluster, index):
+        return
+    problem = "no other member has rows, so the job takes no step until one has"
+    if action == "remove":
+        raise InputError(
+            f"cannot remove worker {index}: {problem}. First add a worker with rows, or start one "
+            "whose shard has gained some. To move this shard, use `gradmesh members revoke`, and "
+            "add it again"
+        )
+    _logger.warning("without worker %d, %s", index, problem)
 
 
 def waive_workers(path: Path, indexes: Iterable[int]) -> None:
@@ -222,6 +237,12 @@ def _check_model_has_amendments(cluster: Cluster, answers: list[Answer]) -> None
                 f"the job finished before workers {indexes} were added or removed, so its final "
                 "model does not have that change; provision a new job"
             )
+        if indexes := sorted(changed & {i for a in answers for i in a.status.missing_workers}):
+            _logger.warning(
+                "the job finished before workers %s were revoked, so its final model includes "
+                "their gradients; provision a new job for a model without them",
+                indexes,
+            )
 
 
 @contextmanager
@@ -234,7 +255,8 @@ def _open_authority(path: Path) -> Iterator[tuple[Cluster, Authority]]:
         )
     # NFS locks only files that are open for writing, and SMB forbids reads of a locked file.
     with key_path.with_name(_LOCK_FILE_NAME).open("ab") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
+        with add_error_filename(Path(file.name)):
+            fcntl.flock(file, fcntl.LOCK_EX)
         cluster = open_cluster(path)
         if (signed_amendments := fetch_amendments(cluster)) != cluster.kit.signed_amendments:
             _store_amendments(cluster, signed_amendments)

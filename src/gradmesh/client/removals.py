@@ -2,11 +2,12 @@
 
 from typing import NamedTuple
 
+from gradmesh.audit.weights import get_weight_summary
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state
-from gradmesh.client.status import select_view
+from gradmesh.client.status import read_weight_summary, select_view
 from gradmesh.errors import InputError
 from gradmesh.protocol import Membership, count_attackers, create_mask, is_quorum_of
 from gradmesh.worker.query_handler import Query
@@ -42,6 +43,22 @@ def plan_removal(cluster: Cluster, index: int, *, is_revocation: bool) -> tuple[
             f"`gradmesh members waive KITS {index}`"
         )
     return tuple(sorted((required if has_copy else set()) | waived & {index}))
+
+
+def is_last_member_with_rows(cluster: Cluster, index: int) -> bool:
+    """A shard can gain or lose its rows, so the signed row counts decide only without a step."""
+    membership = cluster.membership
+    view = select_view([answer.status for answer in cluster.query_members().answers], cluster)
+    weights, reported_indexes = {}, set(membership.members)
+    if view:
+        weights = get_weight_summary(view).applied_weights
+        reported_indexes = {member.index for member in view.members}
+    elif cluster.run is not None:
+        weights = read_weight_summary(cluster).applied_weights
+    empty_indexes = set(membership.list_workers_without_rows())
+    if any(weights.values()):
+        empty_indexes = reported_indexes - weights.keys()
+    return membership.members.keys() - empty_indexes == {index}
 
 
 def find_unwaived_workers(cluster: Cluster) -> tuple[list[int], bool]:

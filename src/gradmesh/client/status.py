@@ -98,7 +98,7 @@ def get_job_status(path: Path) -> JobStatus:
     if cluster.run is not None:
         _add_local_processes(workers, cluster, cluster.run, has_view=view is not None)
     manifest = cluster.kit.manifest
-    weights = get_weight_summary(view) if view else _read_weight_summary(cluster)
+    weights = get_weight_summary(view) if view else read_weight_summary(cluster)
     for index, worker in workers.items():
         worker.applied_weight = weights.applied_weights.get(index)
         worker.effective_weight = weights.clipped_workers.get(index, 1.0)
@@ -144,7 +144,7 @@ def _rank_view(status: WorkerStatus) -> tuple[int, ...]:
     return status.membership_version, number, len(status.missing_workers), live_count
 
 
-def _read_weight_summary(cluster: Cluster) -> WeightSummary:
+def read_weight_summary(cluster: Cluster) -> WeightSummary:
     assert cluster.run is not None
     state = read_newest_state(cluster.run, cluster.membership.members)
     if state is None or not state.version.id.number:
