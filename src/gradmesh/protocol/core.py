@@ -13,6 +13,7 @@ from gradmesh.protocol.actions import Action, Compute, Log
 from gradmesh.protocol.exchange.aggregator import Inbox
 from gradmesh.protocol.exchange.contributor import Contributor
 from gradmesh.protocol.exchange.cosigner import Cosigner
+from gradmesh.protocol.exchange.mismatches import MismatchHistory
 from gradmesh.protocol.exchange.pacing import Pacer
 from gradmesh.protocol.exchange.relay import Relay
 from gradmesh.protocol.exchange.review import Reviewer
@@ -103,6 +104,7 @@ class WorkerCore:
         self._checks = CheckHistory()
         self.root: Root | None = None
         self.cosigner: Cosigner | None = None
+        self._mismatches = MismatchHistory()
         self._term = control.election.term
         self._report_key: tuple[int, VersionId, int] | None = None
         self._reported_total: EncodedTotal | None = None
@@ -380,7 +382,9 @@ class WorkerCore:
             self._outbox.collector = self.root.collector
         elif may_lead and self.index in election.roster.list_cosigners(self._term):
             reviewer = Reviewer(votes, self._stepper)
-            self.cosigner = Cosigner(reviewer, self.relay.version, self._add_action, now)
+            self.cosigner = Cosigner(
+                reviewer, self.relay.version, self._mismatches, self._add_action, now
+            )
         # An aggregator needs an own entry, and must not wait for its own gradient.
         self._log_push(NO_VERSION_ID, None)
         if not self.root:

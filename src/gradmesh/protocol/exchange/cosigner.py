@@ -11,8 +11,9 @@ from functools import partial
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol.actions import Action, Compute, Log
 from gradmesh.protocol.exchange.copies import Copies
+from gradmesh.protocol.exchange.mismatches import MismatchHistory
 from gradmesh.protocol.exchange.retention import detach_pushes
-from gradmesh.protocol.exchange.review import Reviewer
+from gradmesh.protocol.exchange.review import ResultMismatchError, Reviewer
 from gradmesh.protocol.exchange.totals import Push
 from gradmesh.protocol.exchange.transcripts import Decision, LeaderResult, Receipt
 from gradmesh.protocol.exchange.versions import Version
@@ -29,11 +30,18 @@ class Cosigner:
     """One worker's part in one term. Once it has missed or refused a round, it signs no more."""
 
     def __init__(
-        self, reviewer: Reviewer, inherited: Version, log: Callable[[Log], None], now: float
+        self,
+        reviewer: Reviewer,
+        inherited: Version,
+        mismatches: MismatchHistory,
+        log: Callable[[Log], None],
+        now: float,
     ) -> None:
         self._reviewer = reviewer
         self._term = reviewer.term
         self._log = log
+        self._mismatches = mismatches
+        self._has_run_round = False
         self._parent = self._version = inherited
         self._pulled_id = inherited.id
         self._copies = Copies(reviewer.signer)
@@ -135,6 +143,9 @@ class Cosigner:
         self._copies.rounds.popleft()
         pushes = [decision.own_push, *(copies[index] for index in decision.push_signatures)]
         self._parent = dataclasses.replace(self._version, header=decision.parent)
+        # A training loop that has not run this round may still lack its settings.
+        total = self._own_push and self._own_push.entries[0].total
+        self._has_run_round = bool(total and decision.parent.has_model_of(total.version_number))
         return self._start_computation(
             partial(self._reviewer.repeat_round, self._parent, pushes, decision)
         )
@@ -147,8 +158,15 @@ class Cosigner:
         try:
             return run()
         except (ValueError, ArithmeticError, GradmeshError) as error:
+            if isinstance(error, ResultMismatchError):
+                self._record_mismatch()
             message = f"not signing the version of leader {self._reviewer.leader}: {error}"
             return Log("refused_version", message, is_warning=True)
+
+    def _record_mismatch(self) -> None:
+        if self._own_push and self._has_run_round and not self._reviewer.is_reproducible:
+            index, number = self._own_push.entries[0].index, self._parent.header.number
+            self._mismatches.add_mismatch(self._reviewer.roster, index, self._term, number)
 
     def _finish_computation(self, result: Version | Log, _: float) -> None:
         self._is_computing = False

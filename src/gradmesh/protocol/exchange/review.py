@@ -26,6 +26,10 @@ from gradmesh.protocol.signatures import encode_content, sign_struct
 _TOLERANCE, _EXACT_TOLERANCE = 2.0**-6, 2.0**-14
 
 
+class ResultMismatchError(ValueError):
+    """The leader and this worker have computed different results from the same input."""
+
+
 class Reviewer:
     """The computations of one co-signer in one term. They return versions with its signature."""
 
@@ -35,6 +39,7 @@ class Reviewer:
         self.leader = self.roster.get_leader(term)
         self.signer = stepper.signer
         self.settings = stepper.settings
+        self.is_reproducible = stepper.optimizer.is_reproducible()
         self._stepper = stepper
         self._votes = votes
         self._sampler = create_sampler(stepper.signer, term)
@@ -89,14 +94,16 @@ class Reviewer:
         if encode_content(header) != encode_content(version.header) or not (
             digest == own.header.digest or (has_step and is_same_step(*models, tolerance))
         ):
-            raise ValueError(
+            raise ResultMismatchError(
                 f"version {header.number} is not the result of its input. One of the two "
                 "workers is faulty, or the optimizer or the initial model is not deterministic"
             )
         if state_digest != own.header.state_digest and not (
             state is not None and self._stepper.matches_state(state)
         ):
-            raise ValueError("the optimizer state that it hands over differs from this worker's")
+            raise ResultMismatchError(
+                "the optimizer state that it hands over differs from this worker's"
+            )
         return dataclasses.replace(version, header=sign_struct(self.signer, header))
 
     def _check_pushes(self, parent: Version, pushes: list[Push]) -> None:
