@@ -148,3 +148,18 @@ def test_step_that_changes_an_attribute_of_the_program_is_refused(update):
 
     with pytest.raises(InputError, match=r"changes the attribute '(slow|count)'"):
         compare_with_pytorch(create_optimizer)
+
+
+def test_post_hook_that_applies_an_earlier_view_of_a_parameter_is_refused():
+    def create_optimizer(item):
+        optimizer, view = torch.optim.SGD([item], 0.5), item.detach()
+        optimizer.register_step_post_hook(lambda *_: item.data.div_(view.norm()))
+        return optimizer
+
+    with pytest.raises(InputError, match="kept from an earlier step"):
+        compare_with_pytorch(create_optimizer)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each worker counts its own steps")
+def test_hook_counts_the_steps_in_a_python_number():
+    compare_hook(lambda item, *_: count_in_attribute(item))

@@ -20,9 +20,15 @@ class HookTensors:
     def __init__(self) -> None:
         self._current: WeakSet[UntypedStorage] = WeakSet()
         self._stale: WeakSet[UntypedStorage] = WeakSet()
+        self._outdated: set[UntypedStorage] = set()
 
     def add_sources(self, tensors: Any) -> None:
         self._current.update(collect_storages(tensors))
+
+    def add_stale_tensors(self, tensors: Any) -> None:
+        """They count as stale until the end of this step."""
+        self._outdated |= collect_storages(tensors)
+        self._stale.update(self._outdated)
 
     def record_operation(self, name: str, inputs: Any, outputs: Any) -> None:
         # These read only the shape and the type of their input.
@@ -37,6 +43,8 @@ class HookTensors:
         return any(item in self._stale for item in collect_storages(values))
 
     def finish_step(self, optimizers: Sequence[Optimizer]) -> None:
+        self._stale.difference_update(self._outdated)
+        self._outdated.clear()
         if not self._current:
             return
         pending = list(optimizers)

@@ -65,8 +65,9 @@ def redirect_step_hooks(
 ) -> Iterator[None]:
     """In this context, the copy `optimizer` runs the current hooks of `original` on `copies`."""
     for hooks in (_global_optimizer_pre_hooks, _global_optimizer_post_hooks):
+        wrap_hook = partial(_Hook, is_post_hook=hooks is _global_optimizer_post_hooks)
         # For any other step, the wrapper only calls the hook.
-        hooks.update({k: _Hook(h) for k, h in list(hooks.items()) if not isinstance(h, _Hook)})
+        hooks.update({k: wrap_hook(h) for k, h in list(hooks.items()) if not isinstance(h, _Hook)})
     tables = _lend_hooks(original, optimizer)
     token = _copies.set({key: copies[key] for key in copies if isinstance(key, nn.Parameter)})
     tensors_token = _hook_tensors.set(tensors)
@@ -86,7 +87,8 @@ def _lend_hooks(original: Optimizer, optimizer: Optimizer) -> list[dict[int, Any
     for table, hooks in zip(tables, list_hook_tables(original), strict=True):
         for key, hook in list(hooks.items()):
             is_own_method = getattr(hook, "__self__", None) is original
-            table[key] = _Hook(MethodType(hook.__func__, optimizer) if is_own_method else hook)
+            function = MethodType(hook.__func__, optimizer) if is_own_method else hook
+            table[key] = _Hook(function, is_post_hook=table is tables[1])
     for name, value in list(vars(optimizer).items()):
         if isinstance(value, Optimizer) and isinstance(vars(original).get(name), Optimizer):
             tables += _lend_hooks(vars(original)[name], value)
@@ -94,14 +96,18 @@ def _lend_hooks(original: Optimizer, optimizer: Optimizer) -> list[dict[int, Any
 
 
 class _Hook:
-    def __init__(self, function: Callable[..., Any]) -> None:
-        self._function = function
+    def __init__(self, function: Callable[..., Any], *, is_post_hook: bool) -> None:
+        self._function, self._is_post_hook = function, is_post_hook
 
     def __call__(self, optimizer: Optimizer, *args: Any) -> Any:
         if (copies := _copies.get()) is None:
             return self._function(optimizer, *args)
         owned = [(item, item.grad) for item in copies.values()], list(optimizer.state.values())
         guard = _WriteGuard(owned, _hook_tensors.get())
+        if self._is_post_hook:
+            # A view that the program took with `detach` is not redirected, so it lacks this step.
+            stepped = [key for key, item in copies.items() if item.grad is not None]
+            _hook_tensors.get().add_stale_tensors(stepped)
         attributes = {parameter: dict(vars(parameter)) for parameter in copies}
         _replace_parameters(optimizer, {item: key for key, item in copies.items()})
         try:
