@@ -8,6 +8,6 @@
 
 **Fix.** Each is refused. The leader's loop is idle during its step, so any change of the original groups in that time comes from a hook.
 
-**Open.** A loop over the entries of the empty state looks like a read.
+A reset of each entry has [its own fix](reset-of-state-entries.md).
 
 **Tests:** the last ones of `tests/pytorch/test_handover_state.py` and `tests/pytorch/test_loop_optimizer.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It omits attributes that still have their initial value.
 
-**Open.** A measured time is still refused. Accepting it would let a leader set any number that an optimizer keeps in an attribute.
+**Open.** A measured time [ends the job with an error](unsigned-steps.md). Accepting it would let a leader set any number that an optimizer keeps in an attribute.
 
 **Tests:** `test_cosigner_accepts_an_attribute_that_differs_by_worker` in `tests/pytorch/test_handover_state.py`.

@@ -11,6 +11,6 @@
 The first version stalled for the whole pause. The paused worker had no total in the new term's first round, and then reused its old one. That counted as a return, and the
 rollback waited for it. Any pause that began with a term had that effect. A paused worker now drops its total once a step has lacked it.
 
-**Open.** The only candidate cannot resign, and the others must continue during its pause. It waits only if the job's record shows that the loop sets rates.
+The only candidate cannot resign. It continued during its pause unless the loop had already set a rate, which lost a first edit: a loss of 1,576 instead of 452. It now always waits.
 
 **Tests:** `tests/pytorch/test_slow_leader.py`.

@@ -1,0 +1,7 @@
+# A program's own checkpoint shifted its schedule
+
+- **Finder:** an independent test of the clients.
+- **Symptom:** a restarted program that loaded its optimizer and its scheduler trained at rate 0 for the last 40% of its job, without an error.
+- **Cause:** the constructor took the loaded values for those of round 0.
+- **Fix:** each `state_dict` includes the job's id and its values of round 0, which the same job restores. The state directory records the first `last_epoch`, and a higher one is refused.
+- **Tests:** `tests/pytorch/test_own_checkpoints.py`.
