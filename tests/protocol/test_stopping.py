@@ -191,3 +191,43 @@ def test_a_worker_that_returns_after_the_selection_causes_a_rollback():
     assert progress.repeated_rounds > 100
     assert not progress.restored_position
     assert_equal_weights(simulator)
+
+
+def compute_loss_of_overfitted_shard(index, position):
+    """Only worker 3 overfits, from position 40 on, and that outweighs the others' gains."""
+    return 1 + min(abs(position - 40), 30) / 100 if index == 3 else 1 - position / 10_000
+
+
+@pytest.mark.parametrize(
+    ("start_position", "end_position"),
+    [(80, 81), (80, 88), (78, 82), (70, 300), (ROUNDS, ROUNDS + 1)],
+)
+def test_an_absence_at_a_validation_keeps_the_best_version(start_position, end_position):
+    topology = create_topology([4], outbound_only=[3])
+    simulator, models = create_job(compute_loss_of_overfitted_shard, topology=topology)
+    run_to_position(simulator, start_position - 2)
+    worker, observer = simulator.workers[3], simulator.workers[0]
+    run_until(simulator, lambda: worker.get_position() >= start_position)
+    simulator.inject_fault(kill := Kill(workers=(3,)))
+    run_until(
+        simulator, lambda: observer.has_final_model() or observer.get_position() >= end_position
+    )
+    simulator.remove_fault(kill)
+    simulator.run_until_finished()
+    assert get_final_bytes(simulator) == models[40]
+    assert not simulator.audit().missing_workers
+
+
+def test_the_loss_of_a_discarded_version_does_not_count_for_a_dead_worker():
+    def compute_loss(index, position):
+        return 1 + (position > 40) if index == 3 else 1 - position / 10_000
+
+    simulator, _ = create_job(compute_loss, topology=create_topology([6], outbound_only=[3, 4]))
+    run_to_position(simulator, 43)
+    simulator.inject_fault(kill := Kill(workers=(4,)))
+    run_to_position(simulator, 65)
+    simulator.inject_fault(Kill(workers=(3,)))
+    simulator.remove_fault(kill)
+    run_until(simulator, simulator.workers[0].has_final_model)
+    progress = get_final_header(simulator).progress
+    assert progress.repeated_rounds and not progress.restored_position

@@ -24,7 +24,7 @@ from gradmesh.protocol.exchange.rollback import (
     plan_savepoint,
 )
 from gradmesh.protocol.exchange.rounds import ClosedRound
-from gradmesh.protocol.exchange.stopping import judge_version
+from gradmesh.protocol.exchange.stopping import encode_savepoint_losses, judge_version
 from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE, StepRates, sum_wrong_rates
 from gradmesh.protocol.exchange.versions import Delta, Progress, RoundTimes, SavepointAction
 from gradmesh.protocol.learning import (
@@ -225,7 +225,8 @@ class _Planner(NamedTuple):
         delta = Delta(times=times, savepoint_action=SavepointAction.ROLL_BACK, rewinds_data=True)
         if savepoint:
             present_mask = create_mask(np.flatnonzero(self.closed.find_present_rows()).tolist())
-            delta = replace(delta, reported=encode_mask(present_mask))
+            losses = encode_savepoint_losses(savepoint, self.closed.row_count)
+            delta = replace(delta, validation_losses=losses, reported=encode_mask(present_mask))
             return RoundPlan(delta, None, progress, max_age=0)
         rates = StepRates(0, 0, prior_rate=0)
         delta = replace(delta, rates=rates, savepoint_action=SavepointAction.RELEASE)

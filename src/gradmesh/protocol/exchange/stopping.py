@@ -15,7 +15,7 @@ from gradmesh.protocol.exchange.budget import Budget
 from gradmesh.protocol.exchange.rounds import ClosedRound
 from gradmesh.protocol.exchange.schedule import RECOVERY_ROUNDS
 from gradmesh.protocol.exchange.tally import Tally, find_missing_workers, restore_tally
-from gradmesh.protocol.exchange.versions import Delta, Progress, Version, apply_delta
+from gradmesh.protocol.exchange.versions import Delta, Progress, Savepoint, Version, apply_delta
 from gradmesh.protocol.membership.members import Membership
 from gradmesh.protocol.membership.roster import Roster, Rosters, create_mask, encode_mask
 from gradmesh.protocol.settings import ProtocolSettings
@@ -50,28 +50,37 @@ def is_plateau(settings: ProtocolSettings, progress: Progress) -> bool:
 
 
 def judge_version(settings: ProtocolSettings, closed: ClosedRound, budget: Budget) -> Validation:
-    """Compare the round's version with the best one, on the workers that have validated both."""
+    """Compare the round's version with the best one, on the workers that have validated that."""
     progress, interval = closed.parent.header.progress, settings.validation_rounds
     remaining_rounds = settings.rounds - progress.position
     is_result = closed.parent.is_restored and not remaining_rounds
     if is_result or not is_validation_due(settings, progress.position):
         return Validation()
-    losses, weights = _collect_losses(closed)
+    reported_losses, weights = _collect_losses(closed)
+    losses, weights = _impute_absent_losses(closed, reported_losses, weights)
     change, outlier_change = _compare_losses(settings, closed, budget, losses, weights)
     tolerance = settings.validation_tolerance
     if not remaining_rounds:
         missing = _encode_missing_members(budget.tally, closed.roster)
         is_worse = change + outlier_change > tolerance
+        losses = reported_losses if is_worse else losses
         return Validation(Delta(losses.tobytes(), restores_best=is_worse, missing=missing))
     # A barely trained version wins by chance if the validation rows have few positives.
     margin = tolerance if progress.best_position <= settings.validation_warmup_rounds else 0.0
     # Outliers can only keep the best version here. Otherwise liars could worsen it step by step.
-    delta = Delta(losses.tobytes(), keeps_parent=change + max(0.0, outlier_change) <= margin)
+    is_best = change + max(0.0, outlier_change) <= margin
+    # The best version's tally must show which workers have not validated it.
+    delta = Delta((reported_losses if is_best else losses).tobytes(), keeps_parent=is_best)
     is_worse = change + min(0.0, outlier_change) > _SKIP_TOLERANCE_FACTOR * tolerance
     if not is_worse or settings.runs_all_rounds or not is_plateau(settings, progress):
         return Validation(delta)
     skippable_rounds = max(0, remaining_rounds - RECOVERY_ROUNDS)
     return Validation(delta, skippable_rounds // (2 * interval) * interval)
+
+
+def encode_savepoint_losses(savepoint: Savepoint, row_count: int) -> bytes:
+    """Return the `validation_losses` of a rollback, which replace those of discarded versions."""
+    return _pad_losses(savepoint.state.tally, row_count).astype("<f4").tobytes()
 
 
 def restore_best_version(
@@ -142,6 +151,26 @@ def _collect_losses(closed: ClosedRound) -> tuple[NDArray[np.float32], NDArray[n
         is_fresh = closed.parent.header.has_model_of(total.version_number)
         if is_fresh and total.validation_loss is not None:
             losses[index], weights[index] = np.fmin(total.validation_loss, np.inf), total.weight
+    return losses, weights
+
+
+def _impute_absent_losses(
+    closed: ClosedRound, losses: NDArray[np.float32], weights: NDArray[np.float64]
+) -> tuple[NDArray[np.float32], NDArray[np.float64]]:
+    """Reuse the latest loss of each member without a fresh total, if it exceeds its best one.
+
+    Otherwise the others would select a version that is known to overfit that member's shard.
+    """
+    parent, totals, losses, weights = closed.parent, closed.totals, losses.copy(), weights.copy()
+    if parent.best is None or not parent.header.progress.best_position:
+        return losses, weights
+    latest_losses = _pad_losses(parent.state.tally, len(losses))
+    is_worse = latest_losses > _pad_losses(parent.best.tally, len(losses))
+    for index in np.flatnonzero(is_worse & np.isfinite(latest_losses)).tolist():
+        is_fresh = index in totals and parent.header.has_model_of(totals[index].version_number)
+        if index in closed.roster.members and not is_fresh:
+            losses[index] = latest_losses[index]
+            weights[index] = closed.roster.membership.objective_weights.get(index, 1.0)
     return losses, weights
 
 
