@@ -53,6 +53,7 @@ from gradmesh.protocol.membership.members import (
 )
 from gradmesh.protocol.membership.roster import (
     MEMBERS_PER_ATTACKER,
+    TERMS_PER_VERSION,
     Roster,
     count_attackers,
     create_mask,
@@ -94,6 +95,7 @@ __all__ = [
     "MEMBERS_PER_ATTACKER",
     "MIN_SUM_BITS",
     "SIGNATURE_SIZE",
+    "TERMS_PER_VERSION",
     "TICKS_PER_TIMEOUT",
     "WEIGHT_TOLERANCE",
     "Amendment",

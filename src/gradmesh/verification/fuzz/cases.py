@@ -87,9 +87,9 @@ def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)
     return FuzzCase(scenario, tuple(triggered), frozenset(empty_workers), training)
 
 
-def create_control_case(case: FuzzCase) -> FuzzCase:
-    """Return the same job without faults, and with all amendments in its first rounds."""
-    amendments = [(0.0, amendment) for _, amendment in case.scenario.amendments]
+def create_control_case(case: FuzzCase, amendment_count: int | None = None) -> FuzzCase:
+    """Return the same job without faults, and with the first amendments, or all, at its start."""
+    amendments = [(0.0, amendment) for _, amendment in case.scenario.amendments[:amendment_count]]
     scenario = dataclasses.replace(case.scenario, faults=faults.FaultPlan(), amendments=amendments)
     return dataclasses.replace(case, scenario=scenario, triggered_faults=())
 

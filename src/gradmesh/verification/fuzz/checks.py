@@ -7,7 +7,7 @@ from collections.abc import Callable
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol import list_term_members
+from gradmesh.protocol import TERMS_PER_VERSION, list_term_members
 from gradmesh.simulation.cluster import SimulationError
 from gradmesh.simulation.event_queue import EventLimitError
 from gradmesh.verification.fuzz.cases import FuzzCase, create_case, create_control_case
@@ -51,7 +51,7 @@ def check_trial(trial: Trial) -> HistoryReport:
     )
     report.counts["simulator events"] = trial.simulator.queue.event_count
     if result := _find_result(trial):
-        _check_weights(trial, result[0], report)
+        _check_weights(trial, *result, report)
         _check_named_workers(trial, *result, report)
     return report
 
@@ -84,7 +84,9 @@ def _measure_weights(trial: Trial, result: TrainedModel) -> FloatVector:
     return weights * len(weights) / (weights.sum() if result.missing_workers else 1)
 
 
-def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) -> None:
+def _check_weights(
+    trial: Trial, result: TrainedModel, proposal: SignedVersion, report: HistoryReport
+) -> None:
     weights = _measure_weights(trial, result)
     if (error := np.abs(weights - 1).max(initial=0)) <= _WEIGHT_TOLERANCE:
         report.counts["results within 2%"] += 1
@@ -93,7 +95,7 @@ def _check_weights(trial: Trial, result: TrainedModel, report: HistoryReport) ->
     if np.abs(weights - weights.mean()).max() > _WEIGHT_TOLERANCE * abs(weights.mean()):
         report.add_finding("weights", f"the unnamed workers have unequal weights: {weights}")
         return
-    control = Trial(create_control_case(trial.case))
+    control = Trial(create_control_case(trial.case, proposal.header.term // TERMS_PER_VERSION))
     control.run_until_finished()
     control_result = _find_result(control)
     assert control_result is not None
