@@ -31,3 +31,39 @@ def test_a_late_worker_finds_any_restarted_worker_within_its_linger_time():
         running_indexes.clear()
         late.kill(is_power_loss=False)
         finished.kill(is_power_loss=False)
+
+
+def test_a_worker_that_never_ran_gets_the_model_of_a_job_that_waited_to_start():
+    settings = ProtocolSettings(rounds=3, influence=InfluenceConfig(enabled=False))
+    quorum_size, start_count = 106, 116
+    faults = [{"kind": "kill", "workers": list(range(quorum_size, MEMBER_COUNT))}]
+    simulator = create_simulator(create_topology([MEMBER_COUNT]), faults=faults, settings=settings)
+    running_indexes = set(range(quorum_size))
+    simulator.schedule.is_held_down = lambda index: index not in running_indexes
+
+    def start_worker(index):
+        running_indexes.add(index)
+        simulator.workers[index].kill(is_power_loss=False)
+        return simulator.workers[index]
+
+    simulator.queue.run_for(1.5 * settings.network.start_timeout_seconds)
+    assert {core.relay.version.id.number for core in list_cores(simulator)} == {0}
+    for index in range(quorum_size, start_count):
+        start_worker(index)
+    run_until(simulator, lambda: not list_cores(simulator), 400)
+    assert simulator.read_states().keys() == set(range(start_count))
+    expected = simulator.get_final_models()[0].tobytes()
+
+    for trial in range(TRIAL_COUNT):
+        running_indexes.clear()
+        late = start_worker(MEMBER_COUNT - 1 - trial)
+        simulator.queue.run_for(5)
+        assert late.get_status().term.wait_reason == "quorum" and not late.has_final_model()
+        finished = start_worker(trial)
+
+        run_until(simulator, late.has_final_model, settings.network.linger_seconds)
+
+        assert late.core.relay.version.state.model.tobytes() == expected
+        running_indexes.clear()
+        late.kill(is_power_loss=False)
+        finished.kill(is_power_loss=False)

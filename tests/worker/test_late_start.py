@@ -14,21 +14,34 @@ WORKER_COUNT, LATE_INDEX, START_ROUND = 6, 1, 1800
 LABELS = np.array([[key == 0 and row < 40 for row in range(50)] for key in range(10)])
 
 
-def test_a_worker_that_starts_near_the_end_has_the_scores_of_the_others(workspace):
+def provision_merchant_job(workspace, worker_count):
     """The shards are equal except for their ten merchants' names. The first has 80% fraud."""
-    for index in range(WORKER_COUNT):
+    for index in range(worker_count):
         rows = (
             f"site{index}-merchant{key},{row % 5 - 2},{int(label)}\n"
             for (key, row), label in np.ndenumerate(LABELS)
         )
         workspace.write_file(f"shards/{index}.csv", "merchant,amount,label\n" + "".join(rows))
-    addresses = json.dumps(workspace.reserve_addresses(WORKER_COUNT))
+    addresses = json.dumps(workspace.reserve_addresses(worker_count))
     job_path = workspace.write_file(
         "job.toml",
         'data.shards = "shards/*"\n'
-        f'[[sites]]\nname = "east"\nworkers = {WORKER_COUNT}\naddresses = {addresses}\n',
+        f'[[sites]]\nname = "east"\nworkers = {worker_count}\naddresses = {addresses}\n',
     )
     gradmesh.provision_job(job_path, workspace.path / "kits")
+
+
+def assert_equal_scores(workspace, worker_count):
+    model_name = f"state/{LATE_INDEX}/model.safetensors"
+    assert json.loads(workspace.read_metadata(model_name)["missing_workers"]) == []
+    workspace.run("predict", model_name, "shards", "--output", "scores.csv")
+    scores = np.loadtxt(workspace.path / "scores.csv", skiprows=1)
+    fraud_scores = scores.reshape(worker_count, *LABELS.shape)[:, 0].mean(axis=1)
+    np.testing.assert_allclose(fraud_scores, fraud_scores[0], rtol=0.02)
+
+
+def test_a_worker_that_starts_near_the_end_has_the_scores_of_the_others(workspace):
+    provision_merchant_job(workspace, WORKER_COUNT)
     workers = [start_worker(workspace, i) for i in range(WORKER_COUNT) if i != LATE_INDEX]
     wait_for_status(workspace, lambda status: status.workers[0].round >= START_ROUND)
 
@@ -42,9 +55,18 @@ def test_a_worker_that_starts_near_the_end_has_the_scores_of_the_others(workspac
 
     for worker in (*workers, late_worker):
         workspace.finish(worker)
-    model_name = f"state/{LATE_INDEX}/model.safetensors"
-    assert json.loads(workspace.read_metadata(model_name)["missing_workers"]) == []
-    workspace.run("predict", model_name, "shards", "--output", "scores.csv")
-    scores = np.loadtxt(workspace.path / "scores.csv", skiprows=1)
-    fraud_scores = scores.reshape(WORKER_COUNT, *LABELS.shape)[:, 0].mean(axis=1)
-    np.testing.assert_allclose(fraud_scores, fraud_scores[0], rtol=0.02)
+    assert_equal_scores(workspace, WORKER_COUNT)
+
+
+def test_a_job_of_four_waits_for_a_late_worker_and_gives_it_the_scores_of_the_others(workspace):
+    provision_merchant_job(workspace, 4)
+    workers = [start_worker(workspace, i) for i in range(4) if i != LATE_INDEX]
+    # That `wait_reason` follows `network.start_timeout_seconds`.
+    status = wait_for_status(workspace, lambda status: status.term.wait_reason == "recovery")
+    assert status.term.required_workers == (LATE_INDEX,)
+    assert not any(worker.round for worker in status.workers)
+
+    for worker in (*workers, start_worker(workspace, LATE_INDEX)):
+        workspace.finish(worker)
+
+    assert_equal_scores(workspace, 4)

@@ -1,12 +1,16 @@
 """Membership changes stay in force when a state directory or the operator's kit is restored."""
 
 import shutil
+import time
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import gradmesh
+from gradmesh.client.states import read_durable_state, read_progress
+from gradmesh.protocol import NetworkConfig
 from gradmesh.provisioning.kit import read_amendments
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import provision_weight_job, wait_for_status
@@ -281,3 +285,37 @@ def test_a_kit_with_a_conflicting_amendment_stops_the_workers(workspace):
     assert gradmesh.stop_job("operator") == 2
     for worker in workers:
         workspace.finish(worker)
+
+
+def test_an_address_change_beside_a_stale_worker_loses_no_round(workspace):
+    workers = start_job(workspace, 3, rounds=2000)
+    workers[0].kill()
+    stale_round = max(worker.round for worker in wait_for_status(workspace, bool).workers)
+    wait_for_status(workspace, lambda status: status.workers[1].round > stale_round + 50)
+    stop_workers(workspace, workers)
+    expected = read_progress(Path("state/1"))
+    workspace.run("members", "remove", "kits", 2, exit_code=1)
+    arguments = ("--address", workspace.reserve_addresses(1)[0], "--data", "shards/2.csv")
+    workspace.run("members", "add", "kits", *arguments, exit_code=1)
+
+    workers = [start_worker(workspace, 0), start_worker(workspace, 3, "shards/2.csv")]
+    wait_for_status(workspace, lambda status: 1 in status.term.required_workers)
+    time.sleep(1.5 * NetworkConfig().start_timeout_seconds)
+    assert read_progress(Path("state/0")).position < stale_round + 10
+    workers.append(start_worker(workspace, 1))
+    wait_for_status(workspace, lambda status: status.term.required_workers == (2,))
+    gradmesh.waive_workers("kits", [2])
+
+    wait_for_status(workspace, lambda status: all(w.state == "training" for w in status.workers))
+    for index in (0, 1, 3):
+        progress = read_durable_state(Path(f"state/{index}")).version.header.progress
+        # The addition causes a rollback, which adds the resumed position to `repeated_rounds`.
+        assert (progress.repeated_rounds or progress.position) >= expected.round
+    assert gradmesh.export_model("state/1", "export.safetensors").round >= expected.round
+    workspace.set_step_seconds(0)
+    for worker in workers:
+        workspace.finish(worker)
+    assert workspace.read_metadata("state/1/model.safetensors")["missing_workers"] == "[]"
+    np.testing.assert_allclose(
+        workspace.read_weights("state/1/model.safetensors"), 1 / 3, rtol=0.02
+    )
