@@ -1,4 +1,5 @@
 import gzip
+import shutil
 
 import pytest
 
@@ -65,3 +66,16 @@ def test_an_added_shard_may_have_the_keys_of_an_earlier_release(
         options = {"statistics_path": workspace.path / "new.json"}
 
     assert add_member(kits, **options)[0] == 1
+
+
+@pytest.mark.parametrize("name", ["shards/0/new.csv", "copy"])
+def test_a_part_of_a_members_directory_is_refused(workspace, name):
+    job_path = workspace.create_weight_job([])
+    for day in range(4):
+        workspace.write_unit_shard(f"shards/0/{day}.csv", day, 5)
+    with open_run(job_path, run := RunDirectory(workspace.path / "run")):
+        workspace.write_unit_shard("shards/0/new.csv", 4, 5)
+    shutil.copytree("shards/0", "copy", ignore=shutil.ignore_patterns("0.csv"))
+
+    with pytest.raises(InputError, match="the shard of worker 0"):
+        add_member(run.path, data_path=workspace.path / name)

@@ -4,6 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
+import pyarrow.csv
 import pytest
 
 import gradmesh
@@ -145,3 +146,73 @@ def test_a_damaged_file_history_counts_as_a_lost_one(workspace):
     workspace.write_file("run/workers/0/shard-files.json", '{"changes":{]}')
 
     assert workspace.run_json(*TRAIN)["audit"]["passed"]
+
+
+def write_table(path, csv_name):
+    """Replace the rows of a Delta table, and delete its earlier files."""
+    old_files = list(Path(path).glob("*.parquet"))
+    rows = pyarrow.csv.read_csv(csv_name)
+    pytest.importorskip("deltalake").write_deltalake(path, rows, mode="overwrite")
+    for file in old_files:
+        file.unlink()
+
+
+@pytest.fixture
+def table_run(workspace):
+    workspace.create_weight_job([2, 2], rounds=20)
+    write_table("january/0", "shards/0.csv")
+    edit_job("shards/*", "january/*")
+    list_shards()
+
+
+@pytest.mark.usefixtures("table_run")
+def test_another_table_is_no_moved_shard():
+    write_table("february/0", "shards/1.csv")
+    edit_job("january", "february")
+    with pytest.raises(gradmesh.InputError, match="february/0 has none of the known files"):
+        list_shards()
+
+    Path("january").rename("moved")
+    edit_job("february", "moved")
+    assert list_shards() == {0: "moved/0"}
+
+
+@pytest.mark.usefixtures("table_run")
+def test_a_table_may_move_with_the_files_of_its_latest_start(workspace):
+    write_table("january/0", "shards/1.csv")
+    workspace.run(*TRAIN)
+    Path("january").rename("moved")
+    edit_job("january", "moved")
+
+    assert list_shards() == {0: "moved/0"}
+
+
+@pytest.mark.usefixtures("amended_run")
+def test_an_added_shard_may_not_be_overwritten(workspace):
+    workspace.write_unit_shard("shards/3.csv", 1, 4, row_count=1)
+
+    with pytest.raises(gradmesh.InputError, match=r"shards/3\.csv changed"):
+        list_shards()
+
+
+def test_a_new_shard_is_not_taken_for_that_of_a_removed_worker(workspace):
+    workspace.create_weight_job([2] * 3, column_count=4)
+    edit_job("shards/*", "shards/*/train.csv")
+    for index in range(3):
+        os.renames(f"shards/{index}.csv", f"shards/{index}/train.csv")
+    list_shards()
+    gradmesh.remove_member("run", 1)
+    workspace.write_unit_shard("shards/3/train.csv", 3, 4)
+
+    with pytest.raises(gradmesh.InputError, match=r"shards/3/train\.csv was added"):
+        list_shards()
+
+
+@pytest.mark.usefixtures("amended_run")
+def test_a_removal_keeps_the_record_that_earlier_releases_compare():
+    expected = Path("run/run.json").read_bytes()
+    gradmesh.remove_member("run", 1)
+
+    list_shards()
+
+    assert Path("run/run.json").read_bytes() == expected

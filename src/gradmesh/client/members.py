@@ -30,7 +30,7 @@ from gradmesh.data.shard_fingerprint import (
     compute_shard_fingerprint,
     find_digests,
 )
-from gradmesh.data.shards import list_data_files
+from gradmesh.data.shards import find_shared_path, list_data_files
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
 from gradmesh.paths import (
@@ -402,9 +402,14 @@ def _compute_shard_statistics(cluster: Cluster, path: Path) -> ShardStatistics:
 
 
 def _check_shard_is_new(cluster: Cluster, run: RunDirectory, data_path: Path) -> None:
+    label = cluster.kit.manifest.job.data.label
     for index in cluster.membership.members:
         if run.find_shard(index).resolve() == data_path.resolve():
             raise InputError(f"--data: {data_path} is the shard of worker {index}; name a new one")
+        if shared_path := find_shared_path([run.find_shard(index), data_path], label):
+            raise InputError(
+                f"--data: {shared_path} is also in the shard of worker {index}; name a new shard"
+            )
     holdout = cluster.kit.manifest.job.data.holdout
     if holdout and path_exists(path := Path(run.read_record().job_directory, holdout)):
         # A smaller file may have only the header, with which every shard begins.

@@ -188,8 +188,17 @@ def compute_sort_key(name: str) -> tuple[list[str | int], str]:
 
 def _check_disjoint(shards: list[Path], holdout: Path | None, label: str) -> None:
     """Reject rows that would be trained on twice, or both trained and evaluated on."""
+    if path := find_shared_path(shards + ([holdout] if holdout else []), label):
+        raise InputError(
+            f"{path} is selected more than once by data.shards and data.holdout; "
+            "change them so that each file belongs to one worker or to the holdout"
+        )
+
+
+def find_shared_path(shards: list[Path], label: str) -> Path | None:
+    """Return a path that two of `shards` are, contain or link to, if any."""
     paths, link_targets = [], set[Path]()
-    for selected in shards + ([holdout] if holdout else []):
+    for selected in shards:
         links: list[str] = []
         if is_directory(selected) and find_table(selected) is None:
             _scan_directory(selected, links)
@@ -201,10 +210,8 @@ def _check_disjoint(shards: list[Path], holdout: Path | None, label: str) -> Non
         if first_indices[path] != index or any(parent in first_indices for parent in path.parents):
             if path in link_targets and is_regular_file(path) and not _has_rows(path, label):
                 continue
-            raise InputError(
-                f"{path} is selected more than once by data.shards and data.holdout; "
-                "change them so that each file belongs to one worker or to the holdout"
-            )
+            return path
+    return None
 
 
 def _has_rows(path: Path, label: str) -> bool:

@@ -18,7 +18,8 @@ import msgspec
 from gradmesh.client.run_directory import FileFingerprint, RunDirectory, RunRecord
 from gradmesh.config_file import read_toml
 from gradmesh.data.files import translate_read_errors
-from gradmesh.data.shards import find_shards, list_files
+from gradmesh.data.shard_fingerprint import FileDigest, ShardFingerprint, find_digests
+from gradmesh.data.shards import find_shards, list_data_files, list_files
 from gradmesh.data.tables.snapshot import find_table
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, drop_removed_keys, parse_job
@@ -32,6 +33,7 @@ from gradmesh.paths import (
 from gradmesh.provisioning.kit import load_kit, read_manifest
 from gradmesh.provisioning.preflight import JobPlan, check_job
 from gradmesh.provisioning.provision import write_kits
+from gradmesh.provisioning.shard_identity import matches_latest_start
 from gradmesh.storage.files import create_directory, write_atomically
 from gradmesh.storage.lock import DirectoryLock, DirectoryLockedError
 
@@ -97,16 +99,20 @@ def _check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirec
             f"{job_path}: data.holdout is the shard of an added worker; name other rows"
         )
     shards = [shard for shard in shards if shard.resolve() not in added_shards.values()]
-    former = load_kit(run.kits_directory).create_membership().former_members
-    names = _assign_shards(previous, [_get_name(job_path, shard) for shard in shards], former)
+    manifest = read_manifest(run.kits_directory)
+    fingerprints = dict(enumerate(manifest.shard_fingerprints))
+    membership = load_kit(run.kits_directory).create_membership()
+    former = {index: fingerprints.get(index, ()) for index in membership.former_members}
+    names = _assign_shards(previous, job_path, shards, former)
     expected = previous if names is None else _rename_shards(previous, names)
     shards = shards if names is None else [job_path.parent / name for name in names.values()]
     record = _create_record(job_path, previous.job_document, shards, expected.files)
-    manifest = read_manifest(run.kits_directory)
     differences = [
         *describe_job_changes(manifest, previous.job_document, job, document),
         *_compare_shards(expected, record),
+        *_compare_added_shards(run, added_shards),
     ]
+    differences = differences or list(_compare_moved_tables(run, previous, record, names or {}))
     if differences:
         raise InputError(
             f"{job_path} differs from the job that {run.path} was started with: "
@@ -114,7 +120,16 @@ def _check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirec
             "choose another output directory."
         )
     all_names = dict(enumerate(previous.shards)) | (names or {})
-    record = msgspec.structs.replace(record, shards=list(all_names.values()))
+    # Releases up to 0.4.0 also compare the files of former members, as after a downgrade.
+    former_paths = {Path(name) for index, name in all_names.items() if index in former}
+    former_files = {
+        name: fingerprint
+        for name, fingerprint in previous.files.items()
+        if former_paths.intersection((Path(name), *Path(name).parents))
+    }
+    record = msgspec.structs.replace(
+        record, shards=list(all_names.values()), files=former_files | record.files
+    )
     for index, path in added_shards.items():
         if path != run.find_shard(index):
             run.link_shard(index, path)
@@ -125,7 +140,7 @@ def _check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirec
 def _locate_added_shards(
     run: RunDirectory, previous: RunRecord, job_directory: Path, shards: list[Path]
 ) -> dict[int, Path]:
-    """They can move with the job file or with `shards`. Their workers verify their content."""
+    """They can move with the job file or with `shards`."""
     known_shards = {job_directory / name for name in previous.shards}
     paths, new_shards = {}, [shard for shard in shards if shard not in known_shards]
     for link in list_children(run.added_shards_directory):
@@ -147,16 +162,27 @@ def _match_longest_suffix(path: Path, others: list[Path]) -> list[Path]:
 
 
 def _assign_shards(
-    previous: RunRecord, names: list[str], former_indexes: Collection[int]
+    previous: RunRecord, job_path: Path, shards: list[Path], former: dict[int, ShardFingerprint]
 ) -> dict[int, str] | None:
-    """Return the shards to compare by worker index, or None if `names` does not fit the members."""
-    members = {i: name for i, name in enumerate(previous.shards) if i not in former_indexes}
+    """Return the shards to compare by worker index, or None if they do not fit the members.
+
+    Args:
+        former: The signed fingerprint of each former member. An unknown one is empty.
+    """
+    names = [_get_name(job_path, shard) for shard in shards]
+    members = {i: name for i, name in enumerate(previous.shards) if i not in former}
     former_names = set(previous.shards).difference(members.values())
     names = [name for name in names if name not in former_names]
     if len(names) > len(members):
         # The shards of removed workers may have moved with the others.
         paths = [Path(name) for name in names if name not in previous.shards]
-        moved = {str(p) for name in former_names for p in _match_longest_suffix(Path(name), paths)}
+        moved = {
+            str(path)
+            for i, name in enumerate(previous.shards)
+            if name in former_names
+            for path in _match_longest_suffix(Path(name), paths)
+            if not former[i] or _may_have_digests(job_path.parent / path, former[i])
+        }
         names = [name for name in names if name not in moved]
     assigned = dict(zip(members, names, strict=False))
     is_reordered = any(
@@ -237,3 +263,48 @@ def _compare_shards(previous: RunRecord, record: RunRecord) -> list[str]:
     if not differences and previous.shards != record.shards:
         differences.append("data.shards assigns the files to other workers")
     return differences
+
+
+def _compare_added_shards(run: RunDirectory, paths: dict[int, Path]) -> Iterator[str]:
+    """The record has no files of these, so their signed digests decide."""
+    fingerprints = load_kit(run.kits_directory).get_shard_fingerprints()
+    # A worker itself refuses the files of another member, and names that member.
+    digests = frozenset().union(*fingerprints.values())
+    for index, path in paths.items():
+        if fingerprints.get(index) and path_exists(path) and not _may_have_digests(path, digests):
+            yield f"the content of {path} changed"
+
+
+def _may_have_digests(shard: Path, digests: Collection[FileDigest]) -> bool:
+    """Return True also for a table, whose commits can replace every file."""
+    files = list_data_files(shard)
+    is_table = find_table(shard) is not None or any(file.table_entry for file in files)
+    return is_table or bool(find_digests(files, digests))
+
+
+def _compare_moved_tables(
+    run: RunDirectory, previous: RunRecord, record: RunRecord, names: dict[int, str]
+) -> Iterator[str]:
+    """`record` keeps the fingerprints of a table's absent files, so any other table matches it."""
+
+    def has_recorded_file(shard_name: str) -> bool:
+        return any(
+            is_regular_file(path := Path(record.job_directory, name))
+            and _fingerprint_file(path, known).digest == known.digest
+            for name, known in _select_files(record, shard_name)
+        )
+
+    for index, name in names.items():
+        old_name, path = previous.shards[index], Path(record.job_directory, name)
+        old_path = Path(previous.job_directory, old_name)
+        has_moved_with_job = name == old_name and not path_exists(old_path)
+        if has_moved_with_job or resolve_path(path) == resolve_path(old_path):
+            continue
+        if any(_select_files(record, name)) and not (
+            has_recorded_file(name) or matches_latest_start(path, run.get_state_directory(index))
+        ):
+            yield f"{path} has none of the known files of {old_path}"
+
+
+def _select_files(record: RunRecord, shard_name: str) -> Iterator[tuple[str, FileFingerprint]]:
+    return (item for item in record.files.items() if f"{item[0]}/".startswith(f"{shard_name}/"))

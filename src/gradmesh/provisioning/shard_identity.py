@@ -59,12 +59,12 @@ def describe_duplicate_shards(shards: Sequence[ShardStatistics]) -> Iterator[str
 def check_new_shard(
     fingerprint: ShardFingerprint, fingerprints: Mapping[int, ShardFingerprint]
 ) -> None:
-    """Reject the shard of an added worker if it is that of a member in `fingerprints`."""
+    """Reject the shard of an added worker if it has a file of a member in `fingerprints`."""
     for index, other in fingerprints.items():
-        if other and set(other) <= set(fingerprint):
+        if set(other) & set(fingerprint):
             raise InputError(
-                f"the new worker has the shard of worker {index}; name another shard, or remove "
-                f"worker {index} first"
+                f"the new worker has the shard of worker {index}, or files of it; name another "
+                f"shard, or remove worker {index} first"
             )
 
 
@@ -117,6 +117,11 @@ def check_own_shard(
     if problem:
         write_event("shard_changed", f"{problem}; it is now this worker's shard", logging.WARNING)
     return record
+
+
+def matches_latest_start(path: Path, state_directory: Path) -> bool:
+    """Return whether `path` has a file that identified the shard of that worker's latest start."""
+    return bool(find_digests(list_data_files(path), _read_record(state_directory).fingerprint))
 
 
 def save_shard_record(state_directory: Path, record: ShardRecord) -> None:

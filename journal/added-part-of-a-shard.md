@@ -1,0 +1,14 @@
+# `members add` accepted a part of a member's shard
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A member's directory was added again after one of its four files had been replaced, and so was one file of a member's directory.
+Those rows had twice their weight, and nobody was named.
+
+**Cause.** The command required all of a member's signed digests, or an equal path.
+
+**Fix.** One common digest suffices, since only files with rows have one. A run also refuses nested paths, as `data.shards` does.
+
+**Open.** A deployment has digests of only four files for each shard, so it can miss a partial overlap, as `provision` does.
+
+**Test:** `test_a_part_of_a_members_directory_is_refused`.
