@@ -83,3 +83,17 @@ def test_scheduler_that_a_restart_advances_itself_is_refused(provision_kits, tmp
     sgd.load_state_dict(torch.load(tmp_path / "checkpoint", weights_only=True)[0])
     with pytest.raises(InputError, match="changed 'lr' after it loaded"):
         run_program(tmp_path, (module, sgd, LinearLR(sgd)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job's recorded rate applies")
+def test_restart_with_a_lower_rate_applies_it_after_a_warmup(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, TRAINING)
+    for rate, stop_round in [(1.0, 6), (0.1, 10)]:
+        module = nn.ParameterList([torch.zeros(1)])
+        with start_worker(tmp_path, 0, module, torch.optim.SGD(module, rate)) as optimizer:
+            while optimizer.round < stop_round:
+                if optimizer.round < 2:
+                    optimizer.param_groups[0]["lr"] = rate * (optimizer.round + 1) / 2
+                module[0].backward()
+                optimizer.step()
+            assert optimizer.param_groups[0]["lr"] == rate

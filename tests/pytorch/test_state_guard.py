@@ -100,3 +100,14 @@ def test_every_worker_reads_the_state_of_the_job_and_refuses_a_reset(provision_k
 
     barrier = threading.Barrier(2)
     run_workers(run_worker, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the final version has no state")
+def test_finished_job_has_its_optimizer_state(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 3\nlocal_steps = 1")
+    sgd = torch.optim.SGD(module := nn.ParameterList([torch.zeros(1)]), 1.0, momentum=0.5)
+    with start_worker(tmp_path, 0, module, sgd) as optimizer:
+        while not optimizer.is_finished:
+            module[0].backward()
+            optimizer.step()
+    assert sgd.state

@@ -1,5 +1,6 @@
 """The driver of a worker that shares its process with the user's program."""
 
+import logging
 import os
 import socket
 import threading
@@ -20,6 +21,7 @@ class LoopDriver(WorkerDriver):
     def __init__(self, components: WorkerComponents) -> None:
         super().__init__(components)
         self.has_current_version = threading.Event()
+        self._has_reported_mismatch = False
         member = components.membership.members.get(components.index)
         if (
             member
@@ -30,6 +32,13 @@ class LoopDriver(WorkerDriver):
             # After a stop request, the port stays open until the state directory is released.
             components.exit_stack.callback(_listening_ports.pop, self, None)
         self._outcome.add_done_callback(lambda _: self.has_current_version.set())
+
+    def handle_link_failure(self, peer: int, reason: str) -> None:
+        # Events reach stderr only if the program configures logging, and this wait never ends.
+        if "model layout differs" in reason and not self._has_reported_mismatch:
+            self._has_reported_mismatch = True
+            logging.getLogger(__name__).warning("%s", reason)
+        super().handle_link_failure(peer, reason)
 
     def _poll_core(self) -> None:
         super()._poll_core()

@@ -1,6 +1,7 @@
 """An optimizer wrapper for programs that have their own training loop and data loader."""
 
 import dataclasses
+import threading
 import warnings
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -76,6 +77,7 @@ class MeshOptimizer:
         # The position after the current batch, while `iterate_batches` is suspended.
         self._batch_end_index: int | None = None
         self._iterator_count = 0
+        self._iterator_thread: threading.Thread | None = None
         self.is_finished = self._is_running = False
         self.applied_weights: dict[int, float] = {}
         self.missing_workers: tuple[int, ...] = ()
@@ -157,6 +159,7 @@ class MeshOptimizer:
             batches = start_epoch(loader, seed, epoch, batch_index)
             for end_index, batch in enumerate(batches, self.step_index + 1):
                 self._batch_end_index = end_index
+                self._iterator_thread = threading.current_thread()
                 try:
                     yield batch
                     if self._iterator_count != iterator_number:
@@ -183,6 +186,12 @@ class MeshOptimizer:
     def _add_step(self, is_loader_empty: bool) -> None:
         if not self._is_running:
             raise GradmeshError("the worker has exited; end the loop once is_finished is true")
+        if self._iterator_thread not in (None, threading.current_thread()):
+            raise InputError(
+                "iterate_batches and step run on different threads, so batches would repeat; "
+                "prefetch with the loader's num_workers, or inside its __iter__"
+            )
+        self._iterator_thread = None
         end_index = self._batch_end_index
         self.step_index = self.step_index + 1 if end_index is None else end_index
         if self._loop.add_step(is_loader_empty):

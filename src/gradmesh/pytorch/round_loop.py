@@ -5,7 +5,9 @@ from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
+import xxhash
 from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
@@ -32,6 +34,10 @@ from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import WorkerDriver
 from gradmesh.worker.process import Learner, run_learner
 from gradmesh.worker.publication import TrainedModel
+
+_RATE_SAMPLE_COUNT = 32
+# No simple fraction of the peak rate is at a rounding boundary of this scale.
+_RATE_SCALE = 32 * np.pi
 
 
 class RoundLoop:
@@ -160,8 +166,10 @@ class RoundLoop:
             optimizer = BufferAveragingOptimizer(self._flat_module, self._optimizer)
             return nullcontext((self, RestartAdapter(optimizer, initial_model.copy)))
 
+        # Unlike the recorded layout, the schedule may change in a restart of all workers.
+        layout = f"{kit.manifest.model_layout} and schedule {self._compute_schedule_fingerprint()}"
         result = run_learner(
-            kit,
+            replace(kit, manifest=msgspec.structs.replace(kit.manifest, model_layout=layout)),
             state_directory,
             initial_model.copy,
             open_learner,
@@ -169,6 +177,12 @@ class RoundLoop:
             create_driver=self._create_driver,
         )
         return result.model if result else None
+
+    def _compute_schedule_fingerprint(self) -> str:
+        # The last round comes first, because each factor is relative to the peak so far.
+        positions = np.linspace(self._rounds - 1, 0, _RATE_SAMPLE_COUNT, dtype=int).tolist()
+        factors = np.array(list(map(self._optimizer.get_rate_factor, positions)))
+        return xxhash.xxh3_64_hexdigest(np.abs(np.rint(factors * _RATE_SCALE)).tobytes())
 
     def _create_driver(self, components: WorkerComponents) -> WorkerDriver:
         self._driver = driver = LoopDriver(components)

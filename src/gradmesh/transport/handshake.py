@@ -42,7 +42,7 @@ class Hello(msgspec.Struct, frozen=True):
 _REMEDIES = {
     "protocol_version": "Install compatible gradmesh releases on both machines.",
     "job": SAME_JOB_REMEDY,
-    "model_layout": "Use the same [model] table, model code and seed on both machines.",
+    "model_layout": "Use the same [model] table, model code, seed and scheduler on both machines.",
     "feature_schema": SAME_JOB_REMEDY,
 }
 

@@ -1,0 +1,41 @@
+"""Programs that would silently train on other rates or batches than they ask for."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+from torch import nn
+from torch.utils.data import DataLoader
+
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.transport.handshake import RefusedError, check_hello
+from tests.pytorch.test_training_scripts import start_worker
+
+
+def create_program(rate=1.0, length=300):
+    sgd = torch.optim.SGD(module := nn.ParameterList([torch.zeros(1)]), rate)
+    return module, sgd, torch.optim.lr_scheduler.CosineAnnealingLR(sgd, length)
+
+
+def test_handshake_refuses_a_scheduler_of_another_length(provision_kits, tmp_path, monkeypatch):
+    provision_kits(tmp_path, 3, "rounds = 300")
+    kits = []
+    monkeypatch.setattr(
+        "gradmesh.pytorch.round_loop.run_learner", lambda kit, *_, **__: kits.append(kit)
+    )
+    for index, arguments in enumerate([(1.0, 300), (torch.tensor(0.3), 300), (1.0, 315)]):
+        with pytest.raises(GradmeshError, match="stopped"):
+            start_worker(tmp_path, index, *create_program(*arguments))
+    first, scaled, longer = (kit.manifest.create_hello() for kit in kits)
+    check_hello(first, scaled)
+    with pytest.raises(RefusedError, match="scheduler"):
+        check_hello(first, longer)
+
+
+def test_prefetch_thread_around_iterate_batches_is_refused(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 300")
+    with start_worker(tmp_path, 0, *create_program()) as optimizer, ThreadPoolExecutor(1) as pool:
+        batches = optimizer.iterate_batches(DataLoader(range(4)))
+        pool.submit(next, batches).result()
+        with pytest.raises(InputError, match="different threads"):
+            optimizer.step()
