@@ -97,3 +97,11 @@ def test_restart_with_a_lower_rate_applies_it_after_a_warmup(provision_kits, tmp
                 module[0].backward()
                 optimizer.step()
             assert optimizer.param_groups[0]["lr"] == rate
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be that of another job")
+def test_checkpoint_of_an_earlier_release_does_not_shift_the_schedule(provision_kits, tmp_path):
+    state, _ = create_checkpoint(provision_kits, tmp_path)
+    del state["param_groups"][0]["gradmesh_initial_values"]
+    (program := create_program())[1].load_state_dict(state)
+    assert run_program(tmp_path, program) == pytest.approx(compute_plain_value(12))
