@@ -1,10 +1,16 @@
-# A rollback to the best version loses about 10 steps
+# A rollback to the best version lost about 10 steps
 
 **Found by** the fuzzer, in simulation: seeds 1100864 and 1101199. Both jobs are far from converged without faults, and all weights were equal.
 
-**Cause.** The optimizer's state was saved after the best version, so that rollback sets the momentum to 0. It then takes about 10 rounds to grow back. In the first seed, the
+**Cause.** The optimizer's state was saved after the best version, so that rollback set the momentum to 0. It then takes about 10 rounds to grow back. In the first seed, the
 parameters ended at 0.0080 instead of 0.0099.
 
-**Open.** Keeping the momentum passes both seeds, but carries the direction of discarded steps into the repeat, and was not adopted. An exact rollback would need the state of each best version.
+**Fix.** A built-in optimizer keeps that momentum. While a job improves, its best version is at most one interval before the saved state, so the momentum
+is nearly the right one. In simulated jobs of 60 to 200 rounds with one absence, the largest distance from the fault-free model fell from 7% to 1.4%.
 
-**Tests:** both stored cases are expected failures in `tests/verification/test_fuzz.py`.
+The momentum was discarded because it has the direction of discarded steps. That still matters, so it is still discarded, if a worker was absent
+shortly before the saved state, or joined after the best version. A custom optimizer's state can also hold a copy of the later model.
+
+**Open.** Those rollbacks lose their 10 steps, as does one whose saved state a failover has lost. An exact rollback would need the state of each best version.
+
+**Tests:** both stored cases, and `tests/protocol/test_rollback_momentum.py`, with an expected failure for overlapping absences.

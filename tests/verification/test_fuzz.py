@@ -15,9 +15,7 @@ from tests.verification.stored_cases import check_stored_case, list_case_names
 
 FAILURE_REASONS = {
     "1007001": "with the defence, a slow worker averages its gradients over more rounds",
-    "1100864": "a rollback to the best version discards the momentum",
     "1100888": "with the defence, a slow worker averages its gradients over more rounds",
-    "1101199": "a rollback to the best version discards the momentum",
     "710576": "leaders are tried one at a time",
 }
 

@@ -96,6 +96,7 @@ class _Part(NamedTuple):
 
 
 class _Optimizer:
+    has_transferable_state = True
     _step_count: int
     _job_step_count: int
 

@@ -22,6 +22,8 @@ class OptimizerWrapper:
         if hasattr(optimizer, "replicated_rounds"):
             self.replicated_rounds = optimizer.replicated_rounds
         self.has_moments = has_moments(optimizer)
+        if hasattr(optimizer, "has_transferable_state"):
+            self.has_transferable_state = optimizer.has_transferable_state
         if hasattr(optimizer, "min_share_bits"):
             self.min_share_bits = optimizer.min_share_bits
         if hasattr(optimizer, "has_loop_settings"):

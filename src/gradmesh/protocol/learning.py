@@ -170,6 +170,11 @@ def has_moments(optimizer: RootOptimizer) -> bool:
     return getattr(optimizer, "has_moments", True)
 
 
+def has_transferable_state(optimizer: RootOptimizer) -> bool:
+    """Return whether its state is valid for an earlier model, because it copies no parameters."""
+    return getattr(optimizer, "has_transferable_state", False)
+
+
 def has_loop_settings(optimizer: RootOptimizer) -> bool:
     """Return whether a round's settings are known only once its worker has computed a gradient."""
     return getattr(optimizer, "has_loop_settings", False)

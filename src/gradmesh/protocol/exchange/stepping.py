@@ -44,7 +44,9 @@ from gradmesh.protocol.exchange.summing import (
 )
 from gradmesh.protocol.exchange.tally import (
     CONTRIBUTION_TYPE,
+    WEIGHT_TOLERANCE,
     Presence,
+    find_missing_workers,
     get_presence_mask,
 )
 from gradmesh.protocol.exchange.totals import (
@@ -63,6 +65,7 @@ from gradmesh.protocol.learning import (
     RootOptimizer,
     get_block_shapes,
     get_exact_indexes,
+    has_transferable_state,
 )
 from gradmesh.protocol.membership.roster import create_mask, encode_mask
 from gradmesh.protocol.messages import compute_max_state_bytes
@@ -193,6 +196,15 @@ class Stepper:
             self.saved_state = SavedState(
                 header.progress.position, recovery_rounds, header.optimizer_summary, state
             )
+        if (
+            action == SavepointAction.SAVE_BEST
+            and saved
+            and self._can_transfer_state(parent, saved)
+        ):
+            self.saved_state = saved._replace(
+                position=parent.header.progress.best_position,
+                recovery_rounds=schedule.RECOVERY_ROUNDS,
+            )
         if action == SavepointAction.ROLL_BACK:
             self.optimizer.load_state((saved and saved.optimizer_state) or None)
             if saved:
@@ -203,6 +215,18 @@ class Stepper:
                 # `SAVE_BEST` has moved the savepoint back from `saved.position`.
                 self.optimizer.discard_momentum()
         return plan._replace(progress=progress)
+
+    def _can_transfer_state(self, parent: Version, saved: SavedState) -> bool:
+        """Return whether the savepoint's momentum has the same workers as the best version's."""
+        savepoint, best = parent.savepoint, parent.best
+        if not (savepoint and best and saved.position == savepoint.position):
+            return False
+        tally = savepoint.state.tally
+        return (
+            has_transferable_state(self.optimizer)
+            and bool((tally["recent_absence"] <= WEIGHT_TOLERANCE).all())
+            and not find_missing_workers(best.tally, range(len(tally)))
+        )
 
     def _export_state(self, parameter_count: int, *, is_required: bool) -> Buffer | None:
         """Omit what no message can carry: first the saved state, and then the current one."""
