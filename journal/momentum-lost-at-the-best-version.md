@@ -13,4 +13,4 @@ shortly before the saved state, or joined after the best version. A custom optim
 
 **Open.** Those rollbacks lose their 10 steps, as does one whose saved state a failover has lost. An exact rollback would need the state of each best version.
 
-**Tests:** both stored cases, and `tests/protocol/test_rollback_momentum.py`, with an expected failure for overlapping absences.
+**Tests:** both stored cases, and `tests/protocol/test_rollback_momentum.py`, with an expected failure for a custom optimizer.

@@ -24,9 +24,8 @@ def test_a_rollback_to_the_best_version_keeps_the_momentum(optimizer):
     np.testing.assert_allclose(model, train_model([], optimizer), rtol=0.01)
 
 
-@pytest.fixture(scope="module")
-def model_after_two_absences():
-    """The second absence replaces the savepoint before the best version is replaced."""
+def test_overlapping_absences_keep_the_fault_free_model():
+    """The second absence begins while the best version still precedes the first."""
     faults = [create_kill(3, 0.21, 0.8), create_kill(4, 0.5, 0.8)]
     settings = replace(create_settings(100, 64), validation_rounds=20)
     topology, training = create_topology([6], outbound_only=[3, 4]), create_training(100, "adam")
@@ -38,13 +37,11 @@ def model_after_two_absences():
         return dataclasses.replace(gradient, validation_loss=gradient.validation_loss and loss)
 
     with mock.patch.object(QuadraticSource, "compute_gradient", compute_gradient_with_plateau):
-        return get_model(run_simulator(topology, 100, faults, settings=settings, training=training))
-
-
-def test_momentum_that_lacks_a_worker_is_discarded(model_after_two_absences):
-    np.testing.assert_allclose(model_after_two_absences, model_after_two_absences[0], rtol=0.02)
+        simulator = run_simulator(topology, 100, faults, settings=settings, training=training)
+    np.testing.assert_allclose(get_model(simulator), train_model([], "adam"), rtol=0.01)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the best version has no state")
-def test_overlapping_absences_keep_the_fault_free_model(model_after_two_absences):
-    np.testing.assert_allclose(model_after_two_absences, train_model([], "adam"), rtol=0.01)
+def test_a_rollback_to_the_best_version_keeps_the_momentum_of_a_custom_optimizer(monkeypatch):
+    monkeypatch.delattr("gradmesh.optimizers.root._Optimizer.has_transferable_state")
+    test_a_rollback_to_the_best_version_keeps_the_momentum("adam")

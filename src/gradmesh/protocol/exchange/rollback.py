@@ -105,11 +105,12 @@ def plan_savepoint(closed: ClosedRound, rates: StepRates, *, keeps_parent: bool)
             return SavepointAction.KEEP
         needs_savepoint = is_new or (can_save and is_tolerated.any())
         return SavepointAction.SAVE_PARENT if needs_savepoint else SavepointAction.RELEASE
+    if 0 < progress.best_position < savepoint.position:
+        # The best version inherits the saved optimizer state, and a later one would lack a worker.
+        return SavepointAction.SAVE_BEST if keeps_parent else SavepointAction.KEEP
     # The initial model can replace the old savepoint, which then costs less than the new one saves.
     if is_new and savepoint.position < progress.position - savepoint.position:
         return SavepointAction.SAVE_PARENT
-    if keeps_parent and 0 < progress.best_position < savepoint.position:
-        return SavepointAction.SAVE_BEST
     return SavepointAction.KEEP
 
 
