@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import Amendment, create_status
+from gradmesh.protocol import Amendment, add_prior_rates, create_status
 from gradmesh.protocol.exchange import positions
 from gradmesh.protocol.exchange.prior_rates import estimate_prior_rates
 from gradmesh.protocol.exchange.rounds import ClosedRound
@@ -158,6 +158,21 @@ def test_rows_that_arrived_before_the_first_round_cause_no_repeat():
 def test_an_export_names_a_worker_that_lost_its_rows_before_the_upgrade(monkeypatch):
     core = list_cores(create_emptied_job(monkeypatch, 50, has_rows={1: True}))[0]
     assert describe_version(core.relay.version, None, core.membership).missing_workers == (1,)
+
+
+@pytest.mark.parametrize("expected", [(), (1,)])
+def test_an_export_before_the_upgrade_names_an_earlier_absence(expected):
+    faults = [create_kill(1, 0.03, 0.1)] if expected else []
+    simulator = create_simulator("flat", 1000, faults, training=create_training(1000))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(positions, "plan_savepoint", lambda *_, **__: SavepointAction.KEEP)
+        run_without_rates(simulator, 300)
+    core = list_cores(simulator)[0]
+    assert not describe_version(core.relay.version, None, core.membership).missing_workers
+
+    version = add_prior_rates(core.settings, core.relay.version, lambda _: 1.0)
+
+    assert describe_version(version, None, core.membership).missing_workers == expected
 
 
 def compute_errors(is_present, is_new=None, rounds=2000):

@@ -1,6 +1,7 @@
 """Writes a worker's durable model as a model file, also while the worker runs."""
 
 import logging
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,7 +14,8 @@ from gradmesh.client.states import (
     read_newest_state,
 )
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol import restore_best_version
+from gradmesh.optimizers.schedule import compute_schedule_factor
+from gradmesh.protocol import add_prior_rates, restore_best_version
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import load_kit, read_manifest, read_membership
 from gradmesh.storage.segments import CorruptLogError
@@ -61,10 +63,13 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
     if state is None or not (get_position(state) or state.version.header.is_imported):
         raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
     membership = read_membership(path, max(amendments, state.amendments, kit_amendments, key=len))
-    version = state.version
+    version, settings = state.version, manifest.create_protocol_settings()
+    if not state.final:
+        get_rate_factor = partial(compute_schedule_factor, manifest.job.training)
+        version = add_prior_rates(settings, version, get_rate_factor)
     if state is not current_state:
         # A job that overfits rolls back from its last position, before it selects its best version.
-        version = restore_best_version(manifest.create_protocol_settings(), version, membership)
+        version = restore_best_version(settings, version, membership)
     trained = describe_version(version, state.final, membership)
     trained = replace(trained, round=max(trained.round, round_number))
     save_trained_model(output_path, manifest, trained)

@@ -4,6 +4,7 @@ from gradmesh.protocol.actions import Compute, Log, Persist, QueueName, Send
 from gradmesh.protocol.core import WorkerCore
 from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, check_share, compute_dither
 from gradmesh.protocol.exchange.contributor import ComputedTotals
+from gradmesh.protocol.exchange.prior_rates import add_prior_rates
 from gradmesh.protocol.exchange.rebasing import BufferGradient
 from gradmesh.protocol.exchange.root_state import (
     check_state_size,
@@ -147,6 +148,7 @@ __all__ = [
     "WorkerStateName",
     "WorkerStatus",
     "add_late_changes",
+    "add_prior_rates",
     "check_share",
     "check_state_size",
     "clear_stale_empty_flags",

@@ -5,13 +5,15 @@
 The columns describe the worst history within both bounds: journal/upgrade-forgot-absences.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.exchange.schedule import PEAK_RATE, RateTable, compute_discount
-from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE, Tally, encode_tally
+from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE, Tally, decode_tally, encode_tally
+from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.settings import ProtocolSettings
 
 # The suffixes that are compared start at this many positions.
@@ -71,6 +73,19 @@ def estimate_prior_rates(
         row["present_rate"] = sum_rates(end) - sum_rates(int(stops[worst]))
     tally["expected_rate"] = expected_rate
     return encode_tally(tally)[1] if tally["reported_rate"].any() else b""
+
+
+def add_prior_rates(
+    settings: ProtocolSettings, version: Version, get_rate_factor: Callable[[int], float]
+) -> Version:
+    """Return an unsigned copy with estimated rate columns, if release 0.4.0 stored `version`."""
+    tally, position = version.state.tally, version.header.progress.position
+    if version.header.is_imported or tally["reported_rate"].any():
+        return version
+    table = RateTable(settings.rounds, get_rate_factor)
+    rates = estimate_prior_rates(settings, table, tally, position, 0)
+    tally = decode_tally(encode_tally(tally)[0], rates)
+    return replace(version, state=replace(version.state, tally=tally))
 
 
 def _compute_weight_gaps(tally: Tally) -> NDArray[np.float64]:
