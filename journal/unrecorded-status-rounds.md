@@ -7,8 +7,9 @@
 **Cause.** It suppressed every `OSError` around the record, beginning with that of the lock file, and a decoding error too.
 
 **Fix.** An unwritable record still applies, and each failure is a warning. An error would hide the job from its operator when a disk is full.
+If the kit is unwritable, `status` keeps a second record in the user's `$XDG_STATE_HOME/gradmesh`.
 
-**Open.** Without a writable record, a round can fall if lagging workers answer after others did.
+**Open.** If neither is writable, or for another user, a round can fall if lagging workers answer after others did.
 
 **Tests:** `tests/client/test_reported_rounds.py`. The expected failure there is the open case.
 

@@ -5,6 +5,11 @@ import pytest
 from gradmesh.client.status import WorkerSummary, _merge_reported_rounds
 
 
+@pytest.fixture(autouse=True)
+def set_state_home(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state-home"))
+
+
 def report_round(directory, round_number):
     worker = WorkerSummary(index=0, round=round_number, state="training", site="east")
     _merge_reported_rounds({0: worker}, directory, "job")
@@ -28,8 +33,17 @@ def test_a_corrupt_record_is_reported_and_replaced(tmp_path, caplog):
     assert caplog.text.count("cannot read") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="status has no other place for its record")
 def test_a_round_does_not_fall_without_a_writable_record(tmp_path):
     (tmp_path / "reported-rounds.lock").mkdir()
+
+    assert [report_round(tmp_path, number) for number in (10, 5)] == [10, 10]
+    (tmp_path / "reported-rounds.lock").rmdir()
+    assert report_round(tmp_path, 5) == 10
+
+
+@pytest.mark.xfail(strict=True, reason="status has no writable directory for its record")
+def test_a_round_does_not_fall_without_any_writable_directory(tmp_path):
+    (tmp_path / "reported-rounds.lock").mkdir()
+    (tmp_path / "state-home").touch()
 
     assert [report_round(tmp_path, number) for number in (10, 5)] == [10, 10]

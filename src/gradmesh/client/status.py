@@ -6,10 +6,12 @@ is the highest of all sources, one of which is the previous report.
 
 import fcntl
 import logging
+import os
 import statistics
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -221,19 +223,36 @@ def _add_local_processes(
 
 def _merge_reported_rounds(workers: dict[int, WorkerSummary], directory: Path, job_id: str) -> None:
     """A read-only kit or a full disk must not prevent the report, and keeps its earlier record."""
-    path = directory / _REPORTED_ROUNDS_FILE_NAME
+    path, fallback_path = directory / _REPORTED_ROUNDS_FILE_NAME, _get_fallback_path(job_id)
+    if fallback_path and os.path.exists(fallback_path):
+        _apply_reported_rounds(workers, fallback_path, job_id)
     try:
-        with path.with_suffix(".lock").open("ab") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
-            previous = _apply_reported_rounds(workers, path, job_id)
-            rounds = previous | {index: worker.round for index, worker in workers.items()}
-            if rounds != previous:
-                write_atomically(
-                    path, msgspec.json.encode(_ReportedRounds(job_id=job_id, rounds=rounds))
-                )
+        _update_reported_rounds(workers, path, job_id)
     except OSError as error:
         _apply_reported_rounds(workers, path, job_id)
         _logger.warning("cannot write %s, so a later report may show lower rounds: %s", path, error)
+        if fallback_path:
+            with suppress(OSError):
+                fallback_path.parent.mkdir(parents=True, exist_ok=True)
+                _update_reported_rounds(workers, fallback_path, job_id)
+
+
+def _get_fallback_path(job_id: str) -> Path | None:
+    """Return the user's own record of the job, or None without a home directory."""
+    directory = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"))
+    path = directory / "gradmesh" / f"{job_id}-{_REPORTED_ROUNDS_FILE_NAME}"
+    return path if path.is_absolute() else None
+
+
+def _update_reported_rounds(workers: dict[int, WorkerSummary], path: Path, job_id: str) -> None:
+    with path.with_suffix(".lock").open("ab") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        previous = _apply_reported_rounds(workers, path, job_id)
+        rounds = previous | {index: worker.round for index, worker in workers.items()}
+        if rounds != previous:
+            write_atomically(
+                path, msgspec.json.encode(_ReportedRounds(job_id=job_id, rounds=rounds))
+            )
 
 
 def _apply_reported_rounds(
