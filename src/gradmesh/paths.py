@@ -60,6 +60,11 @@ def resolve_path(path: Path) -> Path:
     return Path(os.path.realpath(path))
 
 
+def resolve_directories(path: Path) -> Path:
+    """As `resolve_path`, but a link to a file keeps its name, whose suffix gives the format."""
+    return resolve_path(path.parent) / path.name if is_regular_file(path) else resolve_path(path)
+
+
 def list_children(directory: Path, name_pattern: str = "*") -> list[Path]:
     """Return the matching entries, including hidden ones. An absent `directory` has none."""
     with suppress_absence():

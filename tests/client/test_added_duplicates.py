@@ -79,3 +79,12 @@ def test_a_part_of_a_members_directory_is_refused(workspace, name):
 
     with pytest.raises(InputError, match="the shard of worker 0"):
         add_member(run.path, data_path=workspace.path / name)
+
+
+@pytest.mark.xfail(strict=True, reason="no digest identifies single rows")
+def test_a_file_with_some_rows_of_a_member_is_refused(workspace):
+    with open_run(workspace.create_weight_job([4]), run := RunDirectory(workspace.path / "run")):
+        workspace.write_unit_shard("part.csv", 0, 1)
+
+    with pytest.raises(InputError):
+        add_member(run.path, data_path=workspace.path / "part.csv")

@@ -1,5 +1,6 @@
 """What `train` and `members` accept for an existing run."""
 
+import gzip
 import os
 import shutil
 from pathlib import Path
@@ -216,3 +217,49 @@ def test_a_removal_keeps_the_record_that_earlier_releases_compare():
     list_shards()
 
     assert Path("run/run.json").read_bytes() == expected
+
+
+def test_an_addition_through_the_kits_of_a_run_records_its_shard(workspace):
+    workspace.create_weight_job([2], column_count=2)
+    list_shards()
+    workspace.write_unit_shard("added.csv", 1, 2)
+
+    gradmesh.add_member("run/kits", data_path="added.csv")
+
+    assert list_shards()[1] == "added.csv"
+
+
+def test_an_added_link_keeps_the_suffix_of_its_format(workspace):
+    workspace.create_weight_job([2], rounds=20, column_count=2)
+    list_shards()
+    workspace.write_unit_shard("blob", 1, 2)
+    Path("blob").write_bytes(gzip.compress(Path("blob").read_bytes()))
+    Path("shards/1.csv.gz").symlink_to("../blob")
+
+    gradmesh.add_member("run", data_path="shards/1.csv.gz")
+
+    assert workspace.run_json(*TRAIN)["audit"]["passed"]
+
+
+def test_an_addition_whose_weighted_gradients_can_overflow_is_refused(workspace):
+    workspace.write_unit_shard("shard.csv", 0, 2)
+    workspace.write_file(
+        "job.toml", '[data]\nshards = "shard.csv"\nweighting = "rows"\nstandardize = false'
+    )
+    list_shards()
+    workspace.write_unit_shard("added.csv", 1, 2, row_count=200_000)
+
+    with pytest.raises(gradmesh.InputError, match="100,000 times the weight"):
+        gradmesh.add_member("run", data_path="added.csv")
+
+
+@pytest.mark.xfail(strict=True, reason="the run does not record a table's identifier")
+@pytest.mark.usefixtures("table_run")
+def test_an_added_table_may_not_be_replaced_by_another():
+    write_table("added", "shards/1.csv")
+    gradmesh.add_member("run", data_path="added")
+    shutil.rmtree("added")
+    write_table("added", "shards/0.csv")
+
+    with pytest.raises(gradmesh.InputError):
+        list_shards()

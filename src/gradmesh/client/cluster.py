@@ -7,6 +7,7 @@ from gradmesh.client.process_table import LocalHost
 from gradmesh.client.queries import QueryResult, query_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.paths import resolve_path
 from gradmesh.protocol import Membership, count_attackers
 from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, Kit, load_kit
 from gradmesh.transport.handshake import Address
@@ -51,7 +52,10 @@ class Cluster:
 
 
 def open_cluster(path: Path) -> Cluster:
-    run = RunDirectory(path)
+    run, parent_run = RunDirectory(path), RunDirectory(resolve_path(path).parent)
+    if parent_run.kits_directory == resolve_path(path) and parent_run.is_set_up:
+        # Those kits have no addresses, and an added worker's shard is recorded in the run.
+        run = parent_run
     if not run.is_set_up and not (path / CERTIFICATE_FILE_NAME).exists():
         raise InputError(
             f"{path} is not a run or a kit; name the --output-directory of `gradmesh train`, once "

@@ -31,7 +31,7 @@ from gradmesh.data.shard_fingerprint import (
     find_digests,
 )
 from gradmesh.data.shards import find_shared_path, list_data_files
-from gradmesh.data.statistics import ShardStatistics, compute_statistics
+from gradmesh.data.statistics import CLIP_LIMIT, ShardStatistics, compute_statistics
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
 from gradmesh.paths import (
     add_error_filename,
@@ -89,6 +89,7 @@ def add_member(
         shard = _describe_shard(cluster, data_path, statistics_path)
         check_new_shard(shard.fingerprint, cluster.kit.get_shard_fingerprints())
         _check_rows_are_new(cluster, shard)
+        _check_objective_weight(cluster, shard)
         member = describe_added_member(cluster.kit.manifest, member, shard)
         credentials = issue_certificate(authority, member.index)
         member = replace(member, public_key=get_public_key(credentials))
@@ -432,3 +433,16 @@ def _check_rows_are_new(cluster: Cluster, shard: ShardStatistics) -> None:
                 f"{shard.path} has the same rows as the shard of worker {index}; name another "
                 f"shard, or remove worker {index} first"
             )
+
+
+def _check_objective_weight(cluster: Cluster, shard: ShardStatistics) -> None:
+    """A standardized feature's gradient can reach `CLIP_LIMIT`, and an overflow ends the worker."""
+    manifest = cluster.kit.manifest
+    weight = manifest.compute_objective_weight(shard.row_count)
+    max_weight = manifest.create_protocol_settings().max_gradient_value / CLIP_LIMIT
+    if weight > max_weight:
+        raise InputError(
+            f'with data.weighting = "rows", {shard.path} has {weight:,.0f} times the weight of the '
+            f"mean provisioned shard, above the limit of {max_weight:,.0f}; split it among several "
+            "workers, or provision a new job"
+        )

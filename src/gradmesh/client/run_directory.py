@@ -12,7 +12,7 @@ from gradmesh.client.process_table import ProcessTable
 from gradmesh.errors import InputError, translate_os_errors
 from gradmesh.paths import (
     path_exists,
-    resolve_path,
+    resolve_directories,
 )
 from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
 from gradmesh.storage.files import create_directory, sync_directory
@@ -89,12 +89,14 @@ class RunDirectory:
         record = self.read_record()
         if index < len(record.shards):
             return Path(record.job_directory, record.shards[index])
-        return resolve_path(self.added_shards_directory / str(index))
+        link = self.added_shards_directory / str(index)
+        # A copy of the run can have the shard itself in place of the link.
+        return resolve_directories(link.parent / link.readlink() if link.is_symlink() else link)
 
     def link_shard(self, index: int, data_path: Path) -> None:
         """Record the shard of an added worker."""
         link = self.added_shards_directory / str(index)
         create_directory(link.parent)
         link.unlink(missing_ok=True)
-        link.symlink_to(data_path.resolve())
+        link.symlink_to(resolve_directories(data_path))
         sync_directory(link.parent)

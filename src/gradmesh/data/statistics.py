@@ -42,7 +42,7 @@ from gradmesh.data.shards import list_data_files
 from gradmesh.data.values import parse_labels
 from gradmesh.errors import InputError
 
-_CLIP_LIMIT = 10.0
+CLIP_LIMIT = 10.0
 _MIN_BUCKETS_PER_KEY = 3.5
 _MAX_BUCKET_INDEX = 2**31 - 1
 _MIN_ROW_NUMBER_COUNT = 10
@@ -173,7 +173,7 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
         label=config.label,
         positive_rate=positive_rate,
         effective_row_count=_compute_effective_row_count(shards, row_weights),
-        clip_limit=_CLIP_LIMIT if config.standardize else None,
+        clip_limit=CLIP_LIMIT if config.standardize else None,
         numeric_features=tuple(numeric),
         timestamp_features=tuple(timestamps),
         categorical_features=tuple(categorical),

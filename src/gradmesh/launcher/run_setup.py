@@ -28,6 +28,7 @@ from gradmesh.paths import (
     is_regular_file,
     list_children,
     path_exists,
+    resolve_directories,
     resolve_path,
 )
 from gradmesh.provisioning.kit import load_kit, read_manifest
@@ -94,11 +95,12 @@ def _check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirec
     with prefix_errors(job_path):
         shards = find_shards(job.data, job_path.parent)
     added_shards = _locate_added_shards(run, previous, job_path.parent, shards)
-    if job.data.holdout and (job_path.parent / job.data.holdout).resolve() in added_shards.values():
+    added_targets = set(map(resolve_path, added_shards.values()))
+    if job.data.holdout and (job_path.parent / job.data.holdout).resolve() in added_targets:
         raise InputError(
             f"{job_path}: data.holdout is the shard of an added worker; name other rows"
         )
-    shards = [shard for shard in shards if shard.resolve() not in added_shards.values()]
+    shards = [shard for shard in shards if shard.resolve() not in added_targets]
     manifest = read_manifest(run.kits_directory)
     fingerprints = dict(enumerate(manifest.shard_fingerprints))
     membership = load_kit(run.kits_directory).create_membership()
@@ -144,11 +146,11 @@ def _locate_added_shards(
     known_shards = {job_directory / name for name in previous.shards}
     paths, new_shards = {}, [shard for shard in shards if shard not in known_shards]
     for link in list_children(run.added_shards_directory):
-        path = resolve_path(link)
+        path = run.find_shard(int(link.name))
         candidates = [path, *_match_longest_suffix(path, new_shards)]
         if path.is_relative_to(previous.job_directory):
             candidates.insert(0, job_directory / path.relative_to(previous.job_directory))
-        paths[int(link.name)] = next(filter(path_exists, candidates), path).resolve()
+        paths[int(link.name)] = resolve_directories(next(filter(path_exists, candidates), path))
     return paths
 
 
