@@ -82,10 +82,14 @@ def _stop_remote_workers(cluster: Cluster) -> int:
     result = query_all_workers(kit, addresses, Query(kit.signed_amendments, is_stop_request=True))
     stopping = [answer.status.index for answer in result.answers]
     deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+    open_indexes = stopping
     while stopping and time.monotonic() < deadline:
         time.sleep(_POLL_SECONDS)
         latest = query_all_workers(kit, {index: addresses[index] for index in stopping}, Query())
-        stopping = [answer.status.index for answer in latest.answers] + latest.timed_out_indexes
+        # A worker closes its connections before its port, so an exit takes two failures in a row.
+        previous_indexes = open_indexes
+        open_indexes = [answer.status.index for answer in latest.answers] + latest.timed_out_indexes
+        stopping = sorted({*previous_indexes, *open_indexes})
     problems = [f"Worker {i} is still in its round, or does not answer." for i in sorted(stopping)]
     stopped_count = len(result.answers) - len(problems)
     if outbound_only := sorted(indexes - addresses.keys()):
