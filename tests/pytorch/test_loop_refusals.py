@@ -39,3 +39,15 @@ def test_prefetch_thread_around_iterate_batches_is_refused(provision_kits, tmp_p
         pool.submit(next, batches).result()
         with pytest.raises(InputError, match="different threads"):
             optimizer.step()
+
+
+@pytest.mark.parametrize("step_count", [2, 3])
+def test_loop_that_ends_before_the_job_prints_a_warning(
+    provision_kits, tmp_path, caplog, step_count
+):
+    provision_kits(tmp_path, 1, "rounds = 3\nlocal_steps = 1")
+    with start_worker(tmp_path, 0, *create_program()) as optimizer:
+        while optimizer.round < step_count:
+            optimizer.step()
+    optimizer.close()
+    assert caplog.text.count("does not hold the final model") == (step_count < 3)

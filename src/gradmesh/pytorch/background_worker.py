@@ -9,6 +9,8 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import Generic, TypeVar
 
+import numpy as np
+
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.paths import (
@@ -42,7 +44,7 @@ class BackgroundWorker(Generic[_Task, _Result]):
         self._release_threads = release_threads
         self._events: SimpleQueue[_Task | FloatVector | Exception] = SimpleQueue()
         self._results: SimpleQueue[_Result | None] = SimpleQueue()
-        self._is_closed = False
+        self._is_closed = self._has_pending_task = False
         self._request_stop: Callable[[], object] = lambda: None
 
     def start_thread(self, run_worker: Callable[[], FloatVector | None]) -> None:
@@ -61,13 +63,20 @@ class BackgroundWorker(Generic[_Task, _Result]):
             logging.getLogger(__name__).warning("%s", event)
         if isinstance(event, Exception):
             raise event
+        self._has_pending_task = not isinstance(event, np.ndarray)
         return event
 
     def submit_result(self, result: _Result) -> None:
+        self._has_pending_task = False
         self._results.put(result)
 
     def close(self) -> None:
         """Abandon the round in progress. A restart resumes from the last durable round."""
+        if self._has_pending_task and not self._is_closed:
+            logging.getLogger(__name__).warning(
+                "the training loop ended before the job, so the module does not hold the final "
+                "model; run the program again to resume, and loop until is_finished is true"
+            )
         self._is_closed = True
         self._results.put(None)
         self._release_threads()
