@@ -51,3 +51,23 @@ def test_loop_that_ends_before_the_job_prints_a_warning(
             optimizer.step()
     optimizer.close()
     assert caplog.text.count("does not hold the final model") == (step_count < 3)
+
+
+def test_list_of_batches_is_refused(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 3")
+    refusal = pytest.raises(InputError, match="expected DataLoader")
+    with start_worker(tmp_path, 0, *create_program()) as optimizer, refusal:
+        next(optimizer.iterate_batches([1, 2]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GradScaler sees two optimizers")
+def test_wrapped_optimizer_is_unscaled_once(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 3\nlocal_steps = 1")
+    (module, sgd, _), scaler = create_program(), torch.amp.GradScaler("cpu")
+    with start_worker(tmp_path, 0, module, sgd) as optimizer:
+        while not optimizer.is_finished:
+            scaler.scale(module[0]).backward()
+            scaler.unscale_(sgd)
+            scaler.step(optimizer)
+            scaler.update()
+    assert module[0].item() == pytest.approx(-3)

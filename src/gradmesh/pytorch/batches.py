@@ -118,6 +118,11 @@ _persistent_loaders: WeakKeyDictionary[DataLoader[Any], _SeededLoader] = WeakKey
 
 def count_epoch_positions(loader: DataLoader[Any]) -> int:
     """Return the largest number of batches that an epoch can have."""
+    if not hasattr(loader, "dataset"):
+        raise InputError(
+            f"loader has the type {type(loader).__name__}, expected DataLoader; for a list of "
+            "batches, pass DataLoader(batches, batch_size=None)"
+        )
     if isinstance(loader.dataset, IterableDataset) and len(loader):
         # Each subprocess may end with a partial batch.
         return len(loader) + max(loader.num_workers - 1, 0)
