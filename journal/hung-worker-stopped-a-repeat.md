@@ -16,6 +16,6 @@ co-signers by charging the worker. A rollback ends the backoff of the workers in
 
 **Cost.** A longer pause in a repeat causes another rollback. A disk that stalled for 20 s, worked for 2 s and stalled again stopped the job for about 50 s.
 
-**Open.** The last part still waits for a hung worker until the budget is spent, because the job would otherwise end without it.
+The last part has [a longer timeout](hung-worker-in-the-last-part.md).
 
 **Tests.** `test_the_round_after_a_rollback_waits_for_a_transfer_beyond_the_start_timeout`, `test_a_stalled_worker_does_not_stop_a_repeat` and `test_a_repeat_waits_for_a_pause_that_recurs_at_the_same_position`.

@@ -76,18 +76,21 @@ class SlowLinkSimulator(Simulator):
         payload = self._send_queues[socket][0]
         self._transfer_counts[socket.index in self.distant_indexes] += 1
         seconds = self.vector_seconds * self.count_vectors(payload) if payload else 0
-        self.queue.schedule(0, partial(self._send_slice, socket, seconds))
+        self.queue.schedule(0, partial(self._send_slice, socket, seconds, self.vector_seconds))
 
-    def _send_slice(self, socket, remaining_seconds):
+    def _send_slice(self, socket, remaining_seconds, vector_seconds):
         direction = socket.index in self.distant_indexes
         if remaining_seconds > 0 and not socket.is_closed:
             receiver = self.workers[socket.peer]
-            if receiver.core:
-                receiver.core.handle_partial_message(
-                    socket.index, not socket.is_dialed, receiver._now
+            seconds = SLICE_SECONDS / self._transfer_counts[direction]
+            if core := receiver.core:
+                push_bits = len(core.relay.version.state.model) * core.settings.tracking.share_bits
+                byte_count = push_bits / 8 * seconds / vector_seconds
+                core.handle_partial_message(
+                    socket.index, not socket.is_dialed, byte_count, receiver._now
                 )
-            remaining_seconds -= SLICE_SECONDS / self._transfer_counts[direction]
-            self.queue.schedule(SLICE_SECONDS, partial(self._send_slice, socket, remaining_seconds))
+            send = partial(self._send_slice, socket, remaining_seconds - seconds, vector_seconds)
+            self.queue.schedule(SLICE_SECONDS, send)
             return
         self._transfer_counts[direction] -= 1
         super()._send_payload(socket, self._send_queues[socket].popleft())

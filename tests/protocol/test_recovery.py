@@ -175,6 +175,37 @@ def test_damaged_disks_complete_no_quorum(worker_count, stale, damaged, fault_ty
     assert_resumes(simulator, range(worker_count), 99)
 
 
+def test_three_of_five_workers_train_on_beside_a_lost_disk_and_a_dead_worker():
+    simulator = start_job(5)
+    stop_workers(simulator, [3], DiskLoss)
+    stop_workers(simulator, [4])
+
+    start_workers(simulator, [3])
+
+    assert_resumes(simulator, range(4), 9)
+
+
+@pytest.mark.parametrize("fault_type", [Kill, DiskRollback])
+def test_a_restart_beside_a_lost_disk_requires_the_dead_one_of_five_workers(fault_type):
+    """With `DiskRollback`, only worker 4 has the published rounds. No report shows that fault."""
+    simulator = start_job(5)
+    simulator.save_backup(DiskRollback().backup, 2)
+    if is_restored := fault_type is DiskRollback:
+        isolate_workers(simulator, [0, 1])
+        run_until(simulator, lambda: simulator.workers[4].get_position() >= 100)
+    stop_workers(simulator, [2], fault_type)
+    stop_workers(simulator, [3], DiskLoss)
+    stop_workers(simulator, [4])
+    isolate_workers(simulator, [])
+
+    start_workers(simulator, [2, 3])
+
+    assert_waits_for(simulator, 0, (4,))
+    assert get_number(simulator) < 20
+    start_workers(simulator, [4])
+    assert_resumes(simulator, range(5), 99 if is_restored else 9)
+
+
 @pytest.mark.parametrize(("worker_count", "absent_count"), [(5, 1), (9, 3), (20, 3)])
 def test_a_job_starts_and_restarts_with_members_absent(worker_count, absent_count):
     simulator = create_simulator(create_topology([worker_count]), 10_000, network=NETWORK)

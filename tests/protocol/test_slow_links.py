@@ -12,7 +12,7 @@ from tests.protocol.cluster import (
     list_events,
     run_to_position,
 )
-from tests.protocol.slow_links import SlowLinkSimulator
+from tests.protocol.slow_links import SlowLinkSimulator, count_vectors
 
 # Each topology with its distant workers. Those with at least 20 members have the defence.
 LAYOUTS = {
@@ -44,14 +44,12 @@ def test_no_step_omits_a_worker_behind_a_slow_link(layout, link):
     assert_equal_weights(simulator)
 
 
-@pytest.mark.parametrize(("start_timeout_seconds", "version_count"), [(20, 60), (80, 51)])
-def test_a_transfer_that_takes_many_link_timeouts_breaks_no_link(
-    start_timeout_seconds, version_count
-):
-    """The last part begins with a backlog of 8 vectors. A longer wait than its limit is idle."""
+@pytest.mark.parametrize("start_timeout_seconds", [20, 80])
+def test_a_transfer_that_takes_many_link_timeouts_breaks_no_link(start_timeout_seconds):
+    """The last part begins with a backlog of 8 vectors, whose wait takes no idle version."""
     network = {"start_timeout_seconds": start_timeout_seconds}
     finish_job(simulator := create_job("worker", 50, network, vector_seconds=8.0))
-    assert get_final_header(simulator).number == version_count
+    assert get_final_header(simulator).number == 51
     assert not simulator.count_omissions()
     assert len(set(list_events(simulator, "election"))) == 1
     assert len(simulator.omitted_masks) == 50
@@ -87,6 +85,16 @@ def test_a_nearly_dead_link_stops_the_others_only_briefly():
     simulator.vector_seconds = 1000.0
     run_to_position(simulator, 500)
     assert simulator.queue.now < 60
+
+
+def test_an_endless_transfer_at_a_sufficient_rate_stops_the_others_for_a_bounded_time():
+    simulator = create_job("worker", 100_000, {"liveness_timeout_seconds": 0.5})
+    run_to_position(simulator, 25)
+    simulator.vector_seconds, simulator.count_vectors = 1.0, lambda p: 1e9 * count_vectors(p)
+    simulator.queue.run_for(160)
+    assert not simulator.count_omissions()
+    simulator.queue.run_for(60)
+    assert simulator.workers[0].get_position() > 100
 
 
 def test_a_feigned_transfer_delays_a_defended_term_by_at_most_its_allowance():

@@ -102,7 +102,7 @@ def test_the_timeout_in_a_repeat_of_long_rounds_does_not_grow_with_its_own_wait(
     run_until(simulator, lambda: simulator.workers[0].get_position() > 20, 150)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is awaited for the whole budget")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may only pause, as a loop does")
 def test_a_stalled_worker_delays_the_last_part_only_briefly():
     topology, timing = create_topology([4], None, [3]), Timing(round_seconds=1.0)
     simulator = create_simulator(topology, 300, timing=timing)

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from collections import Counter
 
 import uvloop
 
@@ -22,7 +23,7 @@ class RecordingWorker:
         self.is_echoing = True
         self.revoked_indexes = set()
         self.address_lookups = []
-        self.partial_messages = []
+        self.partial_messages = Counter()
         self.requests = asyncio.Queue()
         self.replies = asyncio.Queue()
         self.failures = asyncio.Queue()
@@ -39,8 +40,8 @@ class RecordingWorker:
     def handle_reply(self, peer, payload):
         self.replies.put_nowait((peer, payload))
 
-    def handle_partial_message(self, peer, is_dialed):
-        self.partial_messages.append((peer, is_dialed))
+    def handle_partial_message(self, peer, is_dialed, byte_count):
+        self.partial_messages[peer, is_dialed] += byte_count
 
     def handle_disconnection(self, peer):
         self.disconnected_peer = peer

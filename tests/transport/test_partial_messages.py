@@ -11,3 +11,5 @@ async def test_only_an_incomplete_message_is_reported_as_partial(mesh):
     await dialer.check_echo(1, bytes(900_000))
     assert set(dialer.partial_messages) == {(1, True)}
     assert set(listener.partial_messages) == {(0, False)}
+    # The read that completes the message, of up to 256 KiB, is not reported.
+    assert 600_000 < listener.partial_messages.total() < 910_000

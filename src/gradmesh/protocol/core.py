@@ -219,10 +219,13 @@ class WorkerCore:
             if delivery and self.cosigner:
                 self.cosigner.receive_message(*delivery)
 
-    def handle_partial_message(self, peer: int, is_dialed: bool, now: float) -> None:
+    def handle_partial_message(
+        self, peer: int, is_dialed: bool, byte_count: float, now: float
+    ) -> None:
         """Bytes of an incomplete message have arrived. This event needs no `poll`."""
-        links = self.control.links
-        links.receive_partial_message(links.get_link(peer, is_dialed=is_dialed), now)
+        link = self.control.links.get_link(peer, is_dialed=is_dialed)
+        self.control.links.receive_partial_message(link, now)
+        self.control.throughput.add_bytes(link, byte_count, now)
 
     def handle_link_failure(self, peer: int, is_dialed: bool) -> None:
         """Route around a connection that has failed, without waiting for a timeout."""

@@ -66,6 +66,8 @@ class LinkState(Struct, frozen=True, array_like=True):
         lagging: `DelayMonitor.lagging_mask`, if the receiver is the sender's push parent.
         computing: `DelayMonitor.computing_mask`, for that parent.
         is_busy: `DelayMonitor.is_subtree_busy` for that parent, and `is_tree_busy` for a dialer.
+        busy: `DelayMonitor.busy_mask`, for the push parent.
+        transferring: `DelayMonitor.transferring_mask`, for that parent.
         is_waiting: Whether the leader keeps the round open for a late worker.
         overdue: The workers for which that wait is about to time out.
         slow: `StragglerMonitor.announced_mask`, for a dialer.
@@ -102,6 +104,8 @@ class LinkState(Struct, frozen=True, array_like=True):
     overdue: Mask = b""
     slow: Mask = b""
     recovering: Mask = b""
+    busy: Mask = b""
+    transferring: Mask = b""
 
 
 class Envelope(Struct, frozen=True, array_like=True):

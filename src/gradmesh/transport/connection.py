@@ -47,7 +47,7 @@ class Connection(asyncio.Protocol):
         self._parser = FrameParser()
         self._transport: asyncio.Transport | None = None
         self._handle_frame: Callable[[Buffer], None] | None = None
-        self._handle_partial_frame: Callable[[], None] | None = None
+        self._handle_partial_frame: Callable[[int], None] | None = None
         self._state_changed = asyncio.Event()
         self._error: LinkError | None = None
         self._queue: deque[bytes] = deque()
@@ -80,17 +80,17 @@ class Connection(asyncio.Protocol):
         self,
         handle_frame: Callable[[Buffer], None],
         idle_seconds: float,
-        handle_partial_frame: Callable[[], None] | None = None,
+        handle_partial_frame: Callable[[int], None] | None = None,
     ) -> None:
         """Send and deliver frames. Return when idle, and raise `LinkError` when closed.
 
-        `handle_partial_frame` is called whenever bytes arrive and leave a frame incomplete.
+        `handle_partial_frame` gets the size of each read that leaves a frame incomplete.
         """
         self._handle_frame, self._handle_partial_frame = handle_frame, handle_partial_frame
         self._parser.max_frame_bytes = self.max_frame_bytes
         self.last_active_time = time.monotonic()
         self._send_queue()
-        self._deliver_frames(handle_frame)
+        self._deliver_frames(handle_frame, byte_count=0)
         while (remaining := self.last_active_time + idle_seconds - time.monotonic()) > 0:
             with suppress(TimeoutError):
                 async with asyncio.timeout(remaining):
@@ -156,7 +156,7 @@ class Connection(asyncio.Protocol):
         if self._handle_frame is None:
             self._state_changed.set()
         else:
-            self._deliver_frames(self._handle_frame)
+            self._deliver_frames(self._handle_frame, len(data))
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
@@ -179,12 +179,12 @@ class Connection(asyncio.Protocol):
         self._state_changed.clear()
         await self._state_changed.wait()
 
-    def _deliver_frames(self, handle_frame: Callable[[Buffer], None]) -> None:
+    def _deliver_frames(self, handle_frame: Callable[[Buffer], None], byte_count: int) -> None:
         try:
             while self._error is None and (payload := self._parser.read_frame()) is not None:
                 handle_frame(payload)
             if self._handle_partial_frame and self._parser.has_partial_frame:
-                self._handle_partial_frame()
+                self._handle_partial_frame(byte_count)
         except LinkError as error:
             self.close(error.with_traceback(None))
         except Exception as error:

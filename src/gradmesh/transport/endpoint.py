@@ -42,7 +42,7 @@ class Handler(Protocol):
 
     def handle_reply(self, peer: int, payload: Buffer) -> None: ...
 
-    def handle_partial_message(self, peer: int, is_dialed: bool) -> None:
+    def handle_partial_message(self, peer: int, is_dialed: bool, byte_count: int) -> None:
         """More bytes of a request have arrived, or of a reply if `is_dialed`."""
 
     def handle_link_failure(self, peer: int, reason: str) -> None:

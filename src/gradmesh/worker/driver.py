@@ -82,8 +82,8 @@ class WorkerDriver(EndpointDriver):
     def handle_reply(self, peer: int, payload: Buffer) -> None:
         self._receive_message(peer, payload, is_dialed=True)
 
-    def handle_partial_message(self, peer: int, is_dialed: bool) -> None:
-        self._core.handle_partial_message(peer, is_dialed, self._read_time())
+    def handle_partial_message(self, peer: int, is_dialed: bool, byte_count: int) -> None:
+        self._core.handle_partial_message(peer, is_dialed, byte_count, self._read_time())
 
     def handle_link_failure(self, peer: int, reason: str) -> None:
         # A worker of a local run has no address until it listens, and the launcher reports exits.

@@ -78,6 +78,13 @@ class Budget:
         self.shared_seconds = shared_limit - self.overtime_seconds
         seconds = np.maximum(self.shared_seconds, reserve_seconds - tally["overtime_seconds"])
         seconds = seconds.clip(max=self.shared_seconds + shared_limit)
+        self._max_repeat_seconds = (
+            _MAX_REPEAT_START_TIMEOUTS * settings.network.start_timeout_seconds
+        )
+        # The job can end without a worker that the last part omits, so that timeout is longer.
+        last_part_seconds = schedule.count_last_part_rounds(settings) * self.round_seconds
+        self._max_hung_seconds = max(self._max_repeat_seconds, last_part_seconds)
+        max_silent_seconds = min(max_silent_seconds, self._max_hung_seconds)
         is_silent = tally["presence"] == Presence.CONNECTED.value
         is_hanging = is_silent & (tally["silent_seconds"] > max_silent_seconds)
         self.seconds: NDArray[np.float64] = np.where(is_hanging, 0, seconds.clip(0))
@@ -115,21 +122,25 @@ class Budget:
             return 0
         oldest_number = header.model_number if must_be_fresh else 0
         mask = create_mask(i for i in totals if totals[i].version_number >= oldest_number)
-        max_seconds = _MAX_REPEAT_START_TIMEOUTS * self._settings.network.start_timeout_seconds
-        is_repeating = (self.tally["absent_rounds"] == 0) & (self._idle_seconds < max_seconds)
-        is_awaited = ~self.tally["is_empty"] & (must_be_fresh | is_repeating)
-        return self.select_members(is_awaited) & ~mask
+        is_present = self.tally["absent_rounds"] == 0
+        if must_be_fresh:
+            is_awaited = ~(is_present & self._has_timed_out(self._max_hung_seconds))
+        else:
+            is_awaited = is_present & (self._idle_seconds < self._max_repeat_seconds)
+        return self.select_members(is_awaited & ~self.tally["is_empty"]) & ~mask
 
     def find_timed_out_workers(self) -> int:
-        """Return those that a repeated round awaits only while a transfer is in progress.
-
-        The timeout grows by what a worker has cost before, so it soon covers a recurring pause.
-        """
+        """Return those that a repeated round awaits only while a transfer is in progress."""
         if schedule.requires_fresh_totals(self._settings, self._header.progress.position):
             return 0
+        timeout_seconds = self._settings.network.start_timeout_seconds
+        return self.select_members(self._has_timed_out(timeout_seconds))
+
+    def _has_timed_out(self, timeout_seconds: float) -> NDArray[np.bool_]:
+        """It grows by what a worker has cost before, so it soon covers a recurring pause."""
         earlier_seconds = (self.tally["overtime_seconds"] - self._idle_seconds).clip(0)
-        timeouts = self._settings.network.start_timeout_seconds + earlier_seconds
-        return self.select_members(self._idle_seconds >= timeouts)
+        has_timed_out: NDArray[np.bool_] = self._idle_seconds >= timeout_seconds + earlier_seconds
+        return has_timed_out
 
     def find_restarting_workers(self, connected_mask: int) -> int:
         """Return those that the result would name, until they are absent for the start timeout."""

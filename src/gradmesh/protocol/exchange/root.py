@@ -166,8 +166,10 @@ class Root:
             return actions
         self._closed_count, self.wait_reason = self._closed_count + 1, "gradients"
         is_last = self._closed_count >= self._settings.network.reroute_rounds
-        if version.header.progress.idle_count or self._timer.awaited_mask & connected_mask:
-            # A new term would disconnect an awaited worker, and restart its snapshot's transfer.
+        # A new term would disconnect an awaited worker, and restart its snapshot's transfer.
+        if version.header.progress.idle_count:
+            is_last &= limits.awaited_busy_at < self._inbox.started_at
+        elif self._timer.awaited_mask & connected_mask:
             is_last &= limits.busy_at < self._inbox.started_at
         closed = ClosedRound(
             self._term,

@@ -23,8 +23,10 @@ _REPAIR_ROUNDS = 20
 # A late worker counts as hung after this many times the liveness timeout and a typical gradient.
 # A new connection takes five round trips, each of which may take half of that timeout.
 _LATE_TIMEOUTS = 3
-# No wait exceeds the start timeout, plus these many liveness timeouts and times to a quorum.
+# A wait ends after the start timeout, plus these many liveness timeouts and times to a quorum.
 _MAX_LATE_TIMEOUTS, _MAX_LATE_ROUNDS = 10, 16
+# Transfers extend it by at most the time that this many pushes take at the minimum rate.
+_MAX_TRANSFER_PUSHES = 32
 
 
 class WaitLimits(NamedTuple):
@@ -33,8 +35,10 @@ class WaitLimits(NamedTuple):
     lagging_mask: int
     reconnecting_mask: int
     computing_mask: int
+    transferring_mask: int
     backoff_mask: int
     busy_at: float
+    awaited_busy_at: float
     remaining_seconds: float
 
 
@@ -53,7 +57,7 @@ class RoundTimer:
     ) -> None:
         self.version = version = inbox.version
         self._inbox = inbox
-        self._member_mask = roster.mask
+        self._member_mask, self._is_defended = roster.mask, roster.is_defended
         self._timeout_seconds = settings.network.link_timeout_seconds
         self._budget = Budget(settings, version, roster)
         self._funded_mask = self._budget.select_members(self._budget.seconds > 0)
@@ -66,11 +70,9 @@ class RoundTimer:
         end = max(inbox.started_at + inbox.pacer.grace_seconds, late_end)
         self._ready_at, self._grace_end = ready_at, end
         self._late_timeout_seconds = _LATE_TIMEOUTS * max_seconds
-        self._max_late_end = (
-            ready_at
-            + settings.network.start_timeout_seconds
-            + compute_max_late_seconds(settings, ready_at - inbox.started_at)
-        )
+        self._push_seconds = compute_max_late_seconds(settings, ready_at - inbox.started_at)
+        self._max_late_end = ready_at + settings.network.start_timeout_seconds + self._push_seconds
+        self._max_transfer_end = self._max_late_end + _MAX_TRANSFER_PUSHES * self._push_seconds
         self.is_extended = False
         self.awaited_mask = self.overdue_mask = self.missing_mask = 0
 
@@ -87,6 +89,9 @@ class RoundTimer:
         totals = {index: entry.total for index, entry in entries.items() if entry.total}
         late_mask = self._find_running_workers(connected_mask, limits)
         late_mask &= ~create_mask(totals) | budget.find_stragglers(totals)
+        if late_mask & limits.transferring_mask and now < self._max_late_end:
+            transfer_end = min(now + self._push_seconds, self._max_transfer_end)
+            self._max_late_end = max(self._max_late_end, transfer_end)
         late_end = max(self._ready_at, limits.busy_at) + self._late_timeout_seconds
         late_end = min(late_end, self._max_late_end, now + limits.remaining_seconds)
         self.is_extended = bool(late_mask) and self._grace_end <= now < late_end
@@ -96,7 +101,8 @@ class RoundTimer:
             self.missing_mask = late_mask
             return late_end if self.is_extended else self._grace_end
         restarting_mask = budget.find_restarting_workers(connected_mask) & self._funded_mask
-        if version.header.progress.idle_count and now > limits.busy_at + self._late_timeout_seconds:
+        is_silent = now > limits.awaited_busy_at + self._late_timeout_seconds
+        if version.header.progress.idle_count and is_silent:
             expected_mask &= ~budget.find_timed_out_workers()
         if awaited_mask := budget.find_stragglers(totals) & (expected_mask | restarting_mask):
             self.awaited_mask = self.missing_mask = awaited_mask
@@ -116,12 +122,13 @@ class RoundTimer:
     def _find_running_workers(self, connected_mask: int, limits: WaitLimits) -> int:
         """Return the workers whose totals are likely to arrive.
 
-        An idle version ends that wait, except while the workers that it awaited join a new term.
+        An idle version ends that wait, except while the workers that it awaited join a new term,
+        or have a transfer. An attacker could feign that to multiply the time that its budget buys.
         """
         if self.version.header.progress.idle_count:
-            delta = self.version.delta
-            awaited_mask = decode_mask(delta.times.late) if delta else 0
-            return awaited_mask & limits.reconnecting_mask & ~connected_mask & self._member_mask
+            mask = 0 if self._is_defended else limits.transferring_mask & ~limits.backoff_mask
+            mask |= limits.reconnecting_mask & ~connected_mask
+            return get_awaited_mask(self.version) & mask & self._member_mask
         mask = self._previous_mask & (connected_mask | limits.reconnecting_mask)
         return (mask | limits.lagging_mask) & ~limits.backoff_mask & self._member_mask
 
@@ -133,8 +140,13 @@ class RoundTimer:
         return RoundTimes(seconds, overtime_seconds, encode_mask(self.awaited_mask))
 
 
+def get_awaited_mask(version: Version) -> int:
+    """Return the workers to which `version` charges a wait."""
+    return decode_mask(version.delta.times.late) if version.delta else 0
+
+
 def compute_max_late_seconds(settings: ProtocolSettings, quorum_seconds: float) -> float:
-    """Return the longest wait for a late worker, without the start timeout."""
+    """Return the longest wait for a late worker, without the start timeout and transfers."""
     timeout_seconds = settings.network.liveness_timeout_seconds
     return _MAX_LATE_TIMEOUTS * timeout_seconds + _MAX_LATE_ROUNDS * quorum_seconds
 

@@ -39,6 +39,7 @@ from gradmesh.protocol.membership.roster import (
 from gradmesh.protocol.membership.routes import Router
 from gradmesh.protocol.membership.stragglers import StragglerMonitor
 from gradmesh.protocol.membership.terms import Election
+from gradmesh.protocol.membership.throughput import ThroughputMeter
 from gradmesh.protocol.messages import MAX_HOP_COUNT, LinkState, Message
 from gradmesh.protocol.records import DurableState
 from gradmesh.protocol.settings import ProtocolSettings
@@ -82,7 +83,8 @@ class ControlPlane:
         self.router = Router(index, self.links)
         self._parent_history = ParentHistory()
         self._backoffs = BackoffTable(self._timeout_seconds)
-        self.delays = DelayMonitor(index, self.links, self.router, self._backoffs)
+        self.throughput = ThroughputMeter(settings, len(relay.version.state.model))
+        self.delays = DelayMonitor(index, self.links, self.router, self._backoffs, self.throughput)
         self.stragglers = StragglerMonitor(self._timeout_seconds, now)
         self.handover = Handover(index, self.election, self.links)
         self.completion = Completion(index, settings.network, verifier.signer)
@@ -229,8 +231,10 @@ class ControlPlane:
             delays.lagging_mask,
             delays.reconnecting_mask,
             delays.computing_mask,
+            delays.transferring_mask,
             self._backoffs.mask,
             delays.busy_at,
+            delays.awaited_busy_at,
             seconds,
         )
 
@@ -322,6 +326,8 @@ class ControlPlane:
             awaited=b"" if link.is_dialed else encode_mask(self.deliveries.awaited_mask),
             lagging=encode_mask(delays.lagging_mask) if is_parent else b"",
             computing=encode_mask(delays.computing_mask) if is_parent else b"",
+            busy=encode_mask(delays.busy_mask) if is_parent else b"",
+            transferring=encode_mask(delays.transferring_mask) if is_parent else b"",
             is_busy=is_parent and delays.is_subtree_busy if link.is_dialed else delays.is_tree_busy,
             is_waiting=not link.is_dialed and delays.is_leader_waiting,
             overdue=b"" if link.is_dialed else encode_mask(delays.overdue_mask),
@@ -365,8 +371,10 @@ class ControlPlane:
     def _update_delays(self, now: float) -> None:
         delays = self.delays
         delays.update_delays(self._present_mask, now, is_leading=self.is_leading)
+        # The announcement of the leader's wait for this worker is queued behind its snapshot.
+        is_catching_up = self.is_recovering and bool(delays.transferring_mask >> self._index & 1)
         self.leader_timer.set_delay_causes(
-            now, is_waiting=delays.is_leader_waiting, is_busy=delays.is_tree_busy
+            now, is_waiting=delays.is_leader_waiting or is_catching_up, is_busy=delays.is_tree_busy
         )
 
     def _update_presence(self) -> None:
@@ -494,4 +502,7 @@ class ControlPlane:
             if self.election.roster.is_defended and not root:
                 offers += self._list_current_sources(links)
             offers = [link for link in offers if not relay.discards_rounds(link.version_id)]
-        self._source.select_link(offers, parent, is_retry=is_retry)
+        if self._source.link in self.links.receiving_links:
+            # Each further source would send its own snapshot across the same narrow link.
+            is_retry &= now >= self._source.selected_at + self.throughput.window_seconds
+        self._source.select_link(offers, parent, now, is_retry=is_retry)

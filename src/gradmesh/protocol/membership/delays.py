@@ -8,10 +8,12 @@ import math
 from gradmesh.protocol.exchange.aggregator import is_recent_version
 from gradmesh.protocol.exchange.tally import Presence, get_listed_mask, get_presence_mask
 from gradmesh.protocol.exchange.versions import Version
+from gradmesh.protocol.exchange.waiting import get_awaited_mask
 from gradmesh.protocol.membership.backoff import BackoffTable
 from gradmesh.protocol.membership.links import UNKNOWN_STATE, Link, LinkTable
 from gradmesh.protocol.membership.roster import create_mask, decode_mask, list_indexes
 from gradmesh.protocol.membership.routes import Router
+from gradmesh.protocol.membership.throughput import ThroughputMeter
 from gradmesh.protocol.messages import Message
 
 # An observation outlasts a new connection's handshake, but not the leader's wait for a hung worker.
@@ -27,6 +29,9 @@ class DelayMonitor:
         computing_mask: Those in the subtree that have an overdue gradient.
         is_subtree_busy: Whether a transfer or a slow gradient is in progress in the subtree.
         busy_at: The latest time at which one was.
+        busy_mask: The workers that have such a gradient, or a transfer from or to their parent.
+        awaited_busy_at: The latest time at which it had one that an idle version awaited.
+        transferring_mask: The subtrees of those whose transfers have the minimum rate.
         is_tree_busy: The leader's `is_subtree_busy`.
         is_leader_waiting: Whether the leader keeps the round open for a late worker.
         overdue_mask: The workers for which that wait is about to time out.
@@ -35,17 +40,24 @@ class DelayMonitor:
     """
 
     def __init__(
-        self, index: int, links: LinkTable, router: Router, backoffs: BackoffTable
+        self,
+        index: int,
+        links: LinkTable,
+        router: Router,
+        backoffs: BackoffTable,
+        throughput: ThroughputMeter,
     ) -> None:
         self._index = index
         self._links = links
         self._router = router
         self._observation_times: dict[int, float] = {}
         self._backoffs = backoffs
+        self._throughput = throughput
         self._child_masks: dict[Link, int] = {}
         self.lagging_mask = self.reconnecting_mask = self._failed_mask = 0
         self.computing_mask = self.overdue_mask = self._timed_out_mask = 0
-        self.busy_at = -math.inf
+        self.busy_mask = self.transferring_mask = self._awaited_mask = 0
+        self.busy_at = self.awaited_busy_at = -math.inf
         self._wait_started_at, self._wait_seconds = math.inf, 0.0
         self._had_transfer = False
         self.is_subtree_busy = self.is_tree_busy = False
@@ -74,6 +86,9 @@ class DelayMonitor:
             )
         if push and (is_outdated or not is_recent_version(push.entries[0].version, version)):
             mask |= create_mask(entry.index for entry in push.entries if entry.total)
+        if message.state.transferring and not is_recent_version(message.version_id, version):
+            # The rounds during their snapshot's transfer would be discarded by a rollback.
+            mask |= decode_mask(message.state.transferring)
         if mask := mask and mask & ~get_listed_mask(tally) & ~self._backoffs.mask:
             self._observe_workers(mask, now)
         return bool(mask & ~self.lagging_mask)
@@ -81,6 +96,7 @@ class DelayMonitor:
     def handle_version(self, version: Version, now: float) -> None:
         """Observations expire only between rounds, so that none ends the leader's wait."""
         self.reconnecting_mask = self._failed_mask = 0
+        self._awaited_mask = get_awaited_mask(version)
         self._backoffs.handle_version(version, now)
         if mask := self._timed_out_mask:
             mask &= ~get_listed_mask(version.state.tally)
@@ -120,6 +136,7 @@ class DelayMonitor:
             self.is_subtree_busy |= link.state.is_busy and self._is_awaited(link)
         if self.is_subtree_busy:
             self.busy_at = now
+        self._update_transfer_masks(children, now)
         if is_leading:
             self.is_tree_busy = self.is_subtree_busy
         else:
@@ -130,6 +147,21 @@ class DelayMonitor:
             self.is_leader_waiting = state.is_waiting and not is_outdated
             self.overdue_mask = decode_mask(state.overdue)
         self._measure_wait(now)
+
+    def _update_transfer_masks(self, children: list[Link], now: float) -> None:
+        self.busy_mask, self.transferring_mask = self.has_slow_gradient << self._index, 0
+        for link in self._links.receiving_links:
+            is_download = link in self._router.parents
+            self.busy_mask |= 1 << (self._index if is_download else link.peer)
+            if self._throughput.has_min_rate(link, now):
+                self.transferring_mask |= (
+                    self._router.subtree_mask if is_download else decode_mask(link.state.subtree)
+                )
+        for link in children:
+            self.busy_mask |= decode_mask(link.state.busy)
+            self.transferring_mask |= decode_mask(link.state.transferring)
+        if self.busy_mask & self._awaited_mask & ~self._backoffs.mask:
+            self.awaited_busy_at = now
 
     def _measure_wait(self, now: float) -> None:
         """The leader withdraws its announcement before the version arrives."""

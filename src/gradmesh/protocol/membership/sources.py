@@ -3,6 +3,7 @@
 What a neighbor says that it has is only a hint. One that does not deliver makes way for the next.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 
@@ -42,17 +43,21 @@ class SourceSelector:
 
     Attributes:
         link: The neighbor to pull from, which may be the pull parent.
+        selected_at: The time of that choice.
     """
 
     def __init__(self) -> None:
         self.link: Link | None = None
+        self.selected_at = -math.inf
         self._attempt_counts: Counter[int] = Counter()
 
-    def select_link(self, sources: list[Link], parent: Link | None, *, is_retry: bool) -> None:
+    def select_link(
+        self, sources: list[Link], parent: Link | None, now: float, *, is_retry: bool
+    ) -> None:
         """Prefer the neighbor that was tried least, then the newest version, then the parent."""
         if self.link in sources and not is_retry:
             return
-        counts = self._attempt_counts
+        counts, self.selected_at = self._attempt_counts, now
         ranks = {link: (-counts[link.peer], link.version_id, link is parent) for link in sources}
         self.link = max(ranks, key=ranks.__getitem__, default=None)
         if self.link:
