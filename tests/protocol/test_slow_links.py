@@ -2,7 +2,7 @@
 
 import pytest
 
-from gradmesh.simulation.faults import Stall
+from gradmesh.simulation.faults import Pause, Stall
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from tests.protocol.cluster import (
     TOPOLOGIES,
@@ -77,6 +77,17 @@ def test_a_hung_worker_is_awaited_only_once(layout):
     simulator.inject_fault(Stall(workers=tuple(simulator.distant_indexes), operation="gradients"))
     run_to_position(simulator, 150)
     assert simulator.queue.now < regular_seconds + 8
+
+
+def test_a_narrow_link_that_fails_briefly_during_the_wait_for_it_causes_no_omission():
+    simulator = create_job("worker", 1000, vector_seconds=2.0)
+    run_to_position(simulator, 12)
+    simulator.queue.run_for(0.5)
+    simulator.inject_fault(fault := Pause(workers=(3,)))
+    simulator.queue.run_for(3)
+    simulator.remove_fault(fault)
+    run_to_position(simulator, 20)
+    assert not simulator.count_omissions()
 
 
 def test_a_nearly_dead_link_stops_the_others_only_briefly():

@@ -261,6 +261,8 @@ class ControlPlane:
         awaited_mask = root.awaited_mask if root else None
         is_check = self.deliveries.poll(self._relay.version, awaited_mask, now)
         router.update_routes(now, is_leading=self.is_leading)
+        if root and root.is_round_extended:
+            self.delays.observe_late_transfers(root.missing_mask, now)
         self._update_delays(now)
         if is_tick or not self.is_leading:
             parent_mask = decode_mask(router.push.parent.state.slow) if router.push.parent else 0

@@ -148,6 +148,11 @@ class DelayMonitor:
             self.overdue_mask = decode_mask(state.overdue)
         self._measure_wait(now)
 
+    def observe_late_transfers(self, late_mask: int, now: float) -> None:
+        """A congested link can be silent for a link timeout, which must not end the wait for it."""
+        for index in list_indexes(late_mask & self.transferring_mask & ~self._backoffs.mask):
+            self._observation_times[index] = now
+
     def _update_transfer_masks(self, children: list[Link], now: float) -> None:
         self.busy_mask, self.transferring_mask = self.has_slow_gradient << self._index, 0
         for link in self._links.receiving_links:
