@@ -1,45 +1,38 @@
-"""Each worker's own held-out loss, with the default `l2`, under absences and removals."""
+"""The loss under an attack, if each shard has merchants that no other has."""
 
 import numpy as np
 import pytest
 
-from gradmesh.protocol import Amendment
-from gradmesh.provisioning.preflight import check_job
-from tests.protocol.private_key_jobs import run_job, write_shards
+from gradmesh.simulation.job_simulation import simulate_job
+
+
+def write_rows(path, shard_indexes, generator):
+    row_count = len(shard_indexes)
+    values, keys = generator.standard_normal(row_count), generator.integers(4, size=row_count)
+    labels = generator.logistic(size=row_count) < values - 2.5 + 3.5 * (keys == 0)
+    merchants = np.char.add("m", (4 * shard_indexes + keys).astype(str))
+    rows = np.c_[merchants, values.round(4), labels.astype(int)]
+    np.savetxt(path, rows, "%s", ",", header="merchant,a,label", comments="")
+
+
+EXCEEDS_BOUND = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no honest gradient has the attacker's keys"
+)
 
 
 @pytest.mark.parametrize(
-    ("worker_count", "optimizer", "schedule", "rounds", "early_stopping", "kind", "start", "end"),
-    [
-        (5, "soap", "linear", 200, False, "kill", 0.1, 0.9),
-        (5, "soap", "cosine", 100, True, "pause", 0.0, 0.8),
-        (5, "adam", "constant", 100, False, "stall", 0.3, 0.95),
-        (5, "adamw", "quadratic", 100, True, "kill", 0.2, 0.7),
-        (5, "momentum", "quartic", 200, False, "pause", 0.0, 0.6),
-        (5, "sgd", "linear", 200, False, "kill", 0.05, 0.7),
-        (20, "soap", "linear", 30, False, "kill", 0.0, 0.9),
-    ],
+    "first_shard_index",
+    [pytest.param(1, id="honest_rows"), pytest.param(0, id="all_rows", marks=EXCEEDS_BOUND)],
 )
-def test_a_returned_worker_has_its_fault_free_loss(
-    tmp_path, worker_count, optimizer, schedule, rounds, early_stopping, kind, start, end
-):
-    write_shards(tmp_path, worker_count)
-    training = {"optimizer": optimizer, "schedule": schedule, "rounds": rounds}
-    training["early_stopping"] = early_stopping
-    fault = {"kind": kind, "workers": [2], "start": start, "end": end}
-    losses, report = run_job(tmp_path, training, [fault])
-    np.testing.assert_allclose(losses, run_job(tmp_path, training).losses, rtol=0.02)
-    assert report.audit.verdict == "passed"
-
-
-@pytest.mark.parametrize(("optimizer", "early_stopping"), [("soap", True), ("momentum", False)])
-def test_a_removed_worker_has_the_loss_of_one_that_never_trained(
-    tmp_path, optimizer, early_stopping
-):
-    write_shards(tmp_path, 5)
-    training = {"optimizer": optimizer, "rounds": 100, "early_stopping": early_stopping}
-    expected = run_job(tmp_path, training, [{"kind": "kill", "workers": [2], "start": 0.0}])
-    removal = Amendment(1, "remove", check_job(tmp_path / "job.toml").manifest.members[2])
-    losses, report = run_job(tmp_path, training, amendments=[(0.7, removal)])
-    np.testing.assert_allclose(losses, expected.losses, rtol=0.02)
-    assert report.audit.verdict == "passed"
+def test_flipped_labels_stay_within_the_bound(tmp_path, first_shard_index):
+    generator = np.random.default_rng(0)
+    for index in range(20):
+        write_rows(tmp_path / f"shard-{index}.csv", np.full(3000, index), generator)
+    write_rows(tmp_path / "holdout.csv", np.arange(first_shard_index, 20).repeat(2000), generator)
+    job_path, faults_path = tmp_path / "job.toml", tmp_path / "faults.toml"
+    job_path.write_text(
+        '[data]\nshards = "shard-*"\nholdout = "holdout.csv"\n[training]\nrounds = 100\n'
+    )
+    faults_path.write_text('[[faults]]\nkind = "label_flip"\nscale = 1\nworkers = [0]\n')
+    expected_loss = simulate_job(job_path).metrics.log_loss
+    assert simulate_job(job_path, faults_path).metrics.log_loss < 1.13 * expected_loss
