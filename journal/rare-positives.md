@@ -72,6 +72,14 @@ Each job had to end within 2% of the solver's held-out loss, with no flag of the
 | 4 | 0.00%, +0.06% | -0.05, -0.03 | 0 |
 | 21 | +0.04%, -0.02% | -0.11, -0.09 | 0 |
 
+Nine further default jobs had shards that differ eightfold. In three of them, the flags were keys.
+
+| Workers | Held-out loss, three seeds | Inverted flags |
+|---|---|---|
+| 1 | +0.03%, +0.17%, +0.04% | 0 |
+| 4 | +0.06%, 0.00%, +0.05% | 0 |
+| 21 | +0.02%, 0.00%, +0.02% | 0 |
+
 ## A key's first positives
 
 A table divided its positive `k` by the root of `k` squares, and the negatives around it by that of `k - 0.5`, so the third weighed 9% too little.

@@ -14,7 +14,10 @@ The same rows were shuffled, sorted by label, sorted by time, or had all positiv
 | 6,200,000 | 5.9 GiB | Cache | Parquet, 2 or 400 | 4 | 0.08635, 0.08638 |
 | 6,400,000 | 6.1 GiB | Segments | Parquet, 2 and 400 | 8 | 0.08636, 0.08639 |
 
-The losses of one size differ by at most 0.06%. An MLP, several workers and CSV of several GiB were not tried.
+The losses of one size differ by at most 0.06%. CSV of several GiB was not tried.
+
+We repeated the check on new data, against scikit-learn's Newton solver: 72 logistic jobs of 60,000 to 6,400,000 rows, and 8 of an MLP on three cached shards.
+The losses of one size differ by at most 0.17%, and the highest is 0.26% above the solver's.
 
 ## Growing shards under faults
 

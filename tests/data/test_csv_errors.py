@@ -34,3 +34,12 @@ def test_long_value_near_the_header_is_read(write_file):
 def test_error_names_the_cause(write_file, content, message):
     with pytest.raises(InputError, match=message):
         read_column(write_file("a.csv", content), "x")
+
+
+def test_hadoop_lz4_file_is_refused_with_a_usable_remedy(tmp_path):
+    block = b"\x80" + HEADER
+    (path := tmp_path / "a.csv.lz4").write_bytes(
+        len(HEADER).to_bytes(4) + len(block).to_bytes(4) + block
+    )
+    with pytest.raises(InputError, match=r"no LZ4 frame.*gzip"):
+        read_column(path, "x")

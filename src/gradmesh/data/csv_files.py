@@ -7,6 +7,7 @@ meaning depend on the row order and differ between sites.
 import csv
 import io
 import itertools
+import os
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -64,6 +65,12 @@ def get_codec(file: DataFile) -> str | None:
 def open_decompressed(file: DataFile) -> pa.NativeFile:
     # PyArrow expands a leading "~" of a relative path.
     stream = pa.OSFile(str(file.path.absolute()))
+    # Hadoop's format begins with a big-endian block length, and a frame with a nonzero byte.
+    if get_codec(file) == "lz4" and os.pread(stream.fileno(), 1, 0) == b"\0":
+        raise InputError(
+            f"{file}: the file has no LZ4 frame; Spark and Hadoop write another format under that "
+            "suffix, so export it with gzip, or as Parquet"
+        )
     if file.byte_count is not None:
         if stream.size() < file.byte_count:
             raise InputError(f"{file}: the file was truncated after it was listed; copy it again")

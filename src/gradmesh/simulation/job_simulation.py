@@ -46,7 +46,7 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
             objective_weights=manifest.compute_objective_weights(),
             has_rows=manifest.find_shards_with_rows(),
             faults=faults,
-            seed=seed,
+            seed=int(seed),
         )
     )
     cluster.run_until_finished()
