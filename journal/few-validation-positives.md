@@ -23,3 +23,17 @@ Cells are the held-out loss in percent above that of the best version at 5%.
 **Open.** So few positives still select badly at times. Cross-validation would use all of them, and would train the job several times.
 
 **Tests:** `tests/protocol/test_overfitted_versions.py` has the fixed case and an expected failure.
+
+## Uneven shards
+
+An independent test of upgrades found that the default MLP often had more held-out loss than under 0.4.0. We ran 24 seeds on real processes, with 60,000 generated rows in three
+shards that differ tenfold. The job validates on about 90 positives, and the smallest shard, with a third of the weight, on few of them.
+
+| Rule | Mean loss above 0.4.0, with its standard error | Range |
+|---|---|---|
+| **Unchanged** | 0.6% ± 0.3 | -2.7% to 3.5% |
+| After 100 rounds without a better loss, a new best version must be significantly better (a patched build) | 0.2% ± 0.3 | -2.7% to 2.4% |
+
+Release 0.4.0 skipped ahead after any plateau. A job now needs evidence for that (early-stopping-evidence.md), so it validates more late versions, and one can win by chance.
+The seven results from after round 300 had 1.7% more loss, and the others 0.1%. The second rule was not adopted: it made two jobs return their last version, with 1.3% and 1.8% more loss,
+and it is untested on rare labels, which improve late and by less than the limit.
