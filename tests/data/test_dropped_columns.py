@@ -148,6 +148,12 @@ def test_similar_keys_are_features(list_features, text):
         "UGX 1,{:03.0f}",
         "Rs. {:.0f}",
         "US${:.0f}",
+        "{:04.0f} days",
+        "{:.0f} km/h",
+        "{:.0f}h 47min",
+        "-KES {:.0f}",
+        "Ksh {:.0f}/=",
+        "R {:.2f}",
     ],
 )
 def test_quantity_is_refused_unless_it_has_few_values(list_features, text, suffix):

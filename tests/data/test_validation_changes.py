@@ -349,6 +349,18 @@ def test_new_rows_of_a_retention_window_inherit_no_role_by_position(tmp_path):
     assert 4 <= sum(value >= 200 for value in values) <= 20
 
 
+@UNIDENTIFIED_ROWS
+def test_edited_rows_keep_their_roles_if_a_scan_accepts_a_partial_rewrite(tmp_path):
+    write_values(tmp_path, "a.parquet", values := np.arange(1000))
+    table = pa.table({"value": values + 0.25, "label": values % 2})
+    with open_shard(tmp_path) as shard:
+        source, validation = split_shard(shard, 0.1, tmp_path)
+        for row_count in (500, 1000):
+            pq.write_table(table[:row_count], tmp_path / "shard" / "a.parquet")
+            selected = apply_change(shard, source, row_count)
+    assert set(selected) == set(list_values(validation))
+
+
 def test_validation_fraction_is_constant_in_a_retention_window(tmp_path, create_columns):
     def write_file(index):
         columns = create_columns(500 * index + np.arange(500), 0, (100, 10, 4))

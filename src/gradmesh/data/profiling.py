@@ -60,12 +60,14 @@ _UNIT_NAME = (
     rf"({_UNIT}|((milli|centi|kilo)?(second|met(er|re)|lit(er|re)|gram)|minute|hour|day|week"
     "|mon(th)?|year|yr|mile|byte|dollar|euro|pound|cent|percent)s?)"
 )
-# A leading zero indicates a key.
+# After a prefix, a leading zero indicates a key.
 _UNPADDED_NUMBER = r"[-+]?(0|0?[.,]\d+|[1-9]\d*([.,'\pZ]\d+)*)"
 # Categories such as `30 days` and `Mac 10.15` have these forms too, but few distinct numbers.
 _QUANTITY_OR_KEY_PATTERN = (
-    rf"^(({_UNPADDED_NUMBER}\pZ?({_UNIT_NAME}|{_CURRENCY_AFFIX}),? ?)+|(\d+[dhm] ?)+[\d.]+[hms]"
-    rf"|{_CURRENCY_AFFIX}\.?\pZ?{_UNPADDED_NUMBER}|[a-z]{{3}} -?[\d.,]*\d[.,]\d\d"
+    rf"^((-?0*{_UNPADDED_NUMBER}\pZ?({_UNIT_NAME}(/[a-z]+)?|{_CURRENCY_AFFIX}),? ?)+"
+    rf"|(\d+[dhm] ?)+[\d.]+([hms]|{_UNIT})"
+    rf"|-?{_CURRENCY_AFFIX}\.?\pZ?{_UNPADDED_NUMBER}(/[-=])?|[a-z]{{3}} -?[\d.,]*\d[.,]\d\d"
+    r"|-?(r|s/) -?[\d.,]*\d[.,]\d\d"
     r"|-?\d[\d,]*\.\d+\pZ?[a-z°µ][a-z/²³]*)$"
 )
 _MAX_QUANTITY_KEY_COUNT = 64
