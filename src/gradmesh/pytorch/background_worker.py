@@ -15,6 +15,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.paths import (
     path_exists,
+    read_file,
 )
 from gradmesh.provisioning.kit import Kit
 from gradmesh.storage.files import write_atomically
@@ -116,7 +117,7 @@ def record_layout(state_directory: Path, kit: Kit) -> None:
     if not path_exists(path):
         write_atomically(path, layout.encode())
     # Release 0.4.0 and earlier ones recorded only the first part.
-    elif not layout.startswith(recorded := path.read_text()):
+    elif not layout.startswith(recorded := read_file(path).decode()):
         raise InputError(
             f"{path}: the state has the model layout {recorded}, but the module has {layout}; "
             "create the same module, after the same torch.manual_seed, and load no later checkpoint"
