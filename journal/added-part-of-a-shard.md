@@ -7,7 +7,8 @@ Those rows had twice their weight, and nobody was named.
 
 **Cause.** The command required all of a member's signed digests, or an equal path.
 
-**Fix.** One common digest suffices, since only files with rows have one. A run also refuses nested paths, as `data.shards` does.
+**Fix.** Most of them suffice. A run also refuses nested paths, as `data.shards` does.
+A first fix refused any common digest. A second independent test showed that a shard could then not be split, because signed digests outlast a move.
 
 **Open.** A deployment has digests of only four files for each shard, so it can miss a partial overlap, as `provision` does.
 

@@ -88,3 +88,16 @@ def test_a_file_with_some_rows_of_a_member_is_refused(workspace):
 
     with pytest.raises(InputError):
         add_member(run.path, data_path=workspace.path / "part.csv")
+
+
+def test_half_of_a_members_files_may_move_to_an_added_worker(workspace):
+    job_path = workspace.create_weight_job([])
+    paths = [workspace.path / f"shards/0/{day}.csv" for day in range(4)]
+    for day, path in enumerate(paths):
+        workspace.write_unit_shard(path, day, 4)
+    with open_run(job_path, run := RunDirectory(workspace.path / "run")):
+        (workspace.path / "added").mkdir()
+    for path in paths[2:]:
+        shutil.move(path, "added")
+
+    assert add_member(run.path, data_path=workspace.path / "added")[0] == 1

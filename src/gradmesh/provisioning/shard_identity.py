@@ -59,11 +59,12 @@ def describe_duplicate_shards(shards: Sequence[ShardStatistics]) -> Iterator[str
 def check_new_shard(
     fingerprint: ShardFingerprint, fingerprints: Mapping[int, ShardFingerprint]
 ) -> None:
-    """Reject the shard of an added worker if it has a file of a member in `fingerprints`."""
+    """Reject the shard of an added worker if it has most files of a member in `fingerprints`."""
     for index, other in fingerprints.items():
-        if set(other) & set(fingerprint):
+        # Fewer files may have moved out of that shard, as when it is split.
+        if _compute_overlap(other, set(fingerprint)) > 0.5:
             raise InputError(
-                f"the new worker has the shard of worker {index}, or files of it; name another "
+                f"the new worker has the shard of worker {index}, or most of it; name another "
                 f"shard, or remove worker {index} first"
             )
 
