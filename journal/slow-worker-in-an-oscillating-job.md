@@ -1,15 +1,30 @@
-# With the defence, slow workers change an oscillating job's result
+# With the defence, a slow worker's gradients were delayed
 
-**Found by** the fuzzer, in simulation: seed 1007001.
+**Found by** the fuzzer, in simulation: seeds 1007001 and 1100888. In both, slow workers changed the result of a job with `adam` and 30 rounds.
 
-**How it showed.** A job of 22 workers with `adam` and 30 rounds ends 16.7% off the optimum without faults. With six workers at a twentieth of the speed, it ended 22.2% off.
-All weights were equal. Without that one fault, the result is the fault-free one.
+**How it showed.** On 20 real processes with private keys, the default optimizer and 50 rounds of 8 minibatches, two workers ran at an eighth of the speed.
+One ended with 2.8% more loss than at the optimum, and a key's score 0.1 too high. Nobody was named. In a simulation with `sgd`, a third of the speed moved a private parameter by 6%.
+The weight test cannot show that, because its workers' gradients differ only by constants.
 
-**Cause,** from reading the code. A worker averages over a number of minibatches, so that a slow one is not clipped for its noise. With one minibatch a round instead of
-eight, that average spans eight times the rounds, and the roots invert only the typical one. The delay changes the phase of Adam's oscillation.
+**Cause.** A worker averaged over a number of minibatches, so that a slow one is not clipped for its noise. With one minibatch a round instead of
+eight, that average spans eight times the rounds, and the roots invert only the typical one. Its private parameters overshoot, because they get old gradients.
 
-**Open.** `tracking.smoothing = 0` gave 22.3%, because the average still covers a full round's minibatches. Averaging over rounds passes this seed, but the clip then cuts
-honest slow workers. In a simulation of 20 equal shards with 80 rounds of 32 minibatches, a worker at 3% of the speed kept a weight of 0.968 instead of 1.000, and 0.996 with 8 minibatches.
+**Fix.** A slow worker's minibatches count up to `influence.limit` times. Down to a third of the minibatches, its average thus spans the same rounds as the others'.
+The real job's excess loss fell to 0.2%, in one run each.
+
+| Factor | Slow shards' loss: 50 rounds, 1 of 8 minibatches | Least weight: 0.1% positives, 1 of 9 minibatches |
+|---|---|---|
+| 1 | 0.4299 | 1.000 |
+| 3 | 0.4129 | 0.998 |
+| 4 | | 0.977 |
+| No limit | 0.4124 | 0.918 |
+
+Those figures are simulated. Without slow workers, that loss is 0.4123.
+
+**Cost.** A slow worker's total has up to 1.7 times the noise. With 0.03% positives, one at a third of the speed ended with a weight of 0.983 instead of 1.000.
+
+**Open.** A slower worker, or one that repeats its totals, is still delayed. Seed 1007001 ends 19.7% off the optimum, against 22.2% before and 16.7% without faults.
+It passes without the limit, but the clip then cuts rare positives, as the table shows.
 Requiring all minibatches was rejected on paper: it would slow the last 128 rounds by the worker's factor, and leave out a worker that delivers one minibatch in time but not 64.
 
-**Test.** The stored cases `1007001` and `1100888`, in which seven workers had one minibatch too few in the first rounds, are expected failures in `tests/verification/test_fuzz.py`.
+**Tests.** `tests/protocol/test_slow_averages.py` and the stored case `1100888`. The case `1007001` is an expected failure.

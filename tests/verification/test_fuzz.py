@@ -15,7 +15,6 @@ from tests.verification.stored_cases import check_stored_case, list_case_names
 
 FAILURE_REASONS = {
     "1007001": "with the defence, a slow worker averages its gradients over more rounds",
-    "1100888": "with the defence, a slow worker averages its gradients over more rounds",
     "1201185": "the defence amplifies the rounding noise of 8-bit shares",
     "710576": "leaders are tried one at a time",
 }
