@@ -263,3 +263,14 @@ def test_an_added_table_may_not_be_replaced_by_another():
 
     with pytest.raises(gradmesh.InputError):
         list_shards()
+
+
+def test_an_added_directory_may_replace_all_of_its_files(workspace):
+    workspace.create_weight_job([2], column_count=3)
+    list_shards()
+    workspace.write_unit_shard("added/1.csv", 1, 3)
+    gradmesh.add_member("run", data_path="added")
+    workspace.write_unit_shard("added/2.csv", 2, 3)
+    Path("added/1.csv").unlink()
+
+    assert list_shards()[1] == "added"

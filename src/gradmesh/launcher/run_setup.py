@@ -268,12 +268,16 @@ def _compare_shards(previous: RunRecord, record: RunRecord) -> list[str]:
 
 
 def _compare_added_shards(run: RunDirectory, paths: dict[int, Path]) -> Iterator[str]:
-    """The record has no files of these, so their signed digests decide."""
+    """Signed digests decide for a file. A directory may have replaced all signed files."""
     fingerprints = load_kit(run.kits_directory).get_shard_fingerprints()
     # A worker itself refuses the files of another member, and names that member.
     digests = frozenset().union(*fingerprints.values())
     for index, path in paths.items():
-        if fingerprints.get(index) and path_exists(path) and not _may_have_digests(path, digests):
+        if (
+            fingerprints.get(index)
+            and is_regular_file(path)
+            and not _may_have_digests(path, digests)
+        ):
             yield f"the content of {path} changed"
 
 
