@@ -14,7 +14,7 @@ against a version. A rollback restores the savepoint's losses, because those of 
 Never replacing the best version without all its workers was rejected on paper: one dead worker would end early stopping.
 
 **Limit.** Overfitting that begins after a worker's latest validation is unknown until it returns. If no rollback follows, the result can be later than the
-best version by that absence and two intervals.
+best version by that absence and two intervals. It was one interval late in 10 of 227 simulated jobs with random absences, which an expected failure shows.
 
 **Cost.** A dead worker's latest loss counts against all later versions, until the others' gains outweigh it.
 

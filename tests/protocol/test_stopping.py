@@ -231,3 +231,8 @@ def test_the_loss_of_a_discarded_version_does_not_count_for_a_dead_worker():
     run_until(simulator, simulator.workers[0].has_final_model)
     progress = get_final_header(simulator).progress
     assert progress.repeated_rounds and not progress.restored_position
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no loss shows the overfitting yet")
+def test_an_absence_at_the_first_overfitted_validation_keeps_the_best_version():
+    test_an_absence_at_a_validation_keeps_the_best_version(50, 58)
