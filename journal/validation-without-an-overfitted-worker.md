@@ -16,6 +16,7 @@ Never replacing the best version without all its workers was rejected on paper: 
 **Limit.** Overfitting that begins after a worker's latest validation is unknown until it returns. If no rollback follows, the result can be later than the
 best version by that absence and two intervals. It was one interval late in 10 of 227 simulated jobs with random absences, which an expected failure shows.
 
-**Cost.** A dead worker's latest loss counts against all later versions, until the others' gains outweigh it.
+**Cost.** A dead worker's latest loss counts against all later versions, until the others' gains outweigh it. In an independent test, a job whose overfitting worker
+was killed for good returned its fault-free result, with a loss of 0.404. Training on gave 0.380, because the overfitting receded. Only that worker's rows could show that.
 
 **Tests:** `test_an_absence_at_a_validation_keeps_the_best_version` and `test_the_loss_of_a_discarded_version_does_not_count_for_a_dead_worker`.
