@@ -105,3 +105,15 @@ def test_checkpoint_of_an_earlier_release_does_not_shift_the_schedule(provision_
     del state["param_groups"][0]["gradmesh_initial_values"]
     (program := create_program())[1].load_state_dict(state)
     assert run_program(tmp_path, program) == pytest.approx(compute_plain_value(12))
+
+
+def test_checkpoint_with_an_added_group_is_refused_before_the_constructor(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, TRAINING)
+    with start_worker(tmp_path, 0, *(first := create_program("lambda"))) as optimizer:
+        optimizer.add_param_group({"params": []})
+        checkpoint = first[1].state_dict()
+    _, sgd, _ = program = create_program("lambda")
+    sgd.add_param_group({"params": []})
+    sgd.load_state_dict(checkpoint)
+    with pytest.raises(InputError, match="a parameter group that the loop added"):
+        run_program(tmp_path, program)

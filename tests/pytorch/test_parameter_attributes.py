@@ -163,3 +163,20 @@ def test_post_hook_that_applies_an_earlier_view_of_a_parameter_is_refused():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each worker counts its own steps")
 def test_hook_counts_the_steps_in_a_python_number():
     compare_hook(lambda item, *_: count_in_attribute(item))
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a later step may read it")
+def test_step_overwrites_an_attribute_of_the_program_for_a_log():
+    def create_optimizer(item):
+        item.logged = 0.0
+        return create_subclass_optimizer(item, lambda own: setattr(own, "logged", 1.0))
+
+    compare_with_pytorch(create_optimizer)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="each leader caches its first step's")
+def test_hook_caches_a_mask_that_it_derives_from_a_parameter():
+    def mask_gradient(item, _, cache):
+        item.grad.mul_(cache.setdefault("mask", item != 0))
+
+    compare_hook(mask_gradient)

@@ -39,6 +39,12 @@ def restore_initial_values(
         is_scheduled = any(scheduler.optimizer is optimizer for scheduler in schedulers)
         for group in optimizer.param_groups:
             saved_id, items = group.pop(_INITIAL_VALUES, (None, None))
+            if saved_id == job_id and items is None:
+                raise InputError(
+                    "the optimizer's checkpoint has a parameter group that the loop added, which "
+                    "would count from round 0; load no checkpoint, because a restart takes the "
+                    "state from the job, and add the group in the loop"
+                )
             for name, initial_value, saved_value in items if saved_id == job_id else ():
                 if are_items_equal(group.get(name), saved_value):
                     group[name] = copy_item(initial_value)
@@ -72,12 +78,14 @@ def register_checkpoint_hooks(optimizer: Optimizer, job_id: str) -> list[Removab
                 if name != "params" and name in group and encode_value(value) is not None
             ]
             group[_INITIAL_VALUES] = job_id, items
+        for group in checkpoint["param_groups"][len(initial_groups) :]:
+            group[_INITIAL_VALUES] = job_id, None
 
     def replace_checkpoint(owner: Optimizer, checkpoint: dict[str, Any]) -> dict[str, Any]:
         groups = list(map(dict, checkpoint["param_groups"]))
         for current, group in zip(owner.param_groups, groups, strict=False):
             saved_id, items = group.pop(_INITIAL_VALUES, (None, None))
-            if saved_id == job_id:
+            if saved_id == job_id and items:
                 group.update({name: current[name] for name, *_ in items if name in current})
         return checkpoint | {"param_groups": groups}
 

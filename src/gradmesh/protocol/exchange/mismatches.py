@@ -21,7 +21,11 @@ class MismatchHistory:
             return
         terms = range(term, term + roster.cycle_length)
         own_leaders = {roster.get_leader(i) for i in terms if index in roster.list_cosigners(i)}
-        if len(self._leaders) > roster.attacker_count or own_leaders <= self._leaders:
+        # In a large job, a worker co-signs for fewer leaders than may be attackers.
+        has_honest_majority = len(set(map(roster.get_leader, terms))) > 2 * roster.attacker_count
+        if len(self._leaders) > roster.attacker_count or (
+            has_honest_majority and own_leaders <= self._leaders
+        ):
             raise InputError(
                 f"no step after version {parent_number} is signed, and this co-signer's result "
                 f"differs from that of leaders {sorted(self._leaders)}; the optimizer and its "
