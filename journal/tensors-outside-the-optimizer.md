@@ -6,3 +6,4 @@
 - **Fix:** attributes that `step` adds are state, and a change of the program's is refused. A hook shares its objects with the loop, so those cannot be restored. It is refused if a tensor from an earlier step, or an outdated view of a parameter, reaches a parameter, a gradient or the state. Refusing every stored tensor would also refuse logs and cached constants.
 - **Tests:** `tests/pytorch/test_parameter_attributes.py`.
 - **Open:** no dispatcher sees a Python number: `test_hook_counts_the_steps_in_a_python_number`.
+- **Cost:** an independent test of the fix found two correct programs that are now refused, which are the last expected failures of that file. Both look like programs that had silently wrong models, so the refusals stay.
