@@ -9,6 +9,7 @@ after its rollback is covered. A worker that has missed a step is awaited for th
 
 In simulations of 500 rounds of 1 s, with a start timeout of 1 s, the last 20 rounds took 111 s instead of 688 s, and 112 s instead of 380 s with the defence.
 They took up to 211 s if the hung worker's last push counted in one more step.
+On five real processes with timeouts of 0.5 s, a job of about 160 s ended 38 s after the hang instead of 169 s.
 
 **Cost.** A job can end without a worker that pauses for longer, and names it.
 

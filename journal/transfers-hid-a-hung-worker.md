@@ -5,7 +5,7 @@ A hung gradient stopped the repeat for the test's whole 150 s. The earlier tests
 
 **Cause.** The leader kept waiting, and postponed its handover, during any transfer. But all workers push again after each idle version.
 
-**Fix.** Workers report who has a transfer, and only those of the awaited workers count. The same job now continues after 28 s.
+**Fix.** Workers report who has a transfer, and only those of the awaited workers count. The same job now continues after 28 s, and a defended one of 20 workers after 34 s.
 
 **Cost.** One more mask in each message. A hung aggregator that still forwards sums counts as busy, for at most 30 start timeouts.
 
