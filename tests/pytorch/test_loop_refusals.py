@@ -32,6 +32,21 @@ def test_handshake_refuses_a_scheduler_of_another_length(provision_kits, tmp_pat
         check_hello(first, longer)
 
 
+def test_handshake_refuses_a_short_warmup_of_another_length(provision_kits, tmp_path, monkeypatch):
+    provision_kits(tmp_path, 2, "rounds = 2000")
+    kits = []
+    monkeypatch.setattr(
+        "gradmesh.pytorch.round_loop.run_learner", lambda kit, *_, **__: kits.append(kit)
+    )
+    for index, length in enumerate([15, 30]):
+        module, sgd, _ = create_program()
+        scheduler = torch.optim.lr_scheduler.LinearLR(sgd, total_iters=length)
+        with pytest.raises(GradmeshError, match="stopped"):
+            start_worker(tmp_path, index, module, sgd, scheduler)
+    with pytest.raises(RefusedError, match="scheduler"):
+        check_hello(*(kit.manifest.create_hello() for kit in kits))
+
+
 def test_prefetch_thread_around_iterate_batches_is_refused(provision_kits, tmp_path):
     provision_kits(tmp_path, 1, "rounds = 300")
     with start_worker(tmp_path, 0, *create_program()) as optimizer, ThreadPoolExecutor(1) as pool:

@@ -181,6 +181,8 @@ class RoundLoop:
     def _compute_schedule_fingerprint(self) -> str:
         # The last round comes first, because each factor is relative to the peak so far.
         positions = np.linspace(self._rounds - 1, 0, _RATE_SAMPLE_COUNT, dtype=int).tolist()
+        # A warm-up can end before the second of those.
+        positions += [round(item) - 1 for item in np.geomspace(self._rounds, 1, _RATE_SAMPLE_COUNT)]
         factors = np.array(list(map(self._optimizer.get_rate_factor, positions)))
         return xxhash.xxh3_64_hexdigest(np.abs(np.rint(factors * _RATE_SCALE)).tobytes())
 
