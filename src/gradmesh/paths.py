@@ -61,8 +61,11 @@ def resolve_path(path: Path) -> Path:
 
 
 def resolve_directories(path: Path) -> Path:
-    """As `resolve_path`, but a link to a file keeps its name, whose suffix gives the format."""
-    return resolve_path(path.parent) / path.name if is_regular_file(path) else resolve_path(path)
+    """As `resolve_path`, but a link to a file with another suffix is kept for its format."""
+    target = resolve_path(path)
+    if is_regular_file(target) and target.suffixes != path.suffixes:
+        return resolve_path(path.parent) / path.name
+    return target
 
 
 def list_children(directory: Path, name_pattern: str = "*") -> list[Path]:

@@ -13,7 +13,8 @@ from gradmesh.client import stop
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.launcher.run_setup import open_run
 from gradmesh.provisioning.kit import load_kit
-from tests.workspace import TRAIN
+from gradmesh.storage.lock import is_directory_locked
+from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN
 
 
 def list_shards(directory="."):
@@ -274,3 +275,27 @@ def test_an_added_directory_may_replace_all_of_its_files(workspace):
     Path("added/1.csv").unlink()
 
     assert list_shards()[1] == "added"
+
+
+def test_an_added_link_with_the_suffix_of_its_target_may_be_deleted(workspace):
+    workspace.create_weight_job([2], column_count=2)
+    list_shards()
+    workspace.write_unit_shard("added.csv", 1, 2)
+    Path("latest.csv").symlink_to("added.csv")
+    gradmesh.add_member("run", data_path="latest.csv")
+
+    Path("latest.csv").unlink()
+
+    assert list_shards()[1] == "added.csv"
+
+
+def test_a_stop_through_the_kits_of_a_run_ends_its_launcher(workspace):
+    workspace.create_weight_job([2], ENDLESS_ROUNDS)
+    workspace.set_step_seconds(HOLD_SECONDS)
+    launcher = workspace.start(*TRAIN)
+    workspace.wait_for_round(1)
+
+    gradmesh.stop_job("run/kits")
+
+    assert not is_directory_locked(Path("run"))
+    assert "stopped at round" in workspace.finish(launcher, exit_code=1)

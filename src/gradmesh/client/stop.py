@@ -35,7 +35,8 @@ def stop_job(path: Path) -> int:
     if path_exists(run.record_path):
         return _stop_run(run)
     if (path / CERTIFICATE_FILE_NAME).exists():
-        return _stop_remote_workers(open_cluster(path))
+        cluster = open_cluster(path)
+        return _stop_run(cluster.run) if cluster.run else _stop_remote_workers(cluster)
     if not is_state_directory(path):
         raise InputError(
             f"{path} is not a run, a kit or a state directory; name the --output-directory of "
