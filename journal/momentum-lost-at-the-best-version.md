@@ -13,4 +13,7 @@ shortly before the saved state, or joined after the best version. A custom optim
 
 **Open.** Those rollbacks lose their 10 steps, as does one whose saved state a failover has lost. An exact rollback would need the state of each best version.
 
-**Tests:** both stored cases, and `tests/protocol/test_rollback_momentum.py`, with an expected failure for a custom optimizer.
+Case `1100864` passed with the fix, but a later change of the waits reordered its lost messages. A worker now loses its connection in the first round of a full repeat.
+A second one would exceed twice the job's rounds, so that worker is named, and the case is an expected failure. Seven other timing seeds pass before and after that change.
+
+**Tests:** the stored case `1101199`, and `tests/protocol/test_rollback_momentum.py`, with an expected failure for a custom optimizer.

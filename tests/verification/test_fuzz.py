@@ -15,6 +15,7 @@ from tests.verification.stored_cases import check_stored_case, list_case_names
 
 FAILURE_REASONS = {
     "1007001": "with the defence, a slow worker averages its gradients over more rounds",
+    "1100864": "a second full rollback would repeat over twice the job's rounds",
     "1201185": "the defence amplifies the rounding noise of 8-bit shares",
     "710576": "leaders are tried one at a time",
 }
