@@ -241,7 +241,7 @@ def _check_model_has_amendments(cluster: Cluster, answers: list[Answer]) -> None
         if indexes := sorted(changed & {i for a in answers for i in a.status.missing_workers}):
             _logger.warning(
                 "the job finished before workers %s were revoked, so its final model includes "
-                "their gradients; provision a new job for a model without them",
+                "any gradients that they contributed; provision a new job to exclude those",
                 indexes,
             )
 
