@@ -17,6 +17,7 @@ FAILURE_REASONS = {
     "1007001": "with the defence, a slow worker averages its gradients over more rounds",
     "1100864": "a second full rollback would repeat over twice the job's rounds",
     "1201185": "the defence amplifies the rounding noise of 8-bit shares",
+    "1203430": "the job awaits a removed worker, because the only other one has restarted",
     "710576": "leaders are tried one at a time",
 }
 
