@@ -3,7 +3,7 @@
 import pytest
 
 from gradmesh.protocol.messages import decode_message
-from gradmesh.simulation.faults import Kill
+from gradmesh.simulation.faults import Kill, Pause
 from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from tests.protocol.cluster import assert_equal_weights, create_settings, list_events, run_until
@@ -57,6 +57,29 @@ def test_a_snapshot_in_the_last_part_does_not_spend_the_budget():
     restart_distant_worker(simulator := create_job(5.5, 0.2), position=55)
     finish_job(simulator)
     assert_equal_weights(simulator)
+
+
+def test_a_crash_loop_that_aborts_each_snapshot_stops_the_others_only_briefly():
+    topology, timing = create_topology([4], outbound_only=[3]), Timing(round_seconds=0.25)
+    scenario = create_weight_test(create_settings(10_000), topology, timing=timing)
+    restart_distant_worker(simulator := DenseStateSimulator(scenario, [3], vector_seconds=2.0))
+    for _ in range(9):
+        simulator.queue.run_for(7)
+        simulator.inject_fault(fault := Kill(workers=(3,)))
+        simulator.queue.run_for(4)
+        simulator.remove_fault(fault)
+    assert simulator.workers[0].get_position() > 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a congested link is silent too")
+def test_the_others_keep_their_speed_beside_a_narrow_link_with_recurring_outages():
+    simulator = create_job(2.0, 0.25)
+    for _ in range(5):
+        simulator.queue.run_for(8)
+        simulator.inject_fault(fault := Pause(workers=(3,)))
+        simulator.queue.run_for(4)
+        simulator.remove_fault(fault)
+    assert simulator.workers[0].core.relay.version.header.progress.round > 60
 
 
 def test_one_of_two_workers_does_not_end_the_term_during_its_snapshot():

@@ -18,6 +18,8 @@ from gradmesh.protocol.messages import Message
 
 # An observation outlasts a new connection's handshake, but not the leader's wait for a hung worker.
 _OBSERVATION_LINK_TIMEOUTS = 4
+# Each disconnection restarts a transfer. After more of them in one round, it may never complete.
+_MAX_DISCONNECTION_COUNT = 1
 
 
 class DelayMonitor:
@@ -97,6 +99,8 @@ class DelayMonitor:
         """Observations expire only between rounds, so that none ends the leader's wait."""
         self.reconnecting_mask = self._failed_mask = 0
         self._awaited_mask = get_awaited_mask(version)
+        if not version.header.progress.idle_count:
+            self._links.reset_disconnection_counts()
         self._backoffs.handle_version(version, now)
         if mask := self._timed_out_mask:
             mask &= ~get_listed_mask(version.state.tally)
@@ -165,6 +169,8 @@ class DelayMonitor:
         for link in children:
             self.busy_mask |= decode_mask(link.state.busy)
             self.transferring_mask |= decode_mask(link.state.transferring)
+            if link.disconnection_count > _MAX_DISCONNECTION_COUNT:
+                self.transferring_mask &= ~decode_mask(link.state.subtree)
         if self.busy_mask & self._awaited_mask & ~self._backoffs.mask:
             self.awaited_busy_at = now
 

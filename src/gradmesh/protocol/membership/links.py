@@ -27,6 +27,7 @@ class Link:
         asked_at: The time of the oldest unanswered probe. It is -inf after a failed dial.
         vector_sequences: The messages with a push or a version that are not acknowledged.
         awaited_sequence: The latest message that must be repeated if it was lost.
+        disconnection_count: The connections that have ended since `reset_disconnection_counts`.
         route: That of a tunnel's envelopes. It is empty for a link with its own connection.
     """
 
@@ -42,11 +43,14 @@ class Link:
         self.needs_probe = self.needs_answer = False
         self.own_state: LinkState | None = None
         self.own_input_request: InputRequest | None = None
+        self.disconnection_count = 0
+        self._nonce: int | None = None
         self.forget_peer()
 
     def forget_peer(self) -> None:
         """The connection has ended, and its messages may have been lost."""
-        self._nonce: int | None = None
+        self.disconnection_count += self._nonce is not None
+        self._nonce = None
         self._newest_sequence = self.ordered_sequence = 0
         self.vector_sequences: deque[int] = deque()
         self._transfers: dict[str, tuple[Hashable, int]] = {}
@@ -168,6 +172,10 @@ class LinkTable:
         for link in [k for k in self.recent_links if now >= k.heard_at + self.timeout_seconds]:
             del self.recent_links[link]
             link.forget_state()
+
+    def reset_disconnection_counts(self) -> None:
+        for link in self.recent_links:
+            link.disconnection_count = 0
 
     def close_link(self, link: Link) -> None:
         """A connection that had worked is dialed again. A dead process refuses that at once."""
