@@ -7,3 +7,4 @@
 - **Tests:** `tests/pytorch/test_parameter_attributes.py`.
 - **Open:** no dispatcher sees a Python number: `test_hook_counts_the_steps_in_a_python_number`.
 - **Cost:** an independent test of the fix found two correct programs that are now refused, which are the last expected failures of that file. Both look like programs that had silently wrong models, so the refusals stay.
+- **Also open:** an outdated view that a hook uses through `item()` or NumPy. A refusal of `item()` would hit logs: `test_post_hook_uses_an_earlier_view_outside_the_dispatcher`.

@@ -180,3 +180,20 @@ def test_hook_caches_a_mask_that_it_derives_from_a_parameter():
         item.grad.mul_(cache.setdefault("mask", item != 0))
 
     compare_hook(mask_gradient)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the view is not redirected")
+@pytest.mark.parametrize(
+    "hook",
+    [
+        lambda item, view: item.data.div_(view.norm().item()),
+        lambda _, view: np.clip(view.numpy(), -0.4, 0.4, out=view.numpy()),
+    ],
+)
+def test_post_hook_uses_an_earlier_view_outside_the_dispatcher(hook):
+    def create_optimizer(item):
+        optimizer, view = torch.optim.SGD([item], 0.5), item.detach()
+        optimizer.register_step_post_hook(lambda *_: hook(item, view))
+        return optimizer
+
+    compare_with_pytorch(create_optimizer)
