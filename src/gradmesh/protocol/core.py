@@ -360,7 +360,7 @@ class WorkerCore:
             return False
         # An optimizer that is still busy with an earlier term may hang.
         self._term, may_lead = election.term, not self._is_releasing_state
-        self.control.reports = ()
+        self.control.reports = self.control.used_reports = ()
         if self._departure:
             self._departure.poll(now)
             return False
@@ -370,7 +370,9 @@ class WorkerCore:
             self._node.inbox.expect_all_workers()
         self.control.start_term(now, may_lead=may_lead)
         rosters, signer = self._verifier.rosters, self._stepper.signer
-        votes = Votes(self._term, rosters, signer, lambda: self.control.reports)
+        votes = Votes(
+            self._term, rosters, signer, lambda: self.control.reports or self.control.used_reports
+        )
         if self.control.is_leading:
             self.root = Root(
                 votes,

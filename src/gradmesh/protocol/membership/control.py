@@ -62,6 +62,7 @@ class ControlPlane:
         recovering_mask: The workers that have not caught up, after such a timeout.
         required_mask: The workers that the wait for a "recovery" is for.
         reports: Those of the current term, until it has a version.
+        used_reports: The `reports` at that version, for a co-signer that reviews it only later.
     """
 
     def __init__(
@@ -98,6 +99,7 @@ class ControlPlane:
         self.is_recovering = True
         self._has_new_version = False
         self.reports: tuple[StateReport, ...] = ()
+        self.used_reports: tuple[StateReport, ...] = ()
         self._signer, self._membership = verifier.signer, verifier.rosters.membership
         self._former_turn = index
         self._reachable: tuple[bytes, ...] = ()
@@ -183,6 +185,8 @@ class ControlPlane:
             return
         self.delays.handle_version(version, now)
         self._has_changed |= bool(self.reports)
+        if self.reports and version.id.term == election.term:
+            self.used_reports = self.reports
         self.reports = ()
         if not version.header.next_term:
             self.handover.state = None
