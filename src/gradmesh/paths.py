@@ -63,7 +63,7 @@ def resolve_path(path: Path) -> Path:
 def resolve_directories(path: Path) -> Path:
     """As `resolve_path`, but a link to a file with another suffix is kept for its format."""
     target = resolve_path(path)
-    if is_regular_file(target) and target.suffixes != path.suffixes:
+    if is_regular_file(target) and target.suffix != path.suffix:
         return resolve_path(path.parent) / path.name
     return target
 

@@ -277,16 +277,17 @@ def test_an_added_directory_may_replace_all_of_its_files(workspace):
     assert list_shards()[1] == "added"
 
 
-def test_an_added_link_with_the_suffix_of_its_target_may_be_deleted(workspace):
+@pytest.mark.parametrize("target_name", ["added.csv", "added.v2.csv"])
+def test_an_added_link_with_the_suffix_of_its_target_may_be_deleted(workspace, target_name):
     workspace.create_weight_job([2], column_count=2)
     list_shards()
-    workspace.write_unit_shard("added.csv", 1, 2)
-    Path("latest.csv").symlink_to("added.csv")
+    workspace.write_unit_shard(target_name, 1, 2)
+    Path("latest.csv").symlink_to(target_name)
     gradmesh.add_member("run", data_path="latest.csv")
 
     Path("latest.csv").unlink()
 
-    assert list_shards()[1] == "added.csv"
+    assert list_shards()[1] == target_name
 
 
 def test_a_stop_through_the_kits_of_a_run_ends_its_launcher(workspace):
