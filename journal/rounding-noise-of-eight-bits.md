@@ -4,7 +4,8 @@
 
 **Cause.** The case sets `tracking.share_bits = 8`. The roots invert the workers' moving average, which multiplies each rounding error by up to 10.
 After the restart, one mean differs by one rounding step, and the two runs diverge from there. With the default of 16 bits, the case passes.
+Seeds 1202484, 1202796 and 1203606 with `--recovery` end up to 3.3% off, against 1.6%, and also pass with 16 bits.
 
 **Open.** No fix was tried: the run without faults has the same noise, and only more bits lower it.
 
-**Test.** The stored case `1201185` of `tests/verification/test_fuzz.py`.
+**Tests.** The stored cases of `tests/verification/test_fuzz.py`.

@@ -13,12 +13,21 @@ from gradmesh.verification.fuzz.trial import Trial
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
+REPEAT_LIMIT = "another full rollback would repeat over twice the job's rounds"
+ROUNDING_NOISE = "the defence amplifies the rounding noise of 8-bit shares"
 FAILURE_REASONS = {
     "1007001": "with the defence, a slow worker averages its gradients over more rounds",
-    "1100864": "a second full rollback would repeat over twice the job's rounds",
-    "1201185": "the defence amplifies the rounding noise of 8-bit shares",
+    "1100864": REPEAT_LIMIT,
+    "1201185": ROUNDING_NOISE,
     "1203430": "the job awaits a removed worker, because the only other one has restarted",
     "710576": "leaders are tried one at a time",
+    "recovery-1201317": REPEAT_LIMIT,
+    "recovery-1201564": REPEAT_LIMIT,
+    "recovery-1202484": ROUNDING_NOISE,
+    "recovery-1202796": ROUNDING_NOISE,
+    "recovery-1203606": ROUNDING_NOISE,
+    "recovery-1203667": REPEAT_LIMIT,
+    "recovery-1203853": "two disks are restored while the only holder of the result is absent",
 }
 
 
