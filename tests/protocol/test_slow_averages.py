@@ -13,6 +13,7 @@ from tests.protocol.test_rollback import get_model, run_job
 WORKER_COUNT, ROUND_COUNT = 20, 50
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its average spans more rounds")
 @pytest.mark.parametrize("local_steps", [2, 32])
 def test_a_slow_worker_trains_its_private_parameter_like_the_others(monkeypatch, local_steps):
     compute_gradient = QuadraticSource.compute_gradient

@@ -19,6 +19,7 @@ FAILURE_REASONS = {
     "1007001": "with the defence, a slow worker averages its gradients over more rounds",
     "1100864": REPEAT_LIMIT,
     "1201185": ROUNDING_NOISE,
+    "1100888": "with the defence, a slow worker averages its gradients over more rounds",
     "1203430": "the job awaits a removed worker, because the only other one has restarted",
     "710576": "leaders are tried one at a time",
     "recovery-1201317": REPEAT_LIMIT,

@@ -31,22 +31,13 @@ def compute_horizon(settings: ProtocolSettings, position: int) -> float:
     return max(1.0, min(limit, 1 / (1 - settings.tracking.smoothing)))
 
 
-def compute_effective_step_count(settings: ProtocolSettings, step_count: int) -> int:
-    """Return the weight in the average, in minibatches, of a gradient of `step_count` minibatches.
-
-    The roots invert one horizon, so a weight below `local_steps` delays a slow worker's gradients.
-    Its noise may take the square root of the clip's limit, which leaves as much for its shard.
-    """
-    return min(settings.local_steps, int(settings.influence.limit * step_count))
-
-
 class _Average(NamedTuple):
     values: FloatVector
     step_count: float
 
 
 class GradientSmoother:
-    """Averages over a number of minibatches, so a very slow worker is not clipped for noise."""
+    """Averages over a number of minibatches, so a slow worker's total is no noisier than others."""
 
     def __init__(self, exact_indexes: NDArray[np.intp]) -> None:
         self._exact_indexes = exact_indexes

@@ -24,11 +24,7 @@ from gradmesh.kernels.sketches import sketch_share
 from gradmesh.kernels.vectors import compute_magnitude
 from gradmesh.protocol.actions import Compute
 from gradmesh.protocol.defense.calibration import is_calibration_due
-from gradmesh.protocol.defense.smoothing import (
-    GradientSmoother,
-    compute_effective_step_count,
-    compute_horizon,
-)
+from gradmesh.protocol.defense.smoothing import GradientSmoother, compute_horizon
 from gradmesh.protocol.defense.sparsity import encode_unused_blocks
 from gradmesh.protocol.exchange.blocks import (
     compute_dither,
@@ -284,8 +280,7 @@ class Contributor:
         self._repeated_rounds = progress.repeated_rounds
         if self.is_defended and gradient.values is not None:
             unused_blocks = encode_unused_blocks(gradient.values, self._block_shapes)
-            step_count = compute_effective_step_count(self._settings, task.step_count)
-            steps = range(task.step_index, task.step_index + step_count)
+            steps = range(task.step_index, task.step_index + task.step_count)
             limit = compute_horizon(self._settings, task.position) * local_steps
             advances_position = gradient.next_step_index != task.step_index
             count = self._smoother.smooth_gradient(gradient.values, steps, limit, advances_position)
