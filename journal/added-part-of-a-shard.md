@@ -9,6 +9,7 @@ Those rows had twice their weight, and nobody was named.
 
 **Fix.** Most of them suffice. A run also refuses nested paths, as `data.shards` does.
 A first fix refused any common digest. A second independent test showed that a shard could then not be split, because signed digests outlast a move.
+A run therefore omits the files that have left the member's shard. A deployment cannot, and refuses a split that moves three of the four.
 
 **Open.** A deployment has digests of only four files for each shard, so it can miss a partial overlap, as `provision` does.
 

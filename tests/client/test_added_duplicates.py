@@ -101,3 +101,20 @@ def test_half_of_a_members_files_may_move_to_an_added_worker(workspace):
         shutil.move(path, "added")
 
     assert add_member(run.path, data_path=workspace.path / "added")[0] == 1
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["run", pytest.param("kits", marks=pytest.mark.xfail(strict=True, reason="kits show no move"))],
+)
+def test_most_signed_files_may_move_to_an_added_worker(workspace, name):
+    job_path = workspace.create_weight_job([])
+    for day in range(4):
+        workspace.write_unit_shard(f"shards/0/{day}.csv", day, 4)
+    with open_run(job_path, RunDirectory(workspace.path / "run")):
+        shutil.copytree("run/kits", "kits")
+    (workspace.path / "added").mkdir()
+    for day in range(3):
+        shutil.move(f"shards/0/{day}.csv", "added")
+
+    assert add_member(workspace.path / name, data_path=workspace.path / "added")[0] == 1
