@@ -82,8 +82,12 @@ def test_the_others_keep_their_speed_beside_a_narrow_link_with_recurring_outages
     assert simulator.workers[0].core.relay.version.header.progress.round > 60
 
 
-def test_one_of_two_workers_does_not_end_the_term_during_its_snapshot():
-    restart_distant_worker(simulator := create_job(3.5, 0.2, worker_count=2))
+ENDS_TERM = pytest.mark.xfail(strict=True, reason="the slow worker's complaint ends each term")
+
+
+@pytest.mark.parametrize("vector_seconds", [3.5, pytest.param(12, marks=ENDS_TERM)])
+def test_one_of_two_workers_does_not_end_the_term_during_its_snapshot(vector_seconds):
+    restart_distant_worker(simulator := create_job(vector_seconds, 0.2, worker_count=2))
     finish_job(simulator)
     assert_equal_weights(simulator)
     assert len(set(list_events(simulator, "election"))) == 1
