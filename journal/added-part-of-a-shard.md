@@ -9,7 +9,8 @@ Those rows had twice their weight, and nobody was named.
 
 **Fix.** Most of them suffice. A run also refuses nested paths, as `data.shards` does.
 A first fix refused any common digest. A second independent test showed that a shard could then not be split, because signed digests outlast a move.
-A run therefore omits the files that have left the member's shard. A deployment cannot, and refuses a split that moves three of the four.
+A split that moves three of the four is still refused. Omitting the moved files in a run was undone: if all four had moved, the new worker refused its shard and ended the run.
+After an accepted split, `train` refuses to resume, as it does after any removal of a provisioned file.
 
 **Open.** A deployment has digests of only four files for each shard, so it can miss a partial overlap, as `provision` does.
 

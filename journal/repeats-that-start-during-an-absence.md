@@ -4,7 +4,7 @@
 
 **Cause.** At its last round, a job rolls back to the initial model for one worker, while others are absent. They return a few rounds later, and need the same rollback.
 That would exceed twice the job's rounds, so the job ends and names them. In seed 1200090, the third absence was one cut connection.
-Seed 1203667 has the same symptom, and was not traced.
+Seed 1203667 has the same symptom, was not traced, and takes too long for the tests.
 
 **Open.** The limit makes a job end under steady faults, and bounds the delay that an attacker can cause. No fix was tried. Seed 1200090 passes now, without a change to that limit.
 

@@ -27,7 +27,6 @@ FAILURE_REASONS = {
     "recovery-1202484": ROUNDING_NOISE,
     "recovery-1202796": ROUNDING_NOISE,
     "recovery-1203606": ROUNDING_NOISE,
-    "recovery-1203667": REPEAT_LIMIT,
     "recovery-1203853": "two disks are restored while the only holder of the result is absent",
 }
 

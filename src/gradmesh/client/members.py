@@ -27,7 +27,6 @@ from gradmesh.client.states import read_newest_state
 from gradmesh.config_file import suggest_name
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shard_fingerprint import (
-    ShardFingerprint,
     compute_shard_fingerprint,
     find_digests,
 )
@@ -88,7 +87,7 @@ def add_member(
     with _open_authority(path) as (cluster, authority):
         member = _create_member(cluster, site, address)
         shard = _describe_shard(cluster, data_path, statistics_path)
-        check_new_shard(shard.fingerprint, _find_current_fingerprints(cluster))
+        check_new_shard(shard.fingerprint, cluster.kit.get_shard_fingerprints())
         _check_rows_are_new(cluster, shard)
         _check_objective_weight(cluster, shard)
         member = describe_added_member(cluster.kit.manifest, member, shard)
@@ -447,12 +446,3 @@ def _check_objective_weight(cluster: Cluster, shard: ShardStatistics) -> None:
             f"mean provisioned shard, above the limit of {max_weight:,.0f}; split it among several "
             "workers, or provision a new job"
         )
-
-
-def _find_current_fingerprints(cluster: Cluster) -> dict[int, ShardFingerprint]:
-    """In a run, omit the signed digests of files that have left a member's shard."""
-    fingerprints = cluster.kit.get_shard_fingerprints()
-    for index, digests in fingerprints.items():
-        if cluster.run and path_exists(path := cluster.run.find_shard(index)):
-            fingerprints[index] = tuple(find_digests(list_data_files(path), digests))
-    return fingerprints
