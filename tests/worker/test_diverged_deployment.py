@@ -26,4 +26,9 @@ def test_the_others_exit_or_finish_after_a_divergence_in_the_first_round(workspa
     workspace.write_file("diverge-0", "")
     workers = [start_worker(workspace, index) for index in range(3)]
     assert "non-finite" in workspace.finish(workers[0], exit_code=4)
-    workers[1].wait(timeout=90)
+    try:
+        workers[1].wait(timeout=90)
+    finally:
+        for worker in workers[1:]:
+            worker.kill()
+            worker.wait()
