@@ -17,6 +17,7 @@ from gradmesh.data.validation import (
     ShardSplit,
     split_shard,
 )
+from gradmesh.errors import InputError
 from gradmesh.optimizers import create_root_optimizer
 from gradmesh.optimizers.wrapper import OptimizerWrapper
 from gradmesh.protocol import (
@@ -198,6 +199,11 @@ class _MinibatchGradientSource:
             if len(batch.labels) == 0:
                 continue
             loss, gradient = self._trainer.compute_gradient(task.model, batch)
+            if (value_count := np.asarray(gradient).size) != task.model.size:
+                raise InputError(
+                    f"the trainer's compute_gradient returned {value_count} values for "
+                    f"{task.model.size} parameters; return one value for each parameter of layout"
+                )
             losses.append(float(loss))
             if total is None:
                 # A user's trainer may return another dtype, or a strided array.
