@@ -64,5 +64,5 @@ We simulated 76 kills, pauses and stalls at random positions, with private keys 
 30 to 20,000 rounds, with and without early stopping. Nobody was named. In 75, every worker's held-out loss was within 0.4% of the fault-free job's.
 The other was an unconverged `adamw` job of 30 rounds that repeated 28. Its returned worker's loss was 1.5% lower, and the largest difference 2.1%.
 
-`tests/protocol/test_private_keys.py` has nine such jobs, two of them with a removal. `tests/worker/test_late_start.py` starts one of six real processes in round 1,800
+`tests/protocol/test_absent_worker_loss.py` has nine such jobs, two of them with a removal. `tests/worker/test_late_start.py` starts one of six real processes in round 1,800
 of a default job. With release 0.4.0, that worker's merchant scores 0.19, and the others 0.81.
