@@ -26,13 +26,6 @@ def compute_default_soap_rate(config: TrainingConfig) -> float:
     return min(_DEFAULT_LEARNING_RATES["soap"], rate)
 
 
-def has_default_optimizer(config: TrainingConfig) -> bool:
-    """Return whether the optimizer has the default rule, rate, momentum and schedule."""
-    names = config.optimizer, config.schedule, config.width_scaling
-    defaults = compute_default_soap_rate(config), DEFAULT_SOAP_MOMENTUM
-    return names == ("soap", "linear", True) and (config.learning_rate, config.momentum) == defaults
-
-
 def compute_learning_rate(config: TrainingConfig, schedule_round: int) -> float:
     """Return the learning rate of `schedule_round`. A decaying one is 0 from `config.rounds` on."""
     return get_peak_learning_rate(config) * compute_schedule_factor(config, schedule_round)

@@ -1,8 +1,6 @@
-"""Adapts a `Trainer` to the protocol: gradients at every worker, and steps at the root."""
+"""Adapts a `Trainer` and a shard to the protocol's `Learner`."""
 
 import dataclasses
-from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 from typing import Protocol, cast, runtime_checkable
 
@@ -18,15 +16,15 @@ from gradmesh.data.validation import (
     split_shard,
 )
 from gradmesh.errors import InputError
-from gradmesh.optimizers import create_root_optimizer
-from gradmesh.optimizers.wrapper import OptimizerWrapper
+from gradmesh.optimizers import Optimizer
 from gradmesh.protocol import (
-    ExactStepOptimizer,
     Gradient,
-    GradientSource,
     GradientTask,
-    RootOptimizer,
-    check_state_size,
+    Learner,
+    LearnerState,
+    ReferenceModel,
+    Step,
+    Validation,
 )
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.trainer import Trainer
@@ -37,15 +35,13 @@ MIN_TABLE_ROW_COUNT = 10_000
 
 @runtime_checkable
 class LearnerProvider(Protocol):
-    """A `Trainer` that supplies its own gradient source and root optimizer."""
+    """A `Trainer` that supplies its own `Learner`."""
 
-    def create_gradient_source(
+    def create_learner(
         self, batch_source: BatchSource, objective_weight: float, config: TrainingConfig
-    ) -> GradientSource:
+    ) -> Learner:
         """The caller removes the validation rows from `batch_source`, and computes their loss."""
         ...
-
-    def create_optimizer(self, config: TrainingConfig) -> RootOptimizer: ...
 
 
 @runtime_checkable
@@ -55,7 +51,7 @@ class LossProvider(Protocol):
     def compute_loss(self, parameters: FloatVector, batch: Batch) -> float: ...
 
 
-def create_gradient_source(
+def create_learner(
     trainer: Trainer,
     batch_source: BatchSource,
     objective_weight: float,
@@ -63,128 +59,113 @@ def create_gradient_source(
     state_directory: Path | None = None,
     encoding: FeatureEncoding | None = None,
     sample_row_count: int = DEFAULT_SAMPLE_ROW_COUNT,
-) -> GradientSource:
-    """Create the gradient source of a worker whose term of the objective has `objective_weight`.
+) -> Learner:
+    """Create the learner of a worker whose term of the objective has `objective_weight`.
 
     Args:
         batch_source: Must be a `CountedSource` if the job has a `validation_fraction`.
         state_directory: Stores the validation rows, so that a changed shard keeps them.
         sample_row_count: The most rows of which the validation fraction is taken.
     """
-    if not (fraction := training_config.validation_fraction):
-        return _create_training_source(trainer, batch_source, objective_weight, training_config)
-    split, _ = split_shard(
-        cast(CountedSource, batch_source), fraction, state_directory, encoding, sample_row_count
-    )
-    source = _create_training_source(trainer, split, objective_weight, training_config)
-    return _ValidatingSource(source, trainer, split, training_config.batch_size)
-
-
-def create_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootOptimizer:
-    """Create the root optimizer. `trainer.table_names` is optional."""
-    optimizer = _create_step_optimizer(trainer, training_config)
-    return RestartAdapter(optimizer, partial(trainer.create_parameters, training_config.seed))
-
-
-def check_optimizer_state(trainer: Trainer, training_config: TrainingConfig) -> None:
-    """Step a user's optimizer once, and raise InputError if no leader could hand it over."""
-    optimizer = create_optimizer(trainer, training_config)
-    if not optimizer.is_reproducible():
-        model = trainer.create_parameters(training_config.seed)
-        optimizer.compute_step(model, np.ones_like(model), 0)
-        check_state_size(optimizer.export_state(), len(model))
-
-
-class RestartAdapter(OptimizerWrapper):
-    """Makes `optimizer` a `RestartableOptimizer`."""
-
-    def __init__(self, optimizer: RootOptimizer, create_model: Callable[[], FloatVector]) -> None:
-        self.create_initial_model = create_model
-        self.compute_step = optimizer.compute_step
-        super().__init__(optimizer)
-        if isinstance(optimizer, ExactStepOptimizer):
-            self.exact_indexes = optimizer.exact_indexes
-
-
-def _create_step_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootOptimizer:
+    split = None
+    if fraction := training_config.validation_fraction:
+        shard = cast(CountedSource, batch_source)
+        split, _ = split_shard(shard, fraction, state_directory, encoding, sample_row_count)
+    source = _RelabelingSource(split or batch_source)
     if isinstance(trainer, LearnerProvider):
-        return trainer.create_optimizer(training_config)
-    long_names = [t.name for t in trainer.layout.tensors if t.shape >= (MIN_TABLE_ROW_COUNT,)]
-    table_names = getattr(trainer, "table_names", long_names)
-    return create_root_optimizer(trainer.layout, training_config, table_names)
-
-
-def _create_training_source(
-    trainer: Trainer, batch_source: BatchSource, weight: float, config: TrainingConfig
-) -> GradientSource:
-    if isinstance(trainer, LearnerProvider):
-        create_source = trainer.create_gradient_source
-        return _RelabelingSource(batch_source, lambda rows: create_source(rows, weight, config))
-    return _RelabelingSource(
-        batch_source, partial(_MinibatchGradientSource, trainer, weight=weight)
-    )
+        learner = trainer.create_learner(source, objective_weight, training_config)
+    else:
+        learner = _MinibatchLearner(trainer, source, objective_weight, training_config)
+    validator = _Validator(trainer, split, training_config.batch_size) if split else None
+    return _ShardLearner(learner, source, validator)
 
 
 class _RelabelingSource:
-    """Implements `GradientTask.has_zero_labels` for the source that reads its minibatches."""
-
-    def __init__(
-        self, batch_source: BatchSource, create_source: Callable[[BatchSource], GradientSource]
-    ) -> None:
+    def __init__(self, batch_source: BatchSource) -> None:
         self._batch_source = batch_source
-        self._has_zero_labels = False
-        self._source = create_source(self)
-
-    def compute_gradient(self, task: GradientTask) -> Gradient:
-        self._has_zero_labels = task.has_zero_labels
-        return self._source.compute_gradient(task)
+        self.has_zero_labels = False
 
     def read_batch(self, step_index: int) -> Batch:
         batch = self._batch_source.read_batch(step_index)
-        if self._has_zero_labels:
+        if self.has_zero_labels:
             return dataclasses.replace(batch, labels=np.zeros_like(batch.labels))
         return batch
 
 
-class _ValidatingSource:
-    def __init__(
-        self, source: GradientSource, trainer: Trainer, split: ShardSplit, batch_size: int
-    ) -> None:
-        self._source = source
+class _Validator:
+    def __init__(self, trainer: Trainer, split: ShardSplit, batch_size: int) -> None:
         self._trainer = trainer
         self._split = split
         self._batch_size = batch_size
-        self._rows, self._revision, self._step_index = split.validation_rows, split.revision, -1
+        self._reference_losses: dict[tuple[bytes, int], float] = {}
 
-    def compute_gradient(self, task: GradientTask) -> Gradient:
-        gradient = self._source.compute_gradient(task)
-        if task.needs_validation and task.step_index != self._step_index:
-            # The best and the current version are validated at one step, and need the same rows.
-            self._rows, self._revision = self._split.validation_rows, self._split.revision
-            self._step_index = task.step_index
-        rows, batch_size = self._rows, self._batch_size
-        if not (task.needs_validation and len(rows.labels)):
-            return gradient
-        parts = [slice(i, i + batch_size) for i in range(0, len(rows.labels), batch_size)]
+    def validate_model(
+        self, parameters: FloatVector, reference: ReferenceModel | None
+    ) -> Validation | None:
+        rows, revision, size = self._split.validation_rows, self._split.revision, self._batch_size
+        parts = [slice(start, start + size) for start in range(0, len(rows.labels), size)]
         batches = [Batch(rows.numeric[p], rows.categorical[p], rows.labels[p]) for p in parts]
-        # A PyTorch module may write to its weights in any mode, as Embedding's max_norm does.
-        model = task.model.copy()
-        losses = [self._compute_loss(model, batch) for batch in batches]
-        loss = np.average(losses, weights=[len(batch.labels) for batch in batches])
-        return dataclasses.replace(
-            gradient, validation_loss=float(loss), validation_revision=self._revision
-        )
+        if not batches:
+            return None
+        loss = self._compute_mean_loss(parameters, batches)
+        if reference is None:
+            return Validation(loss)
+        if (key := (reference.digest, revision)) not in self._reference_losses:
+            reference_loss = self._compute_mean_loss(reference.read_parameters(), batches)
+            self._reference_losses = {key: reference_loss}
+        return Validation(loss, self._reference_losses[key])
 
     @np.errstate(over="ignore", invalid="ignore")
-    def _compute_loss(self, model: FloatVector, batch: Batch) -> float:
+    def _compute_mean_loss(self, parameters: FloatVector, batches: list[Batch]) -> float:
+        # A PyTorch module may write to its weights in any mode, as Embedding's max_norm does.
+        model, trainer = parameters.copy(), self._trainer
         # The log loss of `predict` would misjudge a trainer with a weighted loss.
-        if isinstance(self._trainer, LossProvider):
-            return self._trainer.compute_loss(model, batch)
-        return self._trainer.compute_gradient(model, batch)[0]
+        if isinstance(trainer, LossProvider):
+            losses = [trainer.compute_loss(model, batch) for batch in batches]
+        else:
+            losses = [trainer.compute_gradient(model, batch)[0] for batch in batches]
+        return float(np.average(losses, weights=[len(batch.labels) for batch in batches]))
 
 
-class _MinibatchGradientSource:
-    def __init__(self, trainer: Trainer, batch_source: BatchSource, weight: float) -> None:
+class _ShardLearner:
+    """Implements `GradientTask.has_zero_labels` and `needs_validation` for another learner."""
+
+    def __init__(
+        self, learner: Learner, source: _RelabelingSource, validator: _Validator | None
+    ) -> None:
+        self._learner = learner
+        self._source = source
+        self._validator = validator
+
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        self._source.has_zero_labels = task.has_zero_labels
+        gradient = self._learner.compute_gradient(task)
+        if not (task.needs_validation and self._validator):
+            return gradient
+        validation = self._validator.validate_model(self.get_parameters(), task.reference)
+        return dataclasses.replace(gradient, validation=validation)
+
+    def apply_step(self, step: Step) -> None:
+        self._learner.apply_step(step)
+
+    def get_parameters(self) -> FloatVector:
+        return self._learner.get_parameters()
+
+    def save_state(self) -> LearnerState:
+        return self._learner.save_state()
+
+    def load_state(self, state: LearnerState) -> None:
+        self._learner.load_state(state)
+
+
+class _MinibatchLearner(Optimizer):
+    def __init__(
+        self, trainer: Trainer, batch_source: BatchSource, weight: float, config: TrainingConfig
+    ) -> None:
+        long_names = [t.name for t in trainer.layout.tensors if t.shape >= (MIN_TABLE_ROW_COUNT,)]
+        table_names = getattr(trainer, "table_names", long_names)
+        parameters = np.array(trainer.create_parameters(config.seed))
+        super().__init__(trainer.layout, config, parameters, table_names)
         self._trainer = trainer
         self._batch_source = batch_source
         self._weight = weight
@@ -192,25 +173,25 @@ class _MinibatchGradientSource:
     # Overflow is reported through the result, which the protocol checks.
     @np.errstate(over="ignore", invalid="ignore")
     def compute_gradient(self, task: GradientTask) -> Gradient:
-        next_step_index = task.step_index + task.step_count
-        total, losses = None, []
+        model, next_step_index = self.get_parameters(), task.step_index + task.step_count
+        total, losses, rate = None, [], self.get_rate(task.position)
         for step_index in range(task.step_index, next_step_index):
             batch = self._batch_source.read_batch(step_index)
             if len(batch.labels) == 0:
                 continue
-            loss, gradient = self._trainer.compute_gradient(task.model, batch)
-            if (value_count := np.asarray(gradient).size) != task.model.size:
+            loss, gradient = self._trainer.compute_gradient(model, batch)
+            if (value_count := np.asarray(gradient).size) != model.size:
                 raise InputError(
                     f"the trainer's compute_gradient returned {value_count} values for "
-                    f"{task.model.size} parameters; return one value for each parameter of layout"
+                    f"{model.size} parameters; return one value for each parameter of layout"
                 )
             losses.append(float(loss))
             if total is None:
                 # A user's trainer may return another dtype, or a strided array.
-                total = np.ascontiguousarray(gradient, task.model.dtype)
+                total = np.ascontiguousarray(gradient, model.dtype)
             else:
                 total += gradient
         if total is None:
-            return Gradient(None, 0.0, next_step_index, self._weight)
+            return Gradient(None, 0.0, next_step_index, self._weight, rate)
         total /= len(losses)
-        return Gradient(total, sum(losses) / len(losses), next_step_index, self._weight)
+        return Gradient(total, sum(losses) / len(losses), next_step_index, self._weight, rate)

@@ -47,6 +47,7 @@ class Amendment(Struct, frozen=True):
         waived_indexes: The job's next version may lack the rounds that only these workers have.
         previous_digest: That of the previous signed amendment, or empty if it is unknown.
         checkpoint_index: The entry whose checkpoint a "restore" continues from.
+        predecessor_index: The former member whose shard, and so whose debt, an added one takes.
     """
 
     version: int
@@ -56,6 +57,7 @@ class Amendment(Struct, frozen=True):
     waived_indexes: tuple[int, ...] = ()
     previous_digest: bytes = b""
     checkpoint_index: int = 0
+    predecessor_index: int | None = None
 
 
 class AmendmentConflictError(ValueError):

@@ -73,9 +73,13 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         validation_warmup_rounds: A version up to this position needs more evidence to stay best.
         validation_tolerance: The rise of the weighted sum of validation losses that is noise.
         tensors: The parts of the model, in order. Without any, the clip's norm is Euclidean.
-        positive_rate: The job's label rate, or 0 if its `GradientSource` cannot replace labels.
+        positive_rate: The job's label rate, or 0 if its `Learner` cannot replace labels.
         runs_all_rounds: Validation selects the result, but skips no round that a fault may name.
         has_custom_loss: Whether the user chooses the scale of the gradients.
+        max_total_age: The most steps by which a slow worker's gradient may be late.
+        rate_factors: The learning rate in equal parts of the schedule, as a fraction of the peak.
+            Without any, repairs expect a linear decay.
+        has_row_owners: Whether the learners apply `Step.owner_factors`.
     """
 
     rounds: int
@@ -87,6 +91,9 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     positive_rate: float = 0.0
     runs_all_rounds: bool = False
     has_custom_loss: bool = False
+    max_total_age: int = 4
+    rate_factors: tuple[float, ...] = ()
+    has_row_owners: bool = False
     seed: int = 0
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)
