@@ -110,12 +110,11 @@ class Roster:
             inherited_mask: The workers that the previous term listed. Its own leader could omit
                 the candidates that it wants to skip.
         """
-        terms, leader = range(term + 1, term + 1 + self.cycle_length), self.get_leader(term)
+        terms = range(term + 1, term + 1 + self.cycle_length)
         available = (
             other
             for other in (terms if self.is_defended else ())
-            if self.membership.can_dial(leader, self.get_leader(other))
-            and self.can_sign(other, inherited_mask or self.mask)
+            if self.can_sign(other, inherited_mask or self.mask)
         )
         return range(term + 1, 1 + next(islice(available, _MAX_SKIPPED_TERMS, None), terms[-1]))
 

@@ -1,7 +1,7 @@
-"""The planned spanning trees of a term. A child can always dial its parent.
+"""The planned spanning tree of a term. A child can always dial its parent.
 
 Each site is a tree whose head connects to the leader, or to the next site on the way there. So a
-site sends one sum and receives one version in a round. The plan is only a preference: any worker
+site sends one sum and receives one entry in a round. The plan is only a preference: any worker
 accepts any child, so workers may disagree about who is present.
 """
 
@@ -14,13 +14,12 @@ FAN_OUT = 24
 
 
 class TreePlan:
-    """One tree. Workers outside `present_mask` get no children, if their site has a choice."""
+    """Workers outside `present_mask` get no children, if their site has a choice."""
 
-    def __init__(self, roster: Roster, term: int, present_mask: int, *, is_pull: bool) -> None:
+    def __init__(self, roster: Roster, term: int, present_mask: int) -> None:
         self._roster = roster
         self._term = term
         self._present_mask = present_mask
-        self._is_pull = is_pull
         self._leader = roster.get_leader(term)
         self._next_sites = self._find_next_sites()
 
@@ -38,8 +37,7 @@ class TreePlan:
     def _find_parent(self, index: int) -> int:
         roster, site = self._roster, self._roster.members[index].site
         reaches_leader = roster.membership.can_dial(index, self._leader)
-        max_child_count = FAN_OUT // 2 if self._is_pull else FAN_OUT
-        if reaches_leader and len(roster.members) <= max_child_count + 1:
+        if reaches_leader and len(roster.members) <= FAN_OUT + 1:
             return self._leader
         parents, leaves = self._order_site(site)
         rank = (parents + leaves).index(index)
@@ -59,8 +57,7 @@ class TreePlan:
         head = [self._leader] if members[self._leader].site == site else []
         dialable = [i for i in order if members[i].is_dialable and i != self._leader]
         parents = [i for i in dialable if self._present_mask >> i & 1] or dialable
-        # The two trees start half a site apart, so that few workers have children in both.
-        offset = (self._term + self._is_pull * (len(parents) // 2)) % max(1, len(parents))
+        offset = self._term % max(1, len(parents))
         parents = head + parents[offset:] + parents[:offset]
         return parents, sorted(set(order).difference(parents))
 

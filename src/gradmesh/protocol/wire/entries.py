@@ -113,6 +113,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
         checkpoint: The newest one that an earlier entry has certified.
         duplicates: The workers that had pushed through two parents, which prevented a sum.
         next_term: Set in the last entry of a term that ends on schedule.
+        disputed_index: That of a checkpoint on which too few workers agree. It ends the job.
     """
 
     term: Count
@@ -125,6 +126,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     checkpoint: CheckpointId | None = None
     duplicates: EncodedMask = b""
     next_term: Count | None = None
+    disputed_index: Count | None = None
 
     @property
     def index(self) -> int:

@@ -24,11 +24,16 @@ Path = Annotated[tuple[WorkerIndex, ...], PER_WORKER] | None
 NoticeKind = Literal["diverged", "failed", "lost_commits"]
 
 
+class PrematureMessageError(Exception):
+    """The receiver cannot use a message yet. It withholds the acknowledgment, to get it again."""
+
+
 class ViewChange(Struct, frozen=True, array_like=True):
     """The signer asks to end `term`, and proposes `next_term`. It keeps following `term`."""
 
     term: Count
     next_term: Count
+    incarnation: Count = 0
 
 
 class Notice(Struct, frozen=True, array_like=True):
@@ -51,7 +56,8 @@ class PeerState(_Message, frozen=True, tag=0):
     Attributes:
         path: Its ancestors up to the leader, or None if it cannot reach the leader.
         subtree: The workers that push through it. Empty unless the receiver is its parent.
-        lagging: Those of `subtree` that are known to have no total in time.
+        lagging: The workers that are known to have no total in time: those of `subtree` for the
+            parent, and all for a child.
         finished: The workers that it knows to have saved the final model.
         wait_reason: Why the job makes no progress, as far as it knows.
         required: The absent workers without whose votes the leader cannot continue.
@@ -77,7 +83,9 @@ class Amendments(_Message, frozen=True, tag=1):
 
 
 class TermCertificate(_Message, frozen=True, tag=2):
-    """Starts a term: the last header of the previous one, or enough signed `ViewChange`s."""
+    """Starts a term: a certified header that ends the previous one or is of this one, or
+    enough signed `ViewChange`s.
+    """
 
     handover: SignedHeader | None = None
     view_changes: Annotated[tuple[Envelope, ...], PER_WORKER] = ()
@@ -92,9 +100,13 @@ class Notices(_Message, frozen=True, tag=4):
 
 
 class Entries(_Message, frozen=True, tag=5):
-    """Consecutive entries of the sender's log."""
+    """Consecutive entries of the sender's log.
+
+    If the last is not newer than the receiver's head, `descendants` continue to one that is.
+    """
 
     entries: Annotated[tuple[Entry, ...], Meta(min_length=1)]
+    descendants: tuple[SignedHeader, ...] = ()
 
     @property
     def vector_bytes(self) -> int:
@@ -142,13 +154,14 @@ class Proposal(_Message, frozen=True, tag=10):
     """Asks a co-signer to compute `header` from `input_count` `ProposalInput`s."""
 
     header: SignedHeader
-    input_count: WorkerIndex
+    input_count: Count
 
 
 class ProposalInput(Submission, frozen=True, tag=11):
-    """Input number `ordinal` of the proposal with `digest`."""
+    """Input number `ordinal` of the proposal for the entry after `head` in `term`."""
 
-    digest: Digest
+    term: Count
+    head: EntryId
     ordinal: WorkerIndex
 
 

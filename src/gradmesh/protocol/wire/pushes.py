@@ -58,7 +58,9 @@ class Vote(Struct, frozen=True, array_like=True, omit_defaults=True):
         incarnation: Identifies its process until a committed entry lists that, and is 0 afterwards.
             It is 0 from the start if the log is known to be intact.
         is_new: Whether that process is the worker's first, or continues the first one's log.
-        checkpoints: Its own, at committed entries, for which the log has no digest yet.
+        checkpoints: Its own, at committed entries, for which the log has no digest yet. An empty
+            digest is an abstention.
+        is_starting: Whether no entry has counted a vote of this process yet.
     """
 
     term: Count
@@ -68,6 +70,7 @@ class Vote(Struct, frozen=True, array_like=True, omit_defaults=True):
     incarnation: Count = 0
     is_new: bool = False
     checkpoints: Annotated[tuple[CheckpointId, ...], Meta(max_length=MAX_REPORTED_CHECKPOINTS)] = ()
+    is_starting: bool = False
 
 
 class Clip(Struct, frozen=True, array_like=True):

@@ -53,18 +53,20 @@ class HardState(Struct, frozen=True):
 
 
 class Record(Struct, frozen=True, omit_defaults=True):
-    """One commit. The first of each segment has `hard_state`, and all of the last two fields.
+    """One commit. The first of each segment repeats all that is still needed, except entries.
 
     Attributes:
         entries: Each replaces the stored entry with its index, and all later ones.
         contributions: New own totals.
         round_input: That of an entry which this worker has created as the leader.
+        is_reset: Whether the entries of all earlier records are void.
     """
 
     hard_state: HardState | None = None
     entries: tuple[Entry, ...] = ()
     contributions: tuple[Contribution, ...] = ()
     round_input: RoundInput | None = None
+    is_reset: bool = False
 
 
 decode_record = msgspec.msgpack.Decoder(Record).decode
