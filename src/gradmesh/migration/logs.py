@@ -16,10 +16,11 @@ from msgspec import Struct
 
 from gradmesh.arrays import Buffer, FloatVector, view_bytes
 from gradmesh.errors import GradmeshError
+from gradmesh.migration.commit_files import FILE_NAMES, read_live_segment
 from gradmesh.packing import UnpackedRecords
 from gradmesh.storage.disk import DirectoryReader
 from gradmesh.storage.files import open_replacement
-from gradmesh.storage.segments import FILE_NAMES, CorruptLogError, read_live_segment
+from gradmesh.storage.segments import CorruptLogError
 
 _BACKUP_SUFFIX = ".gossip"
 _DELTA_BLOCK_TYPE = np.dtype([("exponent", "u1"), ("mantissas", "i1", 64)])
