@@ -1,97 +1,118 @@
-"""The rounds in which workers push the gradient that their rows would have if all labels were 0.
+"""The zero-label gradient and the copy of the model, which the clip gets through the log.
 
-Their mean is the zero-label gradient. It tells the clip which direction and length an unusual label
-rate explains. Gradients alone cannot: the others' sum opposes a hotspot and an attacker alike.
-Such a round takes no step, and its zero-label totals advance no data position.
+The former tells the clip which direction and length an unusual label rate explains. Gradients alone
+cannot: the others' sum opposes a hotspot and an attacker alike. Workers attach both to the push of
+a round in which they are due, and parents average them with a clip.
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Sequence
+from dataclasses import replace
 
+import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.arrays import FloatVector
 from gradmesh.kernels.matrices import sum_squares
-from gradmesh.protocol.reduce.medians import WorkerMedians
-from gradmesh.protocol.reduce.metric import compute_products
-from gradmesh.protocol.reduce.blocks import encode_vector, subtract_share
-from gradmesh.protocol.exchange.totals import Total
-from gradmesh.protocol.exchange.versions import CALIBRATION_BITS, Version
-from gradmesh.protocol.wire.settings import ProtocolSettings
+from gradmesh.kernels.sketches import sketch_share
+from gradmesh.protocol.reduce.blocks import (
+    check_share,
+    compute_padded_size,
+    decode_mean,
+    encode_vector,
+)
+from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip, create_clip_input
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.metric import compute_medians, compute_products
+from gradmesh.protocol.wire.pushes import Push
+from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE
+from gradmesh.protocol.wire.vectors import Calibration, Vector
 
-# A new model changes fastest. Each is even, so none ends a validation window.
-_EARLY_POSITIONS = (4, 12)
-_INTERVAL_ROUNDS = 32
-# The largest distance between the model and the copy that defines growth, relative to its norm.
-_MAX_MODEL_DISTANCE = 0.25
-
-
-def is_calibration_due(settings: ProtocolSettings, version: Version) -> bool:
-    """Return whether the round of `version` calibrates, if the job has a defence."""
-    position = version.header.progress.position
-    is_scheduled = position in _EARLY_POSITIONS or position % _INTERVAL_ROUNDS == 0
-    return settings.positive_rate > 0 and is_scheduled and position + 1 < settings.rounds
+_BITS = 8
+# A new model changes fastest, so the interval doubles from the first value to the second.
+_MIN_INTERVAL_ROUNDS, _MAX_INTERVAL_ROUNDS = 4, 32
 
 
-def compute_calibration(
-    mean: FloatVector,
-    totals: Collection[Total],
-    medians: WorkerMedians | None,
-    version: Version,
-    settings: ProtocolSettings,
-) -> FloatVector | None:
-    """Return the zero-label gradient, which needs half of the weight of `totals`.
+def needs_calibration(context: RoundContext) -> bool:
+    if not (context.roster.is_defended and context.settings.positive_rate):
+        return False
+    if (previous := context.clip_state.calibration_position) is None:
+        return True
+    interval = min(_MAX_INTERVAL_ROUNDS, previous + _MIN_INTERVAL_ROUNDS)
+    return not previous <= context.plan.position < previous + interval
+
+
+def encode_calibration(weight: float, gradient: FloatVector, model: FloatVector) -> Calibration:
+    """A value of `model` beyond the range of a share, such as an infinite mask, counts as 0."""
+    vector = encode_vector(gradient, _BITS)
+    model_vector = encode_vector(np.where(np.abs(model) < MAX_GRADIENT_VALUE, model, 0), _BITS)
+    return Calibration(weight, vector.share, vector.shift, model_vector.share)
+
+
+def check_calibration(calibration: Calibration, max_weight: float, parameter_count: int) -> None:
+    if not 0 < calibration.weight <= max_weight:
+        raise ValueError(f"a calibration has the weight {calibration.weight:g} of {max_weight:g}")
+    for share in (calibration.share, calibration.model_share):
+        check_share(share, parameter_count, (_BITS,))
+        sketch_share(share, compute_padded_size(parameter_count))
+
+
+def merge_calibrations(pushes: Sequence[Push], context: RoundContext) -> Calibration | None:
+    """Return the clipped mean of the calibrations in `pushes`, if the round needs one."""
+    pairs = [(p, p.vector.calibration) for p in pushes if p.vector and p.vector.calibration]
+    if not (pairs and needs_calibration(context)):
+        return None
+    parts, count = [part for _, part in pairs], context.parameter_count
+    # The job's medians do not describe zero-label gradients.
+    state = msgspec.structs.replace(context.clip_state, medians=None)
+    inputs = [_create_input(*pair) for pair in pairs]
+    factors, medians = compute_clip(inputs, replace(context, clip_state=state))
+    models = [Vector(part.model_share) for part in parts]
+    lengths = [math.sqrt(sum_squares(decode_mean(item, 1, count, np.float32))) for item in models]
+    weights = [part.weight for part in parts]
+    (max_length,) = compute_medians(np.array([lengths]), np.array(weights)).tolist()
+    weight = min(math.fsum(weights), math.fsum(w for push in pushes for w in push.weights.values()))
+    gradient, model = np.zeros((2, count), np.float32)
+    for part, factor, item, length in zip(parts, factors, models, lengths, strict=True):
+        divisor = weight / part.weight
+        gradient += factor * decode_mean(Vector(part.share, part.shift), divisor, count, np.float32)
+        model += max_length / (length or 1) * decode_mean(item, divisor, count, np.float32)
+    return msgspec.structs.replace(encode_calibration(weight, gradient, model), medians=medians)
+
+
+def remove_sampling_error(
+    calibration: Calibration, weight: float, context: RoundContext
+) -> Calibration:
+    """Return the job's calibration, for a round whose totals have `weight`.
 
     Without the late workers, the mean has a sampling error, which would lengthen every radius. So
-    it replaces the previous calibration only as far as their distance exceeds that error.
+    it replaces the previous gradient only as far as their distance exceeds that error.
     """
-    weight = math.fsum(total.weight for total in totals)
-    calibrating_weight = math.fsum(total.weight for total in totals if total.is_calibration)
-    if 2 * calibrating_weight < weight:
-        return None
-    gradient = mean * (weight / calibrating_weight)
-    if version.calibration and medians and calibrating_weight < weight:
-        variance = max(0.0, math.fsum(medians.energies) - _compute_energy(gradient, settings))
-        squared_error = variance * (1 / calibrating_weight - 1 / weight)
-        change = subtract_share(gradient, version.calibration.share)
-        if squared_distance := _compute_energy(change, settings):
-            gradient -= change * min(1.0, squared_error / squared_distance)
-    return gradient
+    previous, count = context.clip_state.calibration, context.parameter_count
+    if not (previous and calibration.medians and calibration.weight < weight):
+        return calibration
+    gradient, old = (
+        decode_mean(Vector(c.share, c.shift), 1, count, np.float32) for c in (calibration, previous)
+    )
+    change = gradient - old
+    variance = math.fsum(calibration.medians.energies) - _compute_energy(gradient, context)
+    squared_error = max(0.0, variance) * (1 / calibration.weight - 1 / weight)
+    if squared_distance := _compute_energy(change, context):
+        gradient -= change * min(1.0, squared_error / squared_distance)
+    vector = encode_vector(gradient, _BITS)
+    return msgspec.structs.replace(calibration, share=vector.share, shift=vector.shift)
 
 
-def encode_calibration(
-    gradient: FloatVector, model: FloatVector, exact_indexes: NDArray[np.intp]
-) -> bytes:
-    """Return the value of `Delta.calibration`."""
-    share = encode_vector(gradient, CALIBRATION_BITS, 0.0)
-    return _join_shares(share, _copy_parameters(model, exact_indexes))
+def _create_input(push: Push, calibration: Calibration) -> ClipInput:
+    """The mean stands for all workers of `push`."""
+    unit = 2**calibration.shift * math.fsum(push.weights.values())
+    item = create_clip_input(push)
+    return item._replace(share=calibration.share, unit=unit, medians=calibration.medians)
 
 
-def refresh_calibration(version: Version, exact_indexes: NDArray[np.intp]) -> bytes | None:
-    """Return a `Delta.calibration` with the model of `version`, if its own copy is outdated."""
-    if version.calibration is None:
-        return None
-    parameters = _copy_parameters(version.state.model, exact_indexes)
-    difference = subtract_share(parameters, version.calibration.model_share)
-    if sum_squares(difference) <= _MAX_MODEL_DISTANCE**2 * sum_squares(parameters):
-        return None
-    return _join_shares(version.calibration.share, parameters)
-
-
-def _compute_energy(values: FloatVector, settings: ProtocolSettings) -> float:
+def _compute_energy(values: FloatVector, context: RoundContext) -> float:
     """Return the squared length of `values`, in the unit of `WorkerMedians.energies`."""
-    share, ones = encode_vector(values, CALIBRATION_BITS, 0.0), np.ones(1)
-    products = compute_products([share], ones, ones, settings.tensors, len(values), None)
+    vector, tensors = encode_vector(values, _BITS), context.settings.tensors
+    scales = np.full(1, 4.0**vector.shift)
+    products = compute_products([vector.share], scales, np.ones(1), tensors, len(values), None)
     return math.fsum(products.median_energies.tolist())
-
-
-def _copy_parameters(model: FloatVector, exact_indexes: NDArray[np.intp]) -> FloatVector:
-    """Buffers do not count as growth, and may be infinite."""
-    parameters = model.copy()
-    parameters[exact_indexes] = 0
-    return parameters
-
-
-def _join_shares(share: Buffer, parameters: FloatVector) -> bytes:
-    return b"".join([share, encode_vector(parameters, CALIBRATION_BITS, 0.0)])

@@ -19,12 +19,17 @@ import numpy as np
 
 from gradmesh.arrays import Buffer
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
-from gradmesh.protocol.reduce.calibration import is_calibration_due
-from gradmesh.protocol.reduce.medians import MAX_MEDIAN, Doubles, WorkerMedians, compute_medians
-from gradmesh.protocol.reduce.metric import Products, compute_products, count_bands
-from gradmesh.protocol.exchange.versions import Version
 from gradmesh.protocol.consensus.roster import Roster
-from gradmesh.protocol.wire.settings import ProtocolSettings
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.metric import (
+    Doubles,
+    Products,
+    compute_medians,
+    compute_products,
+    count_bands,
+)
+from gradmesh.protocol.wire.medians import MAX_MEDIAN, WorkerMedians
+from gradmesh.protocol.wire.pushes import Push
 
 # What a label deviation of 1 adds to the radius along the zero-label gradient, and across it, in
 # multiples of that gradient's norm. A shard's frauds differ from the job's, which adds the latter.
@@ -49,13 +54,14 @@ class ClipInput(NamedTuple):
     """One push that has a vector.
 
     Attributes:
+        unit: Multiplies the values of `share`.
         weights: The objective weight in each of its totals, by worker index.
         loss: The median training loss of its totals, or 0 if it is unknown.
         medians: Those that its aggregator reports.
     """
 
     share: Buffer
-    shift: int
+    unit: float
     weights: Mapping[int, float]
     loss: float = 0.0
     medians: WorkerMedians | None = None
@@ -101,10 +107,17 @@ class _Measurements(NamedTuple):
     reports: list[WorkerMedians | None]
 
 
-def compute_clip(
-    inputs: Sequence[ClipInput], version: Version, roster: Roster, settings: ProtocolSettings
-) -> ClipResult:
+def create_clip_input(push: Push) -> ClipInput:
+    assert push.vector
+    totals = (vote.total for vote in push.votes.values() if vote.total)
+    losses = [total.loss for total in totals if total.weight and total.loss > 0]
+    loss = statistics.median_low(losses or [0.0])
+    return ClipInput(push.vector.share, 2.0**push.vector.shift, push.weights, loss, push.medians)
+
+
+def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResult:
     """The result has the same bits on every machine."""
+    settings, roster = context.settings, context.roster
     if not (inputs and settings.influence.enabled and roster.attacker_count):
         return ClipResult([1.0] * len(inputs))
     if len(inputs) == 1:
@@ -114,11 +127,10 @@ def compute_clip(
     rows = [_compute_expectation(roster, group, job_allowances) for group in groups]
     expected = _Expectations(*np.array(rows).T)
     votes = _count_votes(inputs, roster.attacker_count)
-    # Attackers can control the medians of few workers. Zero-label gradients have other lengths.
+    # Attackers can control the medians of few workers.
     has_honest_majority = votes.sum() > 2 * roster.attacker_count
-    uses_own_medians = has_honest_majority or is_calibration_due(settings, version)
-    job_medians = None if uses_own_medians else version.medians
-    measured = _measure_inputs(inputs, expected.weights, votes, job_medians, version, settings)
+    job_medians = None if has_honest_majority else context.clip_state.medians
+    measured = _measure_inputs(inputs, expected.weights, votes, job_medians, context)
     relative_scales = expected.scales / expected.scales.min()
     limits, rate = settings.influence.limit * relative_scales, settings.positive_rate
     medians = _compute_worker_medians(inputs, measured, expected, votes)
@@ -218,12 +230,12 @@ def _measure_inputs(
     weights: Doubles,
     votes: Doubles,
     job_medians: WorkerMedians | None,
-    version: Version,
-    settings: ProtocolSettings,
+    context: RoundContext,
 ) -> _Measurements:
-    reference, count = [version.calibration.share] if version.calibration else [], len(inputs)
-    units, padding = np.array([1 << item.shift for item in inputs], float), [0.0] * len(reference)
-    band_count = count_bands(settings.tensors, len(version.state.model))
+    settings, calibration = context.settings, context.clip_state.calibration
+    reference, count = [calibration.share] if calibration else [], len(inputs)
+    units, padding = np.array([item.unit for item in inputs]), [0.0] * len(reference)
+    band_count = count_bands(settings.tensors, context.parameter_count)
     reports = [
         item.medians if item.medians and len(item.medians.energies) == band_count else None
         for item in inputs
@@ -233,8 +245,8 @@ def _measure_inputs(
         np.concatenate([units * units / weights, padding]),
         np.concatenate([votes, padding]),
         settings.tensors,
-        len(version.state.model),
-        version.calibration.model_share if version.calibration else None,
+        context.parameter_count,
+        calibration.model_share if calibration else None,
         [report.energies if report else () for report in reports],
         job_medians.energies if job_medians else (),
     )

@@ -12,10 +12,10 @@ from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gradmesh.arrays import Buffer
 from gradmesh.kernels.bands import BASIS_SIZE, Segment, compute_band_products, create_segment
-from gradmesh.protocol.reduce.medians import Doubles, compute_medians
 from gradmesh.protocol.reduce.blocks import compute_padded_size
 from gradmesh.protocol.wire.settings import TensorProfile
 
@@ -24,6 +24,8 @@ _BAND_DAMPING = 0.01
 # A tensor counts as having this much of a typical one's energy, also if few workers use it.
 _TENSOR_DAMPING = 0.1
 _TINY = 1e-60
+
+Doubles = NDArray[np.float64]
 
 
 class _Layout(NamedTuple):
@@ -52,6 +54,14 @@ class Products(NamedTuple):
     def compute_norm(self, energies: Sequence[float] | Doubles) -> float:
         """Return the norm of a vector that has `energies` in the bands."""
         return math.sqrt(math.fsum((self.band_weights * energies).tolist()))
+
+
+def compute_medians(values: Doubles, votes: Doubles) -> Doubles:
+    """Return the lower weighted median of each row. `votes` has one row, or one for each."""
+    order, rows = values.argsort(kind="stable"), np.arange(len(values))
+    sums = (votes[order] if votes.ndim == 1 else votes[rows[:, None], order]).cumsum(axis=1)
+    medians: Doubles = values[rows, order[rows, (2 * sums >= sums[:, -1:]).argmax(axis=1)]]
+    return medians
 
 
 def count_bands(tensors: tuple[TensorProfile, ...], parameter_count: int) -> int:

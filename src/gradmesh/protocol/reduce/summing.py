@@ -1,222 +1,222 @@
-"""How a parent clips and sums pushes, and how that sum is audited.
+"""How a parent checks, clips and sums pushes. A sum of valid pushes is valid.
 
-For every push, and for the root's input: the checksum of the vector, plus `rounding_checksum`,
+For every push, and for the roots' total: the checksum of the vector, plus `rounding_checksum`,
 equals the sum of the checksums that the workers signed, each times the factors in `clips`.
 Integer sums and checksums are modulo 2**64, so that also holds for shifted pushes that overflow.
 """
 
+import dataclasses
 import math
-import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import msgpack
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
-from gradmesh.arrays import FixedVector, FloatVector
-from gradmesh.buffers import allocate_array
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.kernels.shares import (
-    FIXED_POINT_SCALE,
-    add_scaled_share,
-    add_share,
-    convert_balance,
-    encode_share,
+from gradmesh.kernels.shares import MAX_SHARE_BITS, add_scaled_share, add_share, encode_share
+from gradmesh.kernels.sketches import compute_checksum
+from gradmesh.protocol.reduce.blocks import (
+    check_share,
+    compute_dither,
+    compute_sum_bits,
+    create_balance,
+    decode_mean,
+    encode_vector,
+    sketch_vector,
 )
-from gradmesh.kernels.sketches import compute_checksum, compute_sketch
-from gradmesh.kernels.vectors import compute_magnitude
-from gradmesh.protocol.reduce.calibration import is_calibration_due
-from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip
-from gradmesh.protocol.reduce.medians import WorkerMedians
-from gradmesh.protocol.reduce.sparsity import intersect_masks
-from gradmesh.protocol.reduce.blocks import compute_dither, compute_padded_size, compute_sum_bits
-from gradmesh.protocol.exchange.totals import (
-    CLIP_DENOMINATOR,
-    MAX_ENCODED_BITS,
-    MAX_PUSH_SHIFT,
-    Clip,
-    Push,
-    RootInput,
+from gradmesh.protocol.reduce.calibration import (
+    check_calibration,
+    merge_calibrations,
+    needs_calibration,
+    remove_sampling_error,
 )
-from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.consensus.roster import Roster
-from gradmesh.protocol.wire.settings import ProtocolSettings
+from gradmesh.protocol.reduce.clip_state import ClipSummary
+from gradmesh.protocol.reduce.clipping import compute_clip, create_clip_input
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.metric import count_bands
+from gradmesh.protocol.wire.pushes import CLIP_DENOMINATOR, Clip, Push, RoundInput
+from gradmesh.protocol.wire.vectors import Vector
 
 _INVERSE_DENOMINATOR = pow(CLIP_DENOMINATOR, -1, MASK_64 + 1)
-
-# The numerator of each push that a parent clips, by the index of its sender.
-Numerators = Mapping[int, int]
-
-
-class ShareSum(NamedTuple):
-    """`bit_length` is that of the largest value. `rounding_checksum` includes the inputs'."""
-
-    values: FixedVector
-    bit_length: int
-    rounding_checksum: int
+# The encoder saturates above this, so a larger sum is divided by a power of two first.
+_MAX_ENCODED_BITS = MAX_SHARE_BITS - 3
 
 
-def compute_numerators(
-    pushes: Sequence[Push], version: Version, roster: Roster, settings: ProtocolSettings
-) -> tuple[Numerators, WorkerMedians | None]:
-    """Also return the value of `Push.medians` for the sum of `pushes`."""
-    is_calibrating = roster.is_defended and is_calibration_due(settings, version)
-    # A sum without a calibration total stays in later rounds, so it must keep its gradients.
-    is_calibrating = is_calibrating and any(push.has_calibration() for push in pushes)
-    inputs, numerators = {}, {}
-    for push in (push for push in pushes if push.share):
-        if is_calibrating and not push.has_calibration():
-            # A late worker's gradient would distort the zero-label mean.
-            numerators[push.entries[0].index] = 0
-        else:
-            inputs[push.entries[0].index] = create_clip_input(push)
-    factors, medians = compute_clip(list(inputs.values()), version, roster, settings)
-    pairs = zip(inputs, factors, strict=True)
-    numerators |= {sender: int(factor * CLIP_DENOMINATOR) for sender, factor in pairs if factor < 1}
-    return numerators, medians
+class RoundTotal(NamedTuple):
+    """An entry's vector, the fields of its `RoundSum` that depend on it, and the audit's record."""
+
+    vector: Vector | None
+    clip_factors: dict[int, float]
+    clip_summary: bytes
+    is_conserved: bool
+    round_input: RoundInput
 
 
-def create_clip_input(push: Push) -> ClipInput:
-    assert push.share is not None
-    weights = {entry.index: entry.total.weight for entry in push.entries if entry.total}
-    totals = (entry.total for entry in push.entries if entry.total)
-    losses = [total.loss for total in totals if total.weight and total.loss > 0]
-    loss = statistics.median_low(losses or [0.0])
-    return ClipInput(push.share, push.shift, weights, loss, push.medians)
+def check_push(push: Push, context: RoundContext) -> None:
+    """Raise ValueError for a push that no honest worker sends.
+
+    Without the defence, a wrong checksum fails the audit of the round instead.
+    """
+    vector, count, settings = push.vector, context.parameter_count, context.settings
+    vote_count = len(push.envelopes)
+    # Each link of the tree adds at most a clip of the child, and one of the parent's own total.
+    if len(push.clips) > 2 * (vote_count - 1) or not all(
+        c.start < c.stop <= vote_count for c in push.clips
+    ):
+        raise ValueError(f"a push has clips that do not fit its {vote_count} votes")
+    if bool(vector) != bool(push.weights):
+        raise ValueError("a push must have a vector exactly if one of its totals has a weight")
+    if vector:
+        bits = settings.tracking.share_bits
+        check_share(vector.share, count, (bits, compute_sum_bits(bits)))
+        if len(vector.usage) > count:
+            raise ValueError(
+                f"a push has {len(vector.usage)} bytes of usage for {count} parameters"
+            )
+        if vector.calibration:
+            check_calibration(vector.calibration, math.fsum(push.weights.values()), count)
+    for medians in (push.medians, vector and vector.calibration and vector.calibration.medians):
+        if medians and len(medians.energies) != count_bands(settings.tensors, count):
+            raise ValueError(f"a push has medians for {len(medians.energies)} bands")
+    checksum = sketch_vector(vector, count).checksum
+    if not context.roster.is_defended:
+        return
+    for index, weight in push.weights.items():
+        if weight != context.roster.membership.objective_weights.get(index, 1.0):
+            raise ValueError(f"a push gives worker {index} the weight {weight:g}")
+    if not is_conserved(push, checksum):
+        raise ValueError("a push is not the sum of the totals that it lists")
 
 
-def compute_cumulative_factors(summed: Push | RootInput) -> dict[int, float]:
-    """Return the factor that each total has in the sum, by worker index."""
-    factors = np.ones(len(summed.entries))
+def compute_sum(pushes: Sequence[Push], context: RoundContext) -> Push:
+    """Return the push of the sender of `pushes[0]`, with equal bits on every machine."""
+    calibration = merge_calibrations(pushes, context)
+    if calibration and not context.clip_state.calibration:
+        context = dataclasses.replace(
+            context, clip_state=replace(context.clip_state, calibration=calibration)
+        )
+    summed = [push for push in pushes if push.vector]
+    factors, medians = compute_clip(list(map(create_clip_input, summed)), context)
+    pairs = zip(summed, factors, strict=True)
+    numerators = {push.sender: int(f * CLIP_DENOMINATOR) for push, f in pairs if f < 1}
+    vector, checksum = None, sum(push.rounding_checksum for push in pushes if not push.vector)
+    if summed:
+        vector, rounding_checksum = _add_vectors(summed, numerators, context)
+        vector = replace(vector, usage=_merge_usage(summed), calibration=calibration)
+        checksum += rounding_checksum
+    envelopes = tuple(envelope for push in pushes for envelope in push.envelopes)
+    return Push(
+        context.head,
+        envelopes,
+        vector,
+        checksum & MASK_64,
+        _list_clips(pushes, numerators),
+        medians,
+    )
+
+
+def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
+    """Return the sum of the roots' inputs, with equal bits on every machine."""
+    push, state = compute_sum(pushes, context), context.clip_state
+    vector, sketch = push.vector, sketch_vector(push.vector, context.parameter_count)
+    if vector and vector.calibration:
+        weight, calibration = math.fsum(push.weights.values()), None
+        if 2 * vector.calibration.weight >= weight:
+            calibration = remove_sampling_error(vector.calibration, weight, context)
+        vector = replace(vector, calibration=calibration)
+    summary, checksums = b"", []
+    if context.roster.is_defended:
+        position = (
+            context.plan.position if needs_calibration(context) else state.calibration_position
+        )
+        summary = msgpack.encode(ClipSummary(push.medians, position))
+        checksums = [(sum_signed_checksums(p) - p.rounding_checksum) & MASK_64 for p in pushes]
+    round_input = RoundInput(
+        context.head, push.envelopes, sketch, push.rounding_checksum, push.clips, tuple(checksums)
+    )
+    return RoundTotal(
+        vector,
+        compute_clip_factors(push),
+        summary,
+        is_conserved(push, sketch.checksum),
+        round_input,
+    )
+
+
+def compute_clip_factors(summed: Push | RoundInput) -> dict[int, float]:
+    """Return the factor of each clipped total in the sum, by worker index."""
+    factors: dict[int, float] = {}
     for clip in summed.clips:
-        factors[clip.start : clip.stop] *= clip.numerator / CLIP_DENOMINATOR
-    pairs = zip(summed.entries, factors.tolist(), strict=True)
-    return {entry.index: factor for entry, factor in pairs}
+        for item in summed.envelopes[clip.start : clip.stop]:
+            factors[item.index] = factors.get(item.index, 1.0) * clip.numerator / CLIP_DENOMINATOR
+    return factors
 
 
-def encode_clip_factors(root_input: RootInput, row_count: int) -> bytes:
-    """Return the value of `Delta.clip_factors`."""
-    if not root_input.clips:
-        return b""
-    factors = compute_cumulative_factors(root_input)
-    rows: NDArray[np.float32] = np.ones(row_count, "<f4")
-    rows[list(factors)] = list(factors.values())
-    return rows.tobytes()
-
-
-def list_clips(pushes: Sequence[Push], numerators: Numerators) -> tuple[Clip, ...]:
-    """Return the clips of the sum of `pushes`, which has their entries in this order."""
-    clips = []
-    for push, stop in zip(pushes, accumulate(len(push.entries) for push in pushes), strict=True):
-        start = stop - len(push.entries)
-        clips += [Clip(start + old.start, start + old.stop, old.numerator) for old in push.clips]
-        if (sender := push.entries[0].index) in numerators:
-            clips.append(Clip(start, stop, numerators[sender]))
-    return tuple(clips)
-
-
-def sum_shares(pushes: Sequence[Push], numerators: Numerators, parameter_count: int) -> ShareSum:
-    values = allocate_array(compute_padded_size(parameter_count), np.dtype(np.int64))
-    values.fill(0)
-    bit_length = rounding_checksum = 0
-    for push in pushes:
-        share, checksum = push.share, push.rounding_checksum
-        numerator = numerators.get(push.entries[0].index)
-        if share and numerator is not None:
-            fraction = numerator, CLIP_DENOMINATOR
-            bit_length, error_checksum = add_scaled_share(values, share, push.shift, *fraction)
-            checksum = (numerator * checksum + error_checksum) * _INVERSE_DENOMINATOR
-        elif share:
-            bit_length = add_share(values, share, 1 << push.shift)
-        rounding_checksum += checksum
-    return ShareSum(values, bit_length, rounding_checksum & MASK_64)
-
-
-def sum_shifted_shares(
-    pushes: Sequence[Push], numerators: Numerators, parameter_count: int
-) -> NDArray[np.float64] | None:
-    """Return the sum in gradient units if a push has a shift, because `sum_shares` can overflow."""
-    shifted = [p for p in pushes if p.share and p.shift and numerators.get(p.entries[0].index) != 0]
-    if not shifted:
-        return None
-    others = [push for push in pushes if not push.shift]
-    values = sum_shares(others, numerators, parameter_count).values / FIXED_POINT_SCALE
-    for push in shifted:
-        factor = numerators.get(push.entries[0].index, CLIP_DENOMINATOR) / CLIP_DENOMINATOR
-        unshifted = sum_shares([replace(push, shift=0)], {}, parameter_count).values
-        values += unshifted * (factor * 2**push.shift / FIXED_POINT_SCALE)
-    return values
-
-
-def merge_pushes(
-    pushes: Sequence[Push], numerators: Numerators, parameter_count: int, bits: int, dither: float
-) -> Push:
-    """Return one push with the entries of all. A single unclipped vector is passed on unchanged."""
-    entries = tuple(entry for push in pushes for entry in push.entries)
-    clips = list_clips(pushes, numerators)
-    first, *others = [push for push in pushes if push.share] or pushes[:1]
-    if not others and not numerators:
-        checksum = sum(push.rounding_checksum for push in pushes)
-        return Push(entries, first.share, first.shift, checksum & MASK_64, clips)
-    tracker, bit_length, checksum = sum_shares(pushes, numerators, parameter_count)
-    if (values := sum_shifted_shares(pushes, numerators, parameter_count)) is None:
-        shift = max(0, bit_length - MAX_ENCODED_BITS)
-        zeros = np.zeros(len(tracker), np.float32)
-        share = encode_share(zeros, bits, tracker, 2.0**-shift, dither=dither)
-    else:
-        bit_length = int(compute_magnitude(values) * FIXED_POINT_SCALE).bit_length()
-        shift = min(max(0, bit_length - MAX_ENCODED_BITS), MAX_PUSH_SHIFT)
-        share = encode_share(values, bits, scale=2.0**-shift, dither=dither)
-    add_share(tracker, share, -(1 << shift))
-    return Push(entries, share, shift, (checksum + compute_checksum(tracker)) & MASK_64, clips)
-
-
-def compute_sum(
-    pushes: Sequence[Push], version: Version, roster: Roster, settings: ProtocolSettings
-) -> Push:
-    """Return the push of the aggregator that has these inputs, with equal bits on every machine."""
-    own, bits = pushes[0].entries[0], compute_sum_bits(settings.tracking.share_bits)
-    numerators, medians = compute_numerators(pushes, version, roster, settings)
-    dither = compute_dither(own.index, own.version.number)
-    push = merge_pushes(pushes, numerators, len(version.state.model), bits, dither)
-    unused_blocks = find_unused_blocks(pushes)
-    return replace(push, clip_version=version.id, medians=medians, unused_blocks=unused_blocks)
-
-
-def find_unused_blocks(pushes: Sequence[Push]) -> bytes:
-    return intersect_masks([push.unused_blocks for push in pushes if push.share])
-
-
-def compute_mean_gradient(
-    pushes: Sequence[Push], parent: Version, roster: Roster, settings: ProtocolSettings
-) -> tuple[FloatVector, RootInput, WorkerMedians | None]:
-    """The divisor includes what was withheld, so that a clip raises no other worker's weight."""
-    entries = tuple({entry.index: entry for push in pushes for entry in push.entries}.values())
-    numerators, medians = compute_numerators(pushes, parent, roster, settings)
-    tracker, _, rounding_checksum = sum_shares(pushes, numerators, len(parent.state.model))
-    sketch, clips = compute_sketch(tracker), list_clips(pushes, numerators)
-    gradient = convert_balance(tracker, parent.state.model)
-    if (values := sum_shifted_shares(pushes, numerators, len(gradient))) is not None:
-        gradient[:] = values[: len(gradient)]
-    gradient /= math.fsum(entry.total.weight for entry in entries if entry.total)
-    verified = pushes if roster.is_defended else ()
-    checksums = tuple((sum_signed_checksums(p) - p.rounding_checksum) & MASK_64 for p in verified)
-    root_input = RootInput(parent.id, entries, sketch, rounding_checksum, clips, checksums)
-    return gradient, root_input, medians
-
-
-def is_conserved(summed: Push | RootInput, checksum: int) -> bool:
+def is_conserved(push: Push, checksum: int) -> bool:
     """Return whether a vector with `checksum` satisfies this module's invariant."""
-    return (checksum + summed.rounding_checksum) & MASK_64 == sum_signed_checksums(summed)
+    return (checksum + push.rounding_checksum) & MASK_64 == sum_signed_checksums(push)
 
 
-def sum_signed_checksums(summed: Push | RootInput) -> int:
-    signed = [entry.total.checksum if entry.total else 0 for entry in summed.entries]
+def sum_signed_checksums(push: Push) -> int:
+    signed = [vote.total.checksum & MASK_64 if vote.total else 0 for vote in push.votes.values()]
     expected = np.array(signed, np.uint64)
-    for clip in summed.clips:
+    for clip in push.clips:
         expected[clip.start : clip.stop] *= np.uint64(
             clip.numerator * _INVERSE_DENOMINATOR & MASK_64
         )
     return int(expected.sum())
+
+
+def _list_clips(pushes: Sequence[Push], numerators: dict[int, int]) -> tuple[Clip, ...]:
+    """Return the clips of the sum of `pushes`, which has their votes in this order."""
+    clips = []
+    for push, stop in zip(pushes, accumulate(len(push.envelopes) for push in pushes), strict=True):
+        start = stop - len(push.envelopes)
+        clips += [Clip(start + old.start, start + old.stop, old.numerator) for old in push.clips]
+        if push.sender in numerators:
+            clips.append(Clip(start, stop, numerators[push.sender]))
+    return tuple(clips)
+
+
+def _add_vectors(
+    pushes: Sequence[Push], numerators: dict[int, int], context: RoundContext
+) -> tuple[Vector, int]:
+    """Also return the rounding checksum. A single unclipped vector is passed on unchanged."""
+    vectors, count = [push.vector for push in pushes if push.vector], context.parameter_count
+    if len(vectors) == 1 and not numerators:
+        return vectors[0], pushes[0].rounding_checksum
+    balance, bit_length, rounding_checksum = create_balance(count), 0, 0
+    for push, vector in zip(pushes, vectors, strict=True):
+        checksum = push.rounding_checksum
+        if (numerator := numerators.get(push.sender)) is None:
+            bit_length = add_share(balance, vector.share, 1 << vector.shift)
+        else:
+            fraction = numerator, CLIP_DENOMINATOR
+            bit_length, errors = add_scaled_share(balance, vector.share, vector.shift, *fraction)
+            checksum = (numerator * checksum + errors) * _INVERSE_DENOMINATOR
+        rounding_checksum += checksum
+    bits = compute_sum_bits(context.settings.tracking.share_bits)
+    dither = compute_dither(pushes[0].sender + len(pushes), context.plan.position)
+    if any(vector.shift for vector in vectors):
+        # `balance` may have overflowed.
+        values = np.zeros(count)
+        for push, vector in zip(pushes, vectors, strict=True):
+            factor = numerators.get(push.sender, CLIP_DENOMINATOR) / CLIP_DENOMINATOR
+            values += factor * decode_mean(vector, 1, count, np.float64)
+        result = encode_vector(values, bits, dither)
+    else:
+        shift, zeros = max(0, bit_length - _MAX_ENCODED_BITS), np.zeros(len(balance), np.float32)
+        result = Vector(encode_share(zeros, bits, balance, 2.0**-shift, dither), shift)
+    add_share(balance, result.share, -(1 << result.shift))
+    return result, rounding_checksum + compute_checksum(balance)
+
+
+def _merge_usage(pushes: Sequence[Push]) -> bytes:
+    """Masks of different lengths count as marking everything, as an empty one does."""
+    masks = [push.vector.usage for push in pushes if push.vector]
+    if not masks[0] or len(set(map(len, masks))) > 1:
+        return b""
+    return bytes(np.bitwise_or.reduce([np.frombuffer(mask, np.uint8) for mask in masks]))

@@ -16,8 +16,8 @@ from gradmesh.protocol.wire.signatures import Digest, Envelope, Signature
 from gradmesh.protocol.wire.status import WaitReason
 
 MAX_HOP_COUNT = 16
-# A vector of 64 bits with its exponents and its usage bits.
-_MAX_BYTES_PER_PARAMETER = 9
+# A vector of 64 bits with its exponents, its usage bits and a calibration.
+_MAX_BYTES_PER_PARAMETER = 11
 _MAX_CONTROL_BYTES = 2**25
 
 Path = Annotated[tuple[WorkerIndex, ...], PER_WORKER] | None

@@ -13,6 +13,7 @@ from msgspec import Meta, Struct, msgpack
 from gradmesh.kernels.sketches import Sketch
 from gradmesh.protocol.wire.entries import CheckpointId, EntryId, Hyperparameters, Validation
 from gradmesh.protocol.wire.masks import MAX_WORKER_COUNT, WorkerIndex, create_mask
+from gradmesh.protocol.wire.medians import WorkerMedians
 from gradmesh.protocol.wire.settings import Count, Counter, Quantity, Unsigned
 from gradmesh.protocol.wire.signatures import Envelope, compute_digest, decode_statement
 from gradmesh.protocol.wire.vectors import Vector
@@ -88,6 +89,7 @@ class Push(Struct, frozen=True, array_like=True, omit_defaults=True, dict=True):
         head: The entry whose round the push was made for.
         rounding_checksum: The checksum of what aggregators kept by rounding.
         clips: Those of all aggregators so far. The product of a total's is its factor in the sum.
+        medians: Those of the workers in an aggregator's sum, in a defended job.
     """
 
     head: EntryId
@@ -95,11 +97,18 @@ class Push(Struct, frozen=True, array_like=True, omit_defaults=True, dict=True):
     vector: Vector | None = None
     rounding_checksum: Unsigned = 0
     clips: Annotated[tuple[Clip, ...], Meta(max_length=2 * MAX_WORKER_COUNT)] = ()
+    medians: WorkerMedians | None = None
 
     @cached_property
     def votes(self) -> dict[int, Vote]:
         """The votes by worker index, in order. Raises ValueError if one is malformed."""
         return {item.index: decode_statement(item.content, Vote) for item in self.envelopes}
+
+    @cached_property
+    def weights(self) -> dict[int, float]:
+        """The positive weights of the totals, by worker index."""
+        totals = ((index, vote.total) for index, vote in self.votes.items())
+        return {index: total.weight for index, total in totals if total and total.weight}
 
     @cached_property
     def mask(self) -> int:
