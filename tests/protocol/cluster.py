@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from gradmesh.protocol import NetworkConfig, ProtocolSettings, TrackingConfig
+from gradmesh.protocol import NetworkConfig, ProtocolSettings, TrackingConfig, create_status
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
@@ -49,8 +49,10 @@ def list_events(simulator, name):
     return [log.message for worker in workers for _, log in worker.events if log.event == name]
 
 
-def get_final_header(simulator):
-    return next(state.final.header for state in simulator.read_states().values() if state.final)
+def get_final_state(simulator):
+    """Return a `JobState` whose plan is final."""
+    states = (worker.read_state() for worker in simulator.workers.values())
+    return next(state.committed for state in states if state and state.committed.plan.is_final)
 
 
 def assert_equal_weights(simulator, missing=(), excluded=()):
@@ -77,16 +79,21 @@ def run_to_position(simulator, position):
     run_until(simulator, lambda: any((w.get_position() or 0) >= position for w in workers))
 
 
-def list_cores(simulator):
-    return [worker.core for worker in simulator.workers.values() if worker.core]
+def list_nodes(simulator):
+    return [worker.node for worker in simulator.workers.values() if worker.node]
+
+
+def find_newest_node(simulator):
+    return max(list_nodes(simulator), key=lambda node: node.state.entry)
 
 
 def find_leader(simulator):
-    return max((core for core in list_cores(simulator) if core.root), key=get_term).index
+    return create_status(find_newest_node(simulator)).term.leader
 
 
-def get_term(core):
-    return core.control.election.term
+def get_term(node):
+    """Return the term of the newest entry that `node` has."""
+    return node.state.entry.term
 
 
 def block_messages(simulator, is_blocked):

@@ -171,6 +171,7 @@ class SimulatedCluster(ABC):
             worker.kill(is_power_loss=isinstance(fault, PowerLoss | DiskFault))
         if isinstance(fault, DiskFault):
             self.disk_faults.append((fault, worker.index))
+            worker.final_model = None
         if isinstance(fault, DiskRollback) and (fault.backup, worker.index) in self._backups:
             worker.disk = self._backups[fault.backup, worker.index].copy()
         elif isinstance(fault, DiskCorruption):

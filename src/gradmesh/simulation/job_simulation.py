@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gradmesh.client.report import JobReport, create_report, evaluate_holdout
-from gradmesh.protocol import Finding
+from gradmesh.protocol import Finding, Learner
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.simulation.attacks.job_sources import create_job_source
 from gradmesh.simulation.fault_file import load_fault_plan
@@ -14,7 +14,6 @@ from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
-from gradmesh.worker.process import Learner
 
 
 def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0) -> JobReport:
@@ -56,7 +55,8 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
         for _, log in worker.events
         if log.event == "lost_commits"
     )
-    report, trained = create_report(cluster.read_states(), cluster.membership, findings)
+    read_model = cluster.get_final_models().get
+    report, trained = create_report(cluster.read_states(), cluster.membership, read_model, findings)
     if job.data.holdout is None:
         return report
     holdout_path = job_path.parent / job.data.holdout

@@ -104,11 +104,11 @@ class ConnectedCluster(SimulatedCluster):
                 delay = 0 if socket.is_established else self.scenario.connections.redial_seconds
                 self._redial_times[key] = self.queue.now + delay
                 worker.close_connection(socket.peer, is_dialed=socket.is_dialed)
-        elif worker.core and not socket.is_closed:
+        elif worker.node and not socket.is_closed:
             if current and current is not socket:
                 current.is_closed = True
             self._sockets[key], socket.is_established = socket, True
-            worker.receive(socket.peer, not socket.is_dialed, payload)
+            worker.receive_packet(socket.peer, socket.is_dialed, payload)
         elif not self.schedule.find_active(PowerLoss, socket.index):
             socket.is_closed = True
             self._send_payload(socket, None)

@@ -6,16 +6,7 @@ from dataclasses import KW_ONLY, dataclass, field
 import msgspec
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol import (
-    Amendment,
-    GradientSource,
-    Member,
-    Membership,
-    ProtocolSettings,
-    RootOptimizer,
-    Site,
-    WorkerCore,
-)
+from gradmesh.protocol import Amendment, Learner, Member, Membership, Node, ProtocolSettings, Site
 from gradmesh.simulation.attacks import SourceFactory
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.worker.observer import Observer
@@ -63,8 +54,8 @@ class Scenario:
     Attributes:
         create_learner: Called with the worker index at every start.
         create_attack_source: Needed by attacks with flipped labels or with the holdout.
-        core_type: Replaced by tests that plant bugs.
-        core_types: The workers that run another core than `core_type`, by index.
+        node_type: Replaced by tests that plant bugs.
+        node_types: The workers that run another node than `node_type`, by index.
         create_observer: Called with the worker index at every start.
         amendments: Membership changes, each with the fraction of the run at which it is issued.
     """
@@ -73,12 +64,12 @@ class Scenario:
     sites: Sequence[Site]
     members: Sequence[Member]
     initial_model: FloatVector
-    create_learner: Callable[[int], tuple[GradientSource, RootOptimizer]]
+    create_learner: Callable[[int], Learner]
     _: KW_ONLY
     connections: ConnectionModel = field(default_factory=ConnectionModel)
     create_attack_source: SourceFactory | None = field(default=None)
-    core_type: Callable[..., WorkerCore] = WorkerCore
-    core_types: Mapping[int, Callable[..., WorkerCore]] = field(default_factory=dict)
+    node_type: Callable[..., Node] = Node
+    node_types: Mapping[int, Callable[..., Node]] = field(default_factory=dict)
     faults: FaultPlan = field(default_factory=FaultPlan)
     seed: int = 0
     timing: Timing = field(default_factory=Timing)
