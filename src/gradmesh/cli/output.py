@@ -86,6 +86,8 @@ def describe_job(status: "JobStatus") -> str:
     term = f"; term {status.term.name}, led by worker {status.term.leader}" if status.term else ""
     position = status.repeat_position
     repeat = "" if position is None else f"; repeating rounds, at position {position}"
+    if status.expected_last_round not in (None, status.total_rounds):
+        repeat += f"; expected last round {status.expected_last_round}"
     return f"job {status.job_id}: {status.total_rounds} rounds{repeat}{term}{audit}"
 
 
@@ -96,7 +98,7 @@ def format_weight(weight: float | None) -> str | None:
 def print_status(status: "JobStatus") -> None:
     from gradmesh.protocol import LIMITED_WEIGHT
 
-    rows: list[list[object]] = [["worker", "site", "state", "round", "loss", "pid", "weight"]]
+    rows: list[list[object]] = [["worker", "site", "state", "round", "loss", "pid", "weight", "debt"]]
     rows += (
         [
             w.index,
@@ -106,6 +108,7 @@ def print_status(status: "JobStatus") -> None:
             format_number(w.loss),
             w.pid,
             format_weight(w.applied_weight),
+            format_weight(w.debt or None),
         ]
         for w in status.workers
     )
@@ -130,6 +133,8 @@ def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -
 
 
 def print_audit(report: "AuditReport") -> None:
+    from gradmesh.worker.events import describe_removed_workers
+
     error = "unknown" if report.relative_error is None else f"{report.relative_error:.3g}"
     print(f"audit: {report.verdict}; relative error {error}")
     if weights := report.applied_weights.values():
@@ -141,6 +146,8 @@ def print_audit(report: "AuditReport") -> None:
         print(f"  clipped: workers {list(report.clipped_workers)}")
     if report.missing_workers:
         print(f"  absent or with a wrong weight: workers {list(report.missing_workers)}")
+    for description in describe_removed_workers(report.removed_workers):
+        print(f"  {description}")
     for finding in report.findings:
         print(f"  worker {finding.worker} lost synced commits: {finding.message}")
     if report.findings:

@@ -1,5 +1,6 @@
 """`gradmesh audit`: the workers' online verdict, or the offline audit of a stopped run."""
 
+from gradmesh.protocol import WeightSummary
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -58,8 +59,8 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
         outdated = list_outdated_workers(cluster, answers)
         if not (is_waiting or outdated) or time.monotonic() >= deadline:
             # Any one worker may have a finding, another final model or too few amendments.
-            answers = _add_all_answers(cluster, answers, Query(attachment="findings"))
-            findings = _collect_findings(cluster, answers)
+            answers = _add_all_answers(cluster, answers, Query(attachment="none"))
+            findings = _collect_findings(answers)
             report = convert_verdict(verdict, _find_dead_workers(cluster), findings)
             if violations := _list_disagreements(cluster, answers):
                 violations = (*report.violations, *violations)
@@ -82,7 +83,7 @@ def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
     findings = read_findings(run, membership.members)
     if not is_stopped() or (start_counts != run.process_table.rows["start_count"]).any():
         return None
-    return audit_durable_states(states, membership.members, findings)
+    return audit_durable_states(states, membership, findings)
 
 
 def _collect_answers(cluster: Cluster) -> list[Answer]:
@@ -134,14 +135,9 @@ def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerS
     return select_view([s for s in statuses if s.audit.verdict != "failed"], cluster)
 
 
-def _collect_findings(cluster: Cluster, answers: Sequence[Answer]) -> tuple[Finding, ...]:
-    """A finding counts only from the worker that it names, or with its signature."""
+def _collect_findings(answers: Sequence[Answer]) -> tuple[Finding, ...]:
+    """A finding counts only from the worker that it names."""
     findings = {f for a in answers for f in a.status.findings if f.worker == a.status.index}
-    if relayed := {signed for answer in answers for signed in answer.neighbor_findings}:
-        kit = cluster.kit
-        signer = CertificateSigner(kit.manifest.job_id, kit.credentials, cluster.membership)
-        valid = (signed for signed in relayed if has_valid_signature(signer, signed.worker, signed))
-        findings.update(Finding(signed.worker, "lost_commits", signed.message) for signed in valid)
     return tuple(sorted(findings, key=astuple))
 
 
@@ -189,11 +185,12 @@ def convert_verdict(
 
 
 def add_applied_weights(report: JobAudit, view: WorkerStatus | None) -> JobAudit:
-    weights, _, clipped = get_weight_summary(view) if view else ({}, (), {})
+    weights, _, clipped, removed = get_weight_summary(view) if view else WeightSummary({})
     underweighted = list_underweighted_workers(weights)
     return replace(
         report,
         applied_weights=weights,
         underweighted_workers=underweighted,
         clipped_workers=tuple(clipped),
+        removed_workers=dict(removed),
     )

@@ -5,6 +5,10 @@ never signed twice. A kit from a backup first gets the later ones from the worke
 each amendment to each other.
 """
 
+from typing import Any
+from gradmesh.client.delivery import send_amendments
+from gradmesh.client.checkpoints import list_checkpoints
+from gradmesh.provisioning.manifest import verify_document
 import dataclasses
 import fcntl
 import logging
@@ -62,8 +66,6 @@ from gradmesh.transport.certificates import (
 )
 from gradmesh.worker.query_handler import Answer, Query
 
-_CONFIRMATION_TIMEOUT_SECONDS = 30.0
-_POLL_SECONDS = 0.1
 _LOCK_FILE_NAME = "members.lock"
 _UNKNOWN_SHARD = ShardStatistics(path="", row_count=0, positive_count=0, columns={})
 
@@ -93,7 +95,8 @@ def add_member(
         member = describe_added_member(cluster.kit.manifest, member, shard)
         credentials = issue_certificate(authority, member.index)
         member = replace(member, public_key=get_public_key(credentials))
-        kit = _amend_kit(cluster, authority, "add", member, shard)
+        predecessor = _find_predecessor(cluster, shard, data_path)
+        kit = _amend_kit(cluster, authority, "add", member, shard, predecessor_index=predecessor)
         directory = get_worker_kit_directory(cluster.kit_directory, member.index)
         write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
         if cluster.run is not None and data_path is not None:
@@ -163,6 +166,20 @@ def allow_member(path: Path, index: int, allowance: float) -> None:
             _store_amendments(cluster, kit.signed_amendments)
 
 
+def restore_checkpoint(path: Path, round_number: int) -> None:
+    """Continue the job from its checkpoint of `round_number`, and discard all later training."""
+    with _open_authority(path) as (cluster, authority):
+        indexes = {checkpoint.round: checkpoint.index for checkpoint in list_checkpoints(path)}
+        if round_number not in indexes:
+            raise InputError(
+                f"the job retains no checkpoint of round {round_number}; it has those of rounds "
+                f"{list(indexes)}"
+            )
+        member = next(iter(cluster.membership.members.values()))
+        kit = _amend_kit(cluster, authority, "restore", member, checkpoint_index=indexes[round_number])
+        _store_amendments(cluster, kit.signed_amendments)
+
+
 def renew_certificates(path: Path, lifetime: timedelta = CERTIFICATE_LIFETIME) -> list[Path]:
     """Certify the keys of the members and the operator again, and return the members' files."""
     with _open_authority(path) as (cluster, authority):
@@ -182,17 +199,16 @@ def renew_certificates(path: Path, lifetime: timedelta = CERTIFICATE_LIFETIME) -
 
 
 def deliver_amendments(path: Path) -> list[int]:
-    """Return workers that have all amendments in their logs, once there is at least one.
+    """Return the workers that have confirmed that a quorum has logged all amendments.
 
     The result is empty for a run without reachable workers, which read the amendments at start.
-    Raise GradmeshError after the delivery if it has not reached the model or a worker's kit.
+    Raise GradmeshError if the change is pending, or has not reached the model or a worker's kit.
     """
     cluster, failures = open_cluster(path), []
     if path_exists(cluster.kit_directory / AUTHORITY_KEY_FILE_NAME):
-        # Releases up to 0.4.0 did not update the workers' kits.
         with _open_authority(path) as (cluster, _):
             failures = _store_amendments(cluster, cluster.kit.signed_amendments)
-    indexes = _send_amendments(cluster, path)
+    indexes = send_amendments(cluster, path)
     if failures:
         summary = (
             f"the change is stored, and workers {indexes} have logged it, but these copies of "
@@ -203,47 +219,8 @@ def deliver_amendments(path: Path) -> list[int]:
     return indexes
 
 
-def _send_amendments(cluster: Cluster, path: Path) -> list[int]:
-    query = Query(cluster.kit.signed_amendments)
-    deadline = time.monotonic() + _CONFIRMATION_TIMEOUT_SECONDS
-    while (result := cluster.query_members(query)).answers and time.monotonic() < deadline:
-        indexes = {answer.status.index for answer in result.answers}
-        if confirmed := indexes.difference(list_outdated_workers(cluster, result.answers)):
-            _check_model_has_amendments(cluster, result.answers)
-            if all(answer.status.term.wait_reason == "quorum" for answer in result.answers):
-                _logger.warning(
-                    "the workers that answered have no quorum. If the others are only cut off, "
-                    "they can finish without this change"
-                )
-            return sorted(confirmed)
-        time.sleep(_POLL_SECONDS)
-    if not result.answers and cluster.run is not None:
-        return []
-    cause = "workers are still recovering" if result.answers else create_unreachable_error(result)
-    raise GradmeshError(
-        f"the change is signed and stored, but no worker has confirmed it; retry with "
-        f"`gradmesh members deliver {path}`. Cause: {cause}"
-    )
 
 
-def _check_model_has_amendments(cluster: Cluster, answers: list[Answer]) -> None:
-    """A change can be signed after the job's end if no worker answers. A revocation still works."""
-    membership = cluster.membership
-    versions = [a.status.model_membership_version for a in answers if a.status.final_digest]
-    if 2 * len(versions) > len(answers):
-        version = min(statistics.median_high(versions), membership.version)
-        changed = membership.copy_version(version).members.keys() ^ membership.members.keys()
-        if indexes := sorted(changed - membership.revoked_indexes):
-            raise GradmeshError(
-                f"the job finished before workers {indexes} were added or removed, so its final "
-                "model does not have that change; provision a new job"
-            )
-        if indexes := sorted(changed & {i for a in answers for i in a.status.missing_workers}):
-            _logger.warning(
-                "the job finished before workers %s were revoked, so its final model includes "
-                "any gradients that they contributed; provision a new job to exclude those",
-                indexes,
-            )
 
 
 @contextmanager
@@ -297,12 +274,11 @@ def _amend_kit(
     action: AmendmentAction,
     member: Member,
     shard: ShardStatistics = _UNKNOWN_SHARD,
-    allowance: float = 1.0,
-    waived_indexes: tuple[int, ...] = (),
+    **fields: Any,
 ) -> Kit:
     _check_job_is_unfinished(cluster, action)
     version, digest = cluster.membership.version + 1, cluster.membership.compute_latest_digest()
-    amendment = Amendment(version, action, member, allowance, waived_indexes, digest)
+    amendment = Amendment(version, action, member, previous_digest=digest, **fields)
     record = AmendmentRecord(
         amendment=amendment,
         row_count=shard.row_count,
@@ -328,12 +304,11 @@ def _check_job_is_unfinished(cluster: Cluster, action: AmendmentAction) -> None:
         answers = [] if action == "revoke" else cluster.query_members().answers
         if 2 * sum(answer.status.state == "finished" for answer in answers) > len(answers):
             raise InputError(
-                "the job has finished, so its members no longer affect its model; provision a new "
-                "job"
+                "the job has finished, so its model no longer changes; provision a new job"
             )
-    elif (state := read_newest_state(cluster.run, cluster.membership.members)) and state.final:
+    elif (state := read_newest_state(cluster.run, cluster.membership.members)) and state.committed.plan.is_final:
         raise InputError(
-            f"{cluster.run.path} has finished, so its members no longer affect its model; change "
+            f"{cluster.run.path} has finished, so its model no longer changes; change "
             "data.shards, and train in a new output directory"
         )
 
@@ -433,6 +408,26 @@ def _check_rows_are_new(cluster: Cluster, shard: ShardStatistics) -> None:
                 f"{shard.path} has the same rows as the shard of worker {index}; name another "
                 f"shard, or remove worker {index} first"
             )
+
+
+def _find_predecessor(cluster: Cluster, shard: ShardStatistics, data_path: Path | None) -> int | None:
+    """Return the latest former member that had this shard, unless it has a successor."""
+    membership, kit = cluster.membership, cluster.kit
+    records = [
+        verify_document(kit.credentials.authority_pem, signed, AmendmentRecord)
+        for signed in kit.signed_amendments
+    ]
+    fingerprints = dict(enumerate(kit.manifest.shard_fingerprints)) | {
+        record.amendment.member.index: record.shard_fingerprint
+        for record in records
+        if record.amendment.action == "add"
+    }
+    succeeded = {amendment.predecessor_index for amendment in membership.amendments}
+    for index in sorted(membership.former_members.keys() - succeeded, reverse=True):
+        has_path = cluster.run and data_path and cluster.run.find_shard(index).resolve() == data_path.resolve()
+        if has_path or not set(shard.fingerprint).isdisjoint(fingerprints.get(index, ())):
+            return index
+    return None
 
 
 def _check_objective_weight(cluster: Cluster, shard: ShardStatistics) -> None:

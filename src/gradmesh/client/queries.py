@@ -21,6 +21,8 @@ _LATER_BATCH_SIZE = 64
 # In a larger cluster, more workers are asked than must answer, because some are always slow.
 _MAX_UNHEDGED_WORKER_COUNT = 64
 _HEDGED_BATCH_SIZE = 9
+# Machines that are off occupy a connection each until the timeout.
+_MAX_CONNECTION_COUNT = 256
 _TIMEOUT_SECONDS = 5.0
 # After the first answer, a paused or cut-off worker may delay the result by this much.
 _STRAGGLER_SECONDS = 0.5
@@ -70,6 +72,13 @@ def query_all_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) 
     return result
 
 
+def poll_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> QueryResult:
+    """Ask every worker in `addresses`, but wait only while answers keep arriving."""
+    result = QueryResult()
+    _run_coroutine(_query_batch(kit, addresses, query, result, answer_count=len(addresses)))
+    return result
+
+
 def _run_coroutine(coroutine: Coroutine[None, None, None]) -> None:
     """The caller's thread may already have a running event loop, as in a notebook."""
     with ThreadPoolExecutor(1) as executor:
@@ -83,9 +92,10 @@ async def _query_batch(
     result: QueryResult,
     *,
     needs_all: bool = False,
+    answer_count: int = _FIRST_BATCH_SIZE,
 ) -> None:
     hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(query)
-    semaphore = asyncio.Semaphore(_LATER_BATCH_SIZE)
+    semaphore = asyncio.Semaphore(_MAX_CONNECTION_COUNT)
 
     async def collect_answer(index: int, address: Address) -> None:
         try:
@@ -108,6 +118,8 @@ async def _query_batch(
     while pending and not result.answers:
         _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
     with suppress(TimeoutError):
-        async with asyncio.timeout(None if needs_all else _STRAGGLER_SECONDS):
-            while pending and (needs_all or len(result.answers) < _FIRST_BATCH_SIZE):
+        async with asyncio.timeout(None if needs_all else _STRAGGLER_SECONDS) as timeout:
+            while pending and (needs_all or len(result.answers) < answer_count):
                 _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                if not needs_all:
+                    timeout.reschedule(asyncio.get_running_loop().time() + _STRAGGLER_SECONDS)

@@ -1,5 +1,7 @@
 """`gradmesh train`: all workers of a job on this machine."""
 
+from gradmesh.client.states import read_state_directory
+from gradmesh.worker.publication import read_final_model
 import signal
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -57,7 +59,12 @@ def train_job(
             Launcher(processes, injector, listener or LaunchListener()).run()
         kit = load_kit(run.kits_directory)
         states, membership = read_durable_states(run, kit)
-        report, trained = create_report(states, membership, read_findings(run, states))
+        report, trained = create_report(
+            states,
+            membership,
+            lambda index: read_state_directory(run.get_state_directory(index), read_final_model),
+            read_findings(run, states),
+        )
         save_trained_model(run.model_path, kit.manifest, trained)
     if job.data.holdout is None:
         return report

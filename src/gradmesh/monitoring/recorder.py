@@ -45,6 +45,8 @@ class HistoryRecorder:
     def record_if_due(self, reported_round: int | None) -> None:
         if (reported_round or 0) >= self._due_round:
             self._record_status(self._get_status())
+
+    def write_if_due(self) -> None:
         if time.monotonic() - self._written_at >= _WRITE_INTERVAL_SECONDS:
             self.write_history()
 

@@ -15,7 +15,8 @@ from gradmesh.training.validation_limits import ShardSummary, compute_loss_toler
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
 
-PROTOCOL_VERSION = 3
+# The range of protocol versions that this release can use.
+MIN_PROTOCOL_VERSION, PROTOCOL_VERSION = 4, 4
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
@@ -54,7 +55,6 @@ class Manifest(Struct, frozen=True, kw_only=True):
         return msgspec.structs.replace(
             self.job.create_protocol_settings(),
             runs_all_rounds=self.runs_all_rounds,
-            accepts_imports=self.gossip_job is not None,
             tensors=self.tensors,
             validation_tolerance=self._compute_validation_tolerance(),
             positive_rate=self.encoding.positive_rate,
@@ -86,7 +86,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
     def create_hello(self) -> Hello:
         feature_schema = self.encoding.compute_fingerprint()
-        return Hello(PROTOCOL_VERSION, self.job_id, self.model_layout, feature_schema)
+        return Hello(PROTOCOL_VERSION, self.job_id, self.model_layout, feature_schema, MIN_PROTOCOL_VERSION)
 
     def compute_objective_weight(self, row_count: int) -> float:
         """Return the weight of a worker with `row_count` rows. The original members average 1."""

@@ -1,5 +1,7 @@
 """A worker with the job's own model and shard, for `gradmesh worker` and the launcher."""
 
+from gradmesh.protocol import Learner
+from gradmesh.training.learner import create_learner
 import dataclasses
 import sys
 from collections.abc import Callable, Iterator
@@ -32,7 +34,7 @@ from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer, get_worker_index
 from gradmesh.worker.model_output import MODEL_FILE_NAME, save_trained_model
-from gradmesh.worker.process import Learner, run_learner
+from gradmesh.worker.process import run_learner
 from gradmesh.worker.publication import TrainedModel
 
 # A process reads at most this many rounds beyond the data position of its stored version.
@@ -143,11 +145,10 @@ def create_worker_learner(
 ) -> Learner:
     weight, training = manifest.compute_objective_weight(row_count), manifest.job.training
     sample_row_count = count_sample_rows(manifest.summarize_shards(), training.validation_fraction)
-    source = create_gradient_source(
+    training = resolve_gradient_floor(training, manifest.row_counts, manifest.job.data.weighting)
+    return create_learner(
         trainer, sampler, weight, training, state_directory, manifest.encoding, sample_row_count
     )
-    training = resolve_gradient_floor(training, manifest.row_counts, manifest.job.data.weighting)
-    return source, create_optimizer(trainer, training)
 
 
 def limit_threads(thread_count: int) -> None:

@@ -1,4 +1,4 @@
-"""Writes a version as a model file."""
+"""Writes a trained model as a model file."""
 
 from pathlib import Path
 
@@ -21,6 +21,7 @@ def save_trained_model(path: Path, manifest: Manifest, trained: TrainedModel) ->
         "missing_workers": trained.missing_workers,
         "applied_weights": {i: round(weight, 4) for i, weight in trained.applied_weights.items()},
         "clipped_workers": tuple(trained.clipped_workers),
+        "removed_workers": dict(trained.removed_workers),
     }
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
     metadata["job_id"] = manifest.job_id
