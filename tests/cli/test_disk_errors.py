@@ -8,6 +8,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from gradmesh.worker.persistence import report_disk_errors
 
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.errors import GradmeshError
@@ -17,7 +18,6 @@ from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.files import sync_directory, write_atomically
 from gradmesh.worker.event_log import EventLog, read_event_messages
 from gradmesh.worker.kit_amendments import KitAmendmentWriter
-from gradmesh.worker.persistence import report_disk_errors
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import provision_weight_job
 

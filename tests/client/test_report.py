@@ -3,16 +3,16 @@
 import dataclasses
 from contextlib import closing
 
+from gradmesh.protocol.exchange import summing
+from gradmesh.protocol.records import Committer
+from gradmesh.storage.log import CommitLog
+from gradmesh.worker.persistence import persist_record
 from msgspec.structs import replace
 
 from gradmesh.client.states import read_durable_state
 from gradmesh.launcher.train import train_job
-from gradmesh.protocol.exchange import summing
-from gradmesh.protocol.records import Committer
 from gradmesh.storage.disk import DirectoryDisk
-from gradmesh.storage.log import CommitLog
 from gradmesh.worker.observer import Observer
-from gradmesh.worker.persistence import persist_record
 from tests.workspace import TRAIN
 
 

@@ -6,13 +6,13 @@ import subprocess
 import sys
 
 import pytest
+from gradmesh.worker.furthest_state import get_position, retain_furthest_state
 from safetensors import safe_open
 
 from gradmesh import export_model
 from gradmesh.client.states import read_durable_state
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.simulation import job_simulation as simulation
-from gradmesh.worker.furthest_state import get_position, retain_furthest_state
 from tests.workspace import TRAIN
 
 

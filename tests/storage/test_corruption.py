@@ -5,12 +5,12 @@ import struct
 from pathlib import Path
 
 import pytest
+from gradmesh.storage.log import CommitLog, read_records
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from gradmesh.simulation.simulated_disk import SimulatedDisk
 from gradmesh.storage import segments
-from gradmesh.storage.log import CommitLog, read_records
 from gradmesh.storage.segments import (
     FILE_NAMES,
     HEADER_BYTES,

@@ -5,9 +5,9 @@ import itertools
 import random
 
 import pytest
+from gradmesh.storage.log import CommitLog, PoisonedLogError
 
 from gradmesh.simulation.simulated_disk import SimulatedCrash, SimulatedDisk
-from gradmesh.storage.log import CommitLog, PoisonedLogError
 from gradmesh.storage.segments import HEADER_BYTES, CorruptLogError
 
 SEED_COUNT = 400

@@ -8,12 +8,12 @@ import sys
 from contextlib import closing, contextmanager
 
 import pytest
+from gradmesh.storage.log import CommitLog, read_records
 
 from gradmesh.chunks import Chunks
 from gradmesh.storage.disk import DirectoryDisk, DirectoryReader
 from gradmesh.storage.files import write_atomically
 from gradmesh.storage.lock import DirectoryLockedError, is_directory_locked
-from gradmesh.storage.log import CommitLog, read_records
 from gradmesh.storage.segments import FILE_NAMES, HEADER_BYTES, CorruptLogError
 
 PRELUDE = """

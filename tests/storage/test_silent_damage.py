@@ -9,10 +9,10 @@ import sys
 from contextlib import closing
 
 import pytest
+from gradmesh.storage.log import CommitLog
 
 from gradmesh.simulation.simulated_disk import SimulatedDisk
 from gradmesh.storage.disk import DirectoryDisk
-from gradmesh.storage.log import CommitLog
 from gradmesh.storage.segments import FILE_NAMES, HEADER_BYTES, CorruptLogError
 
 OPEN_DIRECTORY = """

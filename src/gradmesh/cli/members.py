@@ -2,14 +2,15 @@
 
 import shlex
 from contextlib import suppress
-from gradmesh.errors import GradmeshError
-from gradmesh.cli.parameters import KitsPath
 from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
 
 import typer
 from typer import Argument, Option
+
+from gradmesh.cli.parameters import KitsPath
+from gradmesh.errors import GradmeshError
 
 app = typer.Typer(no_args_is_help=True, help="Change the members of a job, also in mid-run.")
 
@@ -50,8 +51,8 @@ def run_remove_command(path: KitsPath, index: _Index) -> None:
 @app.command("revoke")
 def run_revoke_command(path: KitsPath, index: _Index) -> None:
     """Remove a worker and refuse its certificate."""
-    from gradmesh.client.members import remove_member
     from gradmesh.client.checkpoints import find_checkpoint_without
+    from gradmesh.client.members import remove_member
 
     # Checkpoint 0 is always retained, and a revocation must not depend on an answer.
     round_number: int | None = 0

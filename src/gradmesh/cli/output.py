@@ -98,7 +98,9 @@ def format_weight(weight: float | None) -> str | None:
 def print_status(status: "JobStatus") -> None:
     from gradmesh.protocol import LIMITED_WEIGHT
 
-    rows: list[list[object]] = [["worker", "site", "state", "round", "loss", "pid", "weight", "debt"]]
+    rows: list[list[object]] = [
+        ["worker", "site", "state", "round", "loss", "pid", "weight", "debt"]
+    ]
     rows += (
         [
             w.index,

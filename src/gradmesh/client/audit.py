@@ -1,6 +1,5 @@
 """`gradmesh audit`: the workers' online verdict, or the offline audit of a stopped run."""
 
-from gradmesh.protocol import WeightSummary
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -21,13 +20,12 @@ from gradmesh.client.status import select_corroborated, select_view
 from gradmesh.protocol import (
     AuditVerdict,
     Finding,
+    WeightSummary,
     WorkerStatus,
     count_attackers,
-    has_valid_signature,
 )
 from gradmesh.storage.lock import is_directory_locked
 from gradmesh.worker.query_handler import Answer, Query
-from gradmesh.worker.signer import CertificateSigner
 
 DEFAULT_WAIT_SECONDS = 10.0
 _POLL_SECONDS = 0.2

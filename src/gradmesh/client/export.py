@@ -1,31 +1,27 @@
 """Writes a worker's durable model as a model file, also while the worker runs."""
 
-from gradmesh.client.states import read_state_directory
-from gradmesh.protocol import Store, StoredState, replay_log
-from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner
-from gradmesh.worker.publication import describe_model, read_final_model
 import logging
-from functools import partial
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import (
     is_state_directory,
-    read_durable_state,
-    read_furthest_state,
     read_newest_state,
+    read_state_directory,
 )
+from gradmesh.data.batch import Batch
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.optimizers.schedule import compute_schedule_factor
-from gradmesh.protocol import add_prior_rates, restore_best_version
+from gradmesh.protocol import Store, StoredState, replay_log
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import load_kit, read_manifest, read_membership
 from gradmesh.storage.segments import CorruptLogError
-from gradmesh.worker.furthest_state import FURTHEST_DIRECTORY_NAME, get_position
+from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner
 from gradmesh.worker.model_output import save_trained_model
-from gradmesh.worker.publication import TrainedModel, describe_version
+from gradmesh.worker.publication import (
+    TrainedModel,
+    describe_model,
+    read_final_model,
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -33,8 +29,8 @@ _logger = logging.getLogger(__name__)
 class _NoRows:
     """The `BatchSource` of a learner that only replays a log."""
 
-    def read_batch(self, step_index: int) -> None:
-        return None
+    def read_batch(self, step_index: int) -> Batch:
+        raise GradmeshError(f"an export has no shard, but its learner read minibatch {step_index}")
 
 
 def export_model(path: Path, output_path: Path, worker_index: int | None = None) -> TrainedModel:
@@ -62,9 +58,13 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
     def read_model(store: Store, state: StoredState) -> TrainedModel | None:
         if not state.committed.plan.round:
             return None
-        membership = read_membership(path, max(state.hard_state.amendments, kit_amendments, key=len))
+        membership = read_membership(
+            path, max(state.hard_state.amendments, kit_amendments, key=len)
+        )
         if (model := read_final_model(store, state)) is None:
-            learner = create_worker_learner(manifest, create_checked_trainer(manifest), _NoRows(), 0)
+            learner = create_worker_learner(
+                manifest, create_checked_trainer(manifest), _NoRows(), 0
+            )
             replay_log(store, state, learner, state.committed.entry.index)
             model = learner.get_parameters()
         return describe_model(model, state.committed, membership)

@@ -5,25 +5,21 @@ never signed twice. A kit from a backup first gets the later ones from the worke
 each amendment to each other.
 """
 
-from typing import Any
-from gradmesh.client.delivery import send_amendments
-from gradmesh.client.checkpoints import list_checkpoints
-from gradmesh.provisioning.manifest import verify_document
 import dataclasses
 import fcntl
 import logging
-import statistics
-import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from datetime import timedelta
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec.structs import replace
 
-from gradmesh.client.amendments import fetch_amendments, list_outdated_workers
-from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.client.amendments import fetch_amendments
+from gradmesh.client.checkpoints import list_checkpoints
+from gradmesh.client.cluster import Cluster, open_cluster
+from gradmesh.client.delivery import send_amendments
 from gradmesh.client.descriptions import describe_lost_defense
 from gradmesh.client.removals import is_last_member_with_rows, plan_removal
 from gradmesh.client.run_directory import RunDirectory
@@ -51,7 +47,7 @@ from gradmesh.provisioning.kit import (
     update_amendments,
     write_kit,
 )
-from gradmesh.provisioning.manifest import AmendmentRecord, sign_document
+from gradmesh.provisioning.manifest import AmendmentRecord, sign_document, verify_document
 from gradmesh.provisioning.profiles import describe_added_member
 from gradmesh.provisioning.shard_identity import check_new_shard, compute_row_digest
 from gradmesh.provisioning.statistics_file import read_statistics
@@ -64,7 +60,6 @@ from gradmesh.transport.certificates import (
     get_public_key,
     issue_certificate,
 )
-from gradmesh.worker.query_handler import Answer, Query
 
 _LOCK_FILE_NAME = "members.lock"
 _UNKNOWN_SHARD = ShardStatistics(path="", row_count=0, positive_count=0, columns={})
@@ -176,7 +171,9 @@ def restore_checkpoint(path: Path, round_number: int) -> None:
                 f"{list(indexes)}"
             )
         member = next(iter(cluster.membership.members.values()))
-        kit = _amend_kit(cluster, authority, "restore", member, checkpoint_index=indexes[round_number])
+        kit = _amend_kit(
+            cluster, authority, "restore", member, checkpoint_index=indexes[round_number]
+        )
         _store_amendments(cluster, kit.signed_amendments)
 
 
@@ -217,10 +214,6 @@ def deliver_amendments(path: Path) -> list[int]:
         )
         raise GradmeshError("\n".join([summary, *failures]))
     return indexes
-
-
-
-
 
 
 @contextmanager
@@ -306,7 +299,9 @@ def _check_job_is_unfinished(cluster: Cluster, action: AmendmentAction) -> None:
             raise InputError(
                 "the job has finished, so its model no longer changes; provision a new job"
             )
-    elif (state := read_newest_state(cluster.run, cluster.membership.members)) and state.committed.plan.is_final:
+    elif (
+        state := read_newest_state(cluster.run, cluster.membership.members)
+    ) and state.committed.plan.is_final:
         raise InputError(
             f"{cluster.run.path} has finished, so its model no longer changes; change "
             "data.shards, and train in a new output directory"
@@ -410,7 +405,9 @@ def _check_rows_are_new(cluster: Cluster, shard: ShardStatistics) -> None:
             )
 
 
-def _find_predecessor(cluster: Cluster, shard: ShardStatistics, data_path: Path | None) -> int | None:
+def _find_predecessor(
+    cluster: Cluster, shard: ShardStatistics, data_path: Path | None
+) -> int | None:
     """Return the latest former member that had this shard, unless it has a successor."""
     membership, kit = cluster.membership, cluster.kit
     records = [
@@ -424,7 +421,11 @@ def _find_predecessor(cluster: Cluster, shard: ShardStatistics, data_path: Path 
     }
     succeeded = {amendment.predecessor_index for amendment in membership.amendments}
     for index in sorted(membership.former_members.keys() - succeeded, reverse=True):
-        has_path = cluster.run and data_path and cluster.run.find_shard(index).resolve() == data_path.resolve()
+        has_path = (
+            cluster.run
+            and data_path
+            and cluster.run.find_shard(index).resolve() == data_path.resolve()
+        )
         if has_path or not set(shard.fingerprint).isdisjoint(fingerprints.get(index, ())):
             return index
     return None

@@ -61,8 +61,6 @@ def is_last_member_with_rows(cluster: Cluster, index: int) -> bool:
     return membership.members.keys() - empty_indexes == {index}
 
 
-
-
 def _inspect_run(cluster: Cluster, run: RunDirectory, index: int) -> _Inspection:
     """The launcher stops a removed worker at once, but its log shows what it has."""
     membership = cluster.membership

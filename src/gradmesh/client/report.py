@@ -1,24 +1,21 @@
 """The outcome of a job, from the states of its stopped workers."""
 
-from collections.abc import Callable
-from gradmesh.protocol import StoredState
-from gradmesh.worker.publication import describe_model
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from msgspec import Struct
 
 from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport
-from gradmesh.audit.replay import audit_durable_states, count_final_models, select_newest_state
+from gradmesh.audit.replay import audit_durable_states, count_final_models
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
-from gradmesh.protocol import DurableState, Finding, Membership
+from gradmesh.protocol import Finding, Membership, StoredState
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.metrics import Metrics
 from gradmesh.training.scoring import evaluate_parameters
-from gradmesh.worker.publication import TrainedModel, describe_version
+from gradmesh.worker.publication import TrainedModel, describe_model
 
 _NO_RESULT_MESSAGE = "no worker has a final model; run the same command again to resume"
 

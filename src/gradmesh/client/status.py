@@ -4,28 +4,16 @@ Another worker's view can be outdated. So a worker's round is the one that it ha
 in an answer or in the files of its run.
 """
 
-from gradmesh.client.amendments import update_membership
-from gradmesh.client.queries import poll_workers
-from gradmesh.worker.query_handler import Query
-from gradmesh.protocol import summarize_weights, list_member_statuses
-import fcntl
-import logging
-import os
-import statistics
 import time
-from collections import defaultdict
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from pathlib import Path
-from typing import Literal
 
-import msgspec
 from msgspec import Struct
 
-from gradmesh.audit.weights import get_weight_summary
-from gradmesh.client.amendments import list_outdated_workers
+from gradmesh.client.amendments import list_outdated_workers, update_membership
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.process_table import compute_local_timeout
+from gradmesh.client.queries import poll_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state, read_progress
 from gradmesh.protocol import (
@@ -36,10 +24,11 @@ from gradmesh.protocol import (
     WorkerStateName,
     WorkerStatus,
     count_attackers,
-    summarize_version,
+    list_member_statuses,
+    summarize_weights,
 )
 from gradmesh.provisioning.tree_layout import compute_quorum_size
-from gradmesh.storage.files import write_atomically
+from gradmesh.worker.query_handler import Query
 
 
 class WorkerSummary(Struct, kw_only=True):
@@ -84,8 +73,6 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     has_lost_defense: bool = False
     expected_last_round: int | None = None
     has_pending_change: bool = False
-
-
 
 
 def get_job_status(path: Path) -> JobStatus:
@@ -204,7 +191,9 @@ def _add_published_rounds(
     rounds = {s.index: s.round for s in (*statuses, *(answer.status for answer in answers))}
     # Otherwise the workers that answered may be cut off, with an outdated log.
     if 2 * len(rounds) > len(addresses):
-        for member in (m for status in statuses if status.round is not None for m in status.members):
+        for member in (
+            m for status in statuses if status.round is not None for m in status.members
+        ):
             if member.index not in addresses:
                 rounds[member.index] = max(rounds.get(member.index) or 0, member.round)
     for index, worker in workers.items():
@@ -220,8 +209,6 @@ def _merge_recovering_states(
         worker = workers.get(status.index)
         if worker and (worker.state, status.state) == ("training", "recovering"):
             worker.state = "recovering"
-
-
 
 
 def _add_local_processes(
@@ -243,5 +230,3 @@ def _add_local_processes(
             worker.state = "unreachable"
         elif not has_view or worker.state == "recovering":
             worker.state = "training"
-
-

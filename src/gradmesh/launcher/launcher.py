@@ -7,10 +7,7 @@ import time
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from gradmesh.client.cluster import open_cluster
-from gradmesh.client.members import waive_workers
 from gradmesh.client.process_table import NO_EXIT_CODE, is_process_suspended
-from gradmesh.client.removals import find_unwaived_workers
 from gradmesh.client.states import read_progress
 from gradmesh.client.stop import send_signal
 from gradmesh.errors import DivergenceError, GradmeshError, InputError
@@ -157,7 +154,6 @@ class Launcher:
                 row["round"] = max(row["round"], progress.round)
         if self._restarts:
             self._listener.show_event(f"adopted {len(self._restarts)} running workers")
-
 
     def _start_workers_together(self) -> None:
         """Hold the workers back until all have loaded their shards.

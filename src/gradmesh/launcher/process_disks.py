@@ -1,15 +1,16 @@
 """Damage to the state directories of real workers."""
 
-from gradmesh.storage.segments import HEADER_BYTES, scan_log
-from gradmesh.storage.snapshot import DirectorySnapshot
 import random
 import shutil
 from contextlib import closing, suppress
 from pathlib import Path
 
-from gradmesh.storage.disk import DirectoryDisk, DirectoryReader
-from gradmesh.storage.log import CommitLog, read_records
-from gradmesh.storage.segments import CorruptLogError, get_file_name, read_live_segment
+from gradmesh.storage.disk import DirectoryReader
+from gradmesh.storage.segments import (
+    HEADER_BYTES,
+    scan_log,
+)
+from gradmesh.storage.snapshot import DirectorySnapshot
 
 
 def erase_directory(directory: Path) -> None:

@@ -1,7 +1,5 @@
 """`gradmesh train`: all workers of a job on this machine."""
 
-from gradmesh.client.states import read_state_directory
-from gradmesh.worker.publication import read_final_model
 import signal
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -11,7 +9,7 @@ from msgspec.structs import replace
 
 from gradmesh.client.report import JobReport, create_report, evaluate_holdout
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.client.states import read_durable_states, read_findings
+from gradmesh.client.states import read_durable_states, read_findings, read_state_directory
 from gradmesh.launcher.launcher import Launcher, LaunchListener
 from gradmesh.launcher.process_faults import create_fault_injector
 from gradmesh.launcher.processes import WorkerProcesses
@@ -21,6 +19,7 @@ from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer
 from gradmesh.worker.model_output import save_trained_model
+from gradmesh.worker.publication import read_final_model
 from gradmesh.worker.stop_signals import list_stop_signals, preserve_stop_handlers
 
 

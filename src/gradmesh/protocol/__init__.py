@@ -1,5 +1,6 @@
 """The worker state machine. It imports no socket, file, clock or global random source."""
 
+from gradmesh.protocol.consensus.certificates import Verifier
 from gradmesh.protocol.consensus.members import (
     Amendment,
     AmendmentAction,
@@ -11,10 +12,12 @@ from gradmesh.protocol.consensus.members import (
 from gradmesh.protocol.consensus.roster import (
     MEMBERS_PER_ATTACKER,
     Roster,
+    Rosters,
     count_attackers,
     is_quorum_of,
 )
 from gradmesh.protocol.overlay.trees import TreePlan
+from gradmesh.protocol.reduce.replay import is_input_conserved, replay_total
 from gradmesh.protocol.wire.actions import Compute, Log, QueueName, Send
 from gradmesh.protocol.wire.checkpoints import (
     Checkpoint,
@@ -134,6 +137,7 @@ __all__ = [
     "Record",
     "ReferenceModel",
     "Roster",
+    "Rosters",
     "RoundInput",
     "RoundPlan",
     "RoundSum",
@@ -151,6 +155,7 @@ __all__ = [
     "Validation",
     "Vector",
     "Verdict",
+    "Verifier",
     "Vote",
     "WaitReason",
     "WorkerStateName",
@@ -165,8 +170,10 @@ __all__ = [
     "decode_record",
     "encode_mask",
     "encode_packet",
+    "is_input_conserved",
     "is_quorum_of",
     "list_indexes",
     "read_checkpoint",
+    "replay_total",
     "write_checkpoint",
 ]

@@ -86,7 +86,9 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
     def create_hello(self) -> Hello:
         feature_schema = self.encoding.compute_fingerprint()
-        return Hello(PROTOCOL_VERSION, self.job_id, self.model_layout, feature_schema, MIN_PROTOCOL_VERSION)
+        return Hello(
+            PROTOCOL_VERSION, self.job_id, self.model_layout, feature_schema, MIN_PROTOCOL_VERSION
+        )
 
     def compute_objective_weight(self, row_count: int) -> float:
         """Return the weight of a worker with `row_count` rows. The original members average 1."""

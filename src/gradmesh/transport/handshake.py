@@ -194,9 +194,7 @@ async def _receive_greeting(connection: Connection) -> _Greeting:
     try:
         return _decode_greeting(await connection.receive_handshake_frame())
     except msgspec.DecodeError as error:
-        raise RefusedError(
-            f"The peer's greeting is invalid: {error}. {_VERSION_REMEDY}"
-        ) from None
+        raise RefusedError(f"The peer's greeting is invalid: {error}. {_VERSION_REMEDY}") from None
 
 
 async def _fetch_unverified_certificate(address: Address) -> bytes:

@@ -8,7 +8,6 @@ from pathlib import Path
 from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import Membership, Node
 from gradmesh.provisioning.kit import Kit
-from gradmesh.storage.log import CommitLog
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.load import Clock

@@ -1,9 +1,5 @@
 """Drives a `Node` with real sockets, files and time."""
 
-from gradmesh.errors import GradmeshError
-from gradmesh.protocol import decode_packet, encode_packet
-from gradmesh.worker.publication import describe_model
-from gradmesh.worker.endpoint_driver import DISK_QUEUES
 import time
 from collections import deque
 from collections.abc import Callable
@@ -11,28 +7,28 @@ from functools import partial
 from typing import Any, get_args
 
 from gradmesh.arrays import Buffer
-from gradmesh.errors import DivergenceError, InputError
+from gradmesh.errors import DivergenceError, GradmeshError, InputError
 from gradmesh.packing import pack_payload, unpack_payload
 from gradmesh.protocol import (
     Compute,
-    DurableState,
-    Persist,
     QueueName,
     Send,
     WorkerStatus,
     create_status,
-    decode_message,
-    encode_message,
+    decode_packet,
+    encode_packet,
 )
 from gradmesh.transport.certificates import Identity
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.components import WorkerComponents
-from gradmesh.worker.endpoint_driver import EndpointDriver
+from gradmesh.worker.endpoint_driver import DISK_QUEUES, EndpointDriver
 from gradmesh.worker.events import ChangeDetector, describe_result, write_log
-from gradmesh.worker.furthest_state import get_position, retain_furthest_state
 from gradmesh.worker.kit_amendments import KitAmendmentWriter
-from gradmesh.worker.persistence import persist_record, report_disk_errors
-from gradmesh.worker.publication import TrainedModel, WorkerProgress, describe_version
+from gradmesh.worker.publication import (
+    TrainedModel,
+    WorkerProgress,
+    describe_model,
+)
 from gradmesh.worker.query_handler import answer_query
 from gradmesh.worker.successors import SuccessorClient
 
@@ -219,7 +215,9 @@ class WorkerDriver(EndpointDriver):
         if round_number is not None:
             plan = node.committed_state.plan
             step_index, is_finished = plan.get_cursor(node.index), self.result is not None
-            progress = WorkerProgress(plan.position, round_number, step_index, node.loss, is_finished)
+            progress = WorkerProgress(
+                plan.position, round_number, step_index, node.loss, is_finished
+            )
         # The history is written on the loop's thread, and a busy disk may be stalled.
         if not self._queues["commits"]:
             self.components.history_recorder.write_if_due()

@@ -1,7 +1,7 @@
 """The events that a worker logs when its view of the job changes."""
 
-from collections.abc import Mapping
 import logging
+from collections.abc import Mapping
 
 from gradmesh.protocol import Log, Node, WaitReason
 from gradmesh.worker.event_log import EventLog

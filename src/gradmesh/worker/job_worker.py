@@ -1,7 +1,5 @@
 """A worker with the job's own model and shard, for `gradmesh worker` and the launcher."""
 
-from gradmesh.protocol import Learner
-from gradmesh.training.learner import create_learner
 import dataclasses
 import sys
 from collections.abc import Callable, Iterator
@@ -19,6 +17,7 @@ from gradmesh.errors import InputError
 from gradmesh.paths import (
     is_directory,
 )
+from gradmesh.protocol import Learner
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_partial_profiles
@@ -26,7 +25,7 @@ from gradmesh.provisioning.shard_identity import check_own_shard, save_shard_rec
 from gradmesh.threads import DaemonExecutor
 from gradmesh.training.defaults import resolve_gradient_floor
 from gradmesh.training.factory import create_trainer
-from gradmesh.training.learner import create_gradient_source, create_optimizer
+from gradmesh.training.learner import create_learner
 from gradmesh.training.trainer import Trainer
 from gradmesh.training.validation_limits import count_sample_rows
 from gradmesh.worker.driver import DriverFactory, WorkerDriver

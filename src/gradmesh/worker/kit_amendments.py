@@ -1,21 +1,18 @@
 """What a worker keeps in its kit, which outlasts its state directory."""
 
-from contextlib import contextmanager
-from collections.abc import Iterator
-from gradmesh.provisioning.kit import FIRST_START_FILE_NAME
-from gradmesh.storage.files import sync_directory
 import logging
-import re
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from gradmesh.errors import InputError, ReadError
-from gradmesh.paths import (
-    path_exists,
-    read_file,
+from gradmesh.protocol import AmendmentConflictError
+from gradmesh.provisioning.kit import (
+    AMENDMENTS_FILE_NAME,
+    FIRST_START_FILE_NAME,
+    Kit,
+    update_amendments,
 )
-from gradmesh.protocol import AmendmentConflictError, DurableState, Membership
-from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, Kit, update_amendments
-from gradmesh.storage.files import write_atomically
+from gradmesh.storage.files import sync_directory
 from gradmesh.worker.event_log import EventLog
 
 
@@ -47,7 +44,6 @@ class KitAmendmentWriter:
         self._directory = kit.directory
         self._written_count = len(kit.signed_amendments)
         self._event_log = event_log
-
 
     def write_amendments(self, signed_amendments: tuple[bytes, ...]) -> None:
         """A kit may be read-only. The operator then has to copy the file."""

@@ -16,7 +16,6 @@ from gradmesh.paths import (
 from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, MANIFEST_FILE_NAME, Kit, read_manifest
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.disk import DirectoryDisk
-from gradmesh.storage.log import CommitLog
 from gradmesh.transport.certificates import check_credentials
 from gradmesh.worker.endpoint_driver import EndpointDriver
 from gradmesh.worker.event_log import EventLog

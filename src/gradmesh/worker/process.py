@@ -1,38 +1,32 @@
 """Recovers a worker's state and runs it, with any learner."""
 
-from contextlib import closing
-from gradmesh.protocol import Learner, Node, compute_max_packet_bytes
-from gradmesh.storage.counter import TmpfsCounter
-from gradmesh.migration.state_directories import upgrade_directory
-from gradmesh.worker.recovery import recover_worker
-from gradmesh.worker.kit_amendments import consume_first_start, explain_amendment_conflict
 import secrets
-from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager, ExitStack
-from dataclasses import replace
+from collections.abc import Callable
+from contextlib import AbstractContextManager, ExitStack, closing
 from functools import partial
 from pathlib import Path
 
-from gradmesh.arrays import Buffer, FloatVector
-from gradmesh.migration.logs import back_up_log, is_gossip_log
-from gradmesh.migration.states import restore_first_loss
+from gradmesh.arrays import FloatVector
+from gradmesh.migration.state_directories import upgrade_directory
 from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import (
     TICKS_PER_TIMEOUT,
-    DurableState,
-    GradientSource,
-    RootOptimizer,
-    WorkerCore,
-    compute_max_message_bytes,
+    Learner,
+    Node,
+    compute_max_packet_bytes,
     create_status,
 )
 from gradmesh.provisioning.kit import Kit, write_manifest
+from gradmesh.storage.counter import TmpfsCounter
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.events import write_log
 from gradmesh.worker.host import WorkerHost
-from gradmesh.worker.kit_amendments import apply_logged_amendments, has_trained
+from gradmesh.worker.kit_amendments import (
+    consume_first_start,
+    explain_amendment_conflict,
+)
 from gradmesh.worker.lifecycle import (
     ObserverFactory,
     create_null_observer,
@@ -41,9 +35,8 @@ from gradmesh.worker.lifecycle import (
     run_driver,
 )
 from gradmesh.worker.publication import TrainedModel
-from gradmesh.worker.recovery import decode_state, load_durable_state
+from gradmesh.worker.recovery import recover_worker
 from gradmesh.worker.signer import CertificateSigner
-
 
 
 def run_learner(
@@ -76,7 +69,14 @@ def run_learner(
         upgrade_directory(state_directory, disk)
         with explain_amendment_conflict():
             recovery = recover_worker(
-                disk, counter, job_id, index, settings, membership, create_initial_model, observer,
+                disk,
+                counter,
+                job_id,
+                index,
+                settings,
+                membership,
+                create_initial_model,
+                observer,
                 partial(write_log, event_log),
             )
         step_index = recovery.state.head.plan.get_cursor(index)

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.monitoring.history import History
-from gradmesh.protocol import SignedFinding, WorkerStatus, compute_digest
+from gradmesh.protocol import WorkerStatus, compute_digest
 from gradmesh.transport.certificates import Identity
 from gradmesh.worker.endpoint_driver import EndpointDriver
 

@@ -104,7 +104,13 @@ def compute_sum(pushes: Sequence[Push], context: RoundContext) -> Push:
     numerators = {push.sender: int(f * CLIP_DENOMINATOR) for push, f in pairs if f < 1}
     vector, checksum = None, sum(push.rounding_checksum for push in pushes if not push.vector)
     if summed:
-        vector, rounding_checksum = _add_vectors(summed, numerators, context)
+        vector, rounding_checksum = add_vectors(
+            summed,
+            numerators,
+            context.parameter_count,
+            context.settings.tracking.share_bits,
+            context.plan.position,
+        )
         vector = replace(vector, usage=_merge_usage(summed), calibration=calibration)
         checksum += rounding_checksum
     envelopes = tuple(envelope for push in pushes for envelope in push.envelopes)
@@ -135,7 +141,13 @@ def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
         summary = msgpack.encode(ClipSummary(push.medians, position))
         checksums = [(sum_signed_checksums(p) - p.rounding_checksum) & MASK_64 for p in pushes]
     round_input = RoundInput(
-        context.head, push.envelopes, sketch, push.rounding_checksum, push.clips, tuple(checksums)
+        context.head,
+        push.envelopes,
+        sketch,
+        push.rounding_checksum,
+        push.clips,
+        tuple(checksums),
+        context.plan.position,
     )
     return RoundTotal(
         vector,
@@ -181,11 +193,11 @@ def _list_clips(pushes: Sequence[Push], numerators: dict[int, int]) -> tuple[Cli
     return tuple(clips)
 
 
-def _add_vectors(
-    pushes: Sequence[Push], numerators: dict[int, int], context: RoundContext
+def add_vectors(
+    pushes: Sequence[Push], numerators: dict[int, int], count: int, share_bits: int, position: int
 ) -> tuple[Vector, int]:
     """Also return the rounding checksum. A single unclipped vector is passed on unchanged."""
-    vectors, count = [push.vector for push in pushes if push.vector], context.parameter_count
+    vectors = [push.vector for push in pushes if push.vector]
     if len(vectors) == 1 and not numerators:
         return vectors[0], pushes[0].rounding_checksum
     balance, bit_length, rounding_checksum = create_balance(count), 0, 0
@@ -198,8 +210,8 @@ def _add_vectors(
             bit_length, errors = add_scaled_share(balance, vector.share, vector.shift, *fraction)
             checksum = (numerator * checksum + errors) * _INVERSE_DENOMINATOR
         rounding_checksum += checksum
-    bits = compute_sum_bits(context.settings.tracking.share_bits)
-    dither = compute_dither(pushes[0].sender + len(pushes), context.plan.position)
+    bits = compute_sum_bits(share_bits)
+    dither = compute_dither(pushes[0].sender + len(pushes), position)
     if any(vector.shift for vector in vectors):
         # `balance` may have overflowed.
         values = np.zeros(count)

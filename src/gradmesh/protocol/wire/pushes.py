@@ -131,6 +131,7 @@ class RoundInput(Struct, frozen=True, array_like=True):
 
     Attributes:
         push_checksums: The verified checksum of each summed vector. Empty without the defence.
+        position: That of the plan, on which the rounding of the sums depends.
     """
 
     parent: EntryId
@@ -139,6 +140,7 @@ class RoundInput(Struct, frozen=True, array_like=True):
     rounding_checksum: Unsigned
     clips: tuple[Clip, ...] = ()
     push_checksums: tuple[Unsigned, ...] = ()
+    position: Count = 0
 
     def compute_digest(self) -> bytes:
         return compute_digest(msgpack.encode(self))

@@ -107,6 +107,7 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         final_digest: That of its certified final model, once it has finished.
         extension_rounds: The rounds that repairs have added so far.
         remaining_rounds: Those that are left, with the repair that the present debts would need.
+        removed_workers: As in `WeightSummary`.
     """
 
     index: int
@@ -128,3 +129,4 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     extension_rounds: int = 0
     remaining_rounds: int = 0
     checkpoints: tuple[CheckpointStatus, ...] = ()
+    removed_workers: dict[int, int] = {}
