@@ -8,6 +8,7 @@ import msgspec
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol import Amendment, Learner, Member, Membership, Node, ProtocolSettings, Site
 from gradmesh.simulation.attacks import SourceFactory
+from gradmesh.simulation.bandwidth import BandwidthModel
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.worker.observer import Observer
 
@@ -20,7 +21,7 @@ class Timing:
     """Mean durations in simulated seconds. Each sample is within `jitter` of its mean.
 
     A round takes `round_seconds`, and `step_seconds` for each of its minibatches. A sum, an
-    optimizer's step and the decoding of a version each take `vector_seconds`.
+    optimizer's step and the copy of a checkpoint each take `vector_seconds`.
     """
 
     round_seconds: float = 0.01
@@ -53,6 +54,7 @@ class Scenario:
 
     Attributes:
         create_learner: Called with the worker index at every start.
+        bandwidth: Without it, a packet of any size takes only the latency.
         create_attack_source: Needed by attacks with flipped labels or with the holdout.
         node_type: Replaced by tests that plant bugs.
         node_types: The workers that run another node than `node_type`, by index.
@@ -67,6 +69,7 @@ class Scenario:
     create_learner: Callable[[int], Learner]
     _: KW_ONLY
     connections: ConnectionModel = field(default_factory=ConnectionModel)
+    bandwidth: BandwidthModel | None = None
     create_attack_source: SourceFactory | None = field(default=None)
     node_type: Callable[..., Node] = Node
     node_types: Mapping[int, Callable[..., Node]] = field(default_factory=dict)

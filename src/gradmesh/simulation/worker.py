@@ -61,6 +61,10 @@ class SimulatedWorker(SimulatedMachine):
 
         self.dispatch(handle_payload)
 
+    def receive_partial_packet(self, peer: int, is_dialed: bool) -> None:
+        if self.node and not self.is_paused:
+            self.node.handle_partial_packet(peer, is_dialed, self._now)
+
     def close_connection(self, peer: int, *, is_dialed: bool) -> None:
         self.dispatch(lambda node: node.handle_link_failure(peer, is_dialed, self._now))
 
@@ -72,7 +76,6 @@ class SimulatedWorker(SimulatedMachine):
 
     def _create_node(self) -> Node:
         scenario = self._scenario
-        is_first_start, self._is_first_start = self._is_first_start, False
         membership = scenario.create_membership(self._amendment_count)
         recovery = recover_worker(
             self.disk,
@@ -85,6 +88,7 @@ class SimulatedWorker(SimulatedMachine):
             self._observer,
             self._write_event,
         )
+        is_first_start, self._is_first_start = self._is_first_start, False
         self._computations: dict[QueueName, deque[Compute[Any]]] = defaultdict(deque)
         self._reported_round: int | None = None
         self.learner = scenario.create_learner(self.index)
