@@ -1,0 +1,300 @@
+"""One worker's copy of a module, with the program's real optimizers, schedulers and hooks.
+
+A round has a body, in which the program computes its gradients, and then a step. Whatever else a
+body changes either travels in a `Report`, or is a write that every worker makes itself.
+
+`LearnerState.parameters` has the tensors of `FlatModule`. `optimizer_parts` is the result of
+`encode_content` for these keys, with values as `serialization` packs them:
+
+    format_version, step_count, stepped_indexes, tolerances, has_written, has_ever_written
+    position, scheduler_types, initial_settings, settings, edits, last_edit      (`Schedule`)
+    optimizer_types, states, extras, attributes, medians                         (`OptimizerState`)
+    integer_buffers                                                              (`SharedBuffers`)
+    built_in_state: the bytes of gradmesh's own optimizer, as a tensor, if the job uses that
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from gradmesh.arrays import FloatVector
+from gradmesh.errors import InputError
+from gradmesh.protocol import Gradient, LearnerState, Step
+from gradmesh.training.pytorch.buffer_averaging import SharedBuffers
+from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.gradients import (
+    GradientSum,
+    UsedRows,
+    clip_gradients,
+    convert_gradient,
+    find_sparse_parameters,
+)
+from gradmesh.training.pytorch.optimizer_state import OptimizerState, find_wrapped_objects
+from gradmesh.training.pytorch.parameter_checks import ParameterChecks
+from gradmesh.training.pytorch.schedule import ProgramSettings, Schedule, Settings
+from gradmesh.training.pytorch.serialization import (
+    decode_content,
+    encode_content,
+    extract_numbers,
+    insert_numbers,
+)
+
+FORMAT_VERSION = 2
+
+
+class Report(NamedTuple):
+    """What a body has done apart from its gradient. An entry has the workers' median.
+
+    Attributes:
+        step_count: The steps before it, which identify the report of a stale total.
+        rates: The learning rate of each group, after `edits`.
+        has_written: 1 if it changed a parameter or the optimizer's state.
+        is_first: 1 if it is the first body of its process, which includes the program's setup.
+        numbers: The result of `OptimizerState.report_numbers`.
+        remainders: Those of `SharedBuffers.encode_changes`.
+        frozen_indexes: The result of `GradientSum.list_frozen_indexes`.
+    """
+
+    step_count: int
+    edits: Settings = {}
+    rates: list[float] = []
+    has_written: int = 0
+    is_first: int = 0
+    hook_count: int = 0
+    numbers: dict[str, tuple[float, int]] = {}
+    remainders: dict[str, list[float]] = {}
+    frozen_indexes: list[int] = []
+
+
+class Replica:
+    """All of a `Learner` but the bodies. Each runs between `start_body` and `finish_body`.
+
+    Attributes:
+        is_exact: False from a step that lacked a necessary body until the next load.
+        has_ever_written: Whether the report of any step had `has_written`.
+    """
+
+    def __init__(
+        self,
+        flat_module: FlatModule,
+        optimizers: Sequence[Optimizer],
+        schedulers: Sequence[LRScheduler],
+        round_count: int,
+        scheduler_rounds: int = 1,
+        max_gradient_norm: float | None = None,
+        loop_state: dict[str, Any] | None = None,
+    ) -> None:
+        flat_module.check_optimizers(optimizers)
+        self.flat_module, self.optimizers = flat_module, optimizers
+        self.gradient_sum = GradientSum(flat_module)
+        loop_state = {} if loop_state is None else loop_state
+        self.program = ProgramSettings(flat_module.parameters, optimizers, schedulers, loop_state)
+        self.schedule = Schedule(self.program, schedulers, round_count, scheduler_rounds)
+        self._all_optimizers = find_wrapped_objects(optimizers, Optimizer)
+        self._optimizer_state = OptimizerState(optimizers, flat_module.parameters)
+        self._buffers = SharedBuffers(flat_module)
+        self._checks = ParameterChecks(flat_module)
+        self._max_gradient_norm = max_gradient_norm
+        self.step_count = 0
+        self.is_exact, self.has_ever_written, self._has_written = True, False, False
+        self._hook_count = 0
+        self._record_state({})
+
+    def start_body(self, settings: Settings) -> None:
+        # A second body must not repeat the writes of the first.
+        self._snapshot = self.save_state() if self._has_written else None
+        self.program.write_values(settings)
+        self.gradient_sum.clear_sum()
+
+    def assign_placeholders(self) -> None:
+        self.gradient_sum.assign_placeholders(self._used)
+
+    def finish_body(self) -> bool:
+        """Return whether it wrote. `program.current` then has its settings."""
+        self.flat_module.check_parameter_objects()
+        self.flat_module.check_optimizers(self.optimizers)
+        self._buffer_changes = self._buffers.encode_changes()
+        self._buffers.restore_buffers()
+        self._buffers.restore_tables()
+        settings, previous_signature = self.program.read_values(), self._signature
+        self._record_state(self._used)
+        has_written = self._signature != previous_signature
+        if self._snapshot:
+            self.load_state(self._snapshot)
+            self.program.write_values(settings)
+        self._snapshot, self._hook_count = None, self._optimizer_state.count_hooks()
+        self._has_written |= has_written
+        self._has_run_body = self.gradient_sum.minibatch_count > 0
+        return has_written
+
+    def create_gradient(
+        self, edits: Settings, loss: float, next_step_index: int, weight: float, *, is_first: bool
+    ) -> Gradient:
+        """Return the result of the last body, whose settings must include `edits`."""
+        if not self._has_run_body:
+            return Gradient(None, 0.0, next_step_index, weight)
+        values, usage = self.gradient_sum.compute_mean()
+        changes, remainders = self._buffer_changes
+        views = self.flat_module.layout.split_vector(values) if changes else {}
+        for name, change in changes.items():
+            views[name][...] = change
+        self._own_report = report = Report(
+            self.step_count,
+            edits,
+            [float(group["lr"]) for group in self._list_rated_groups()],
+            int(self._has_written),
+            int(is_first),
+            self._hook_count,
+            self._optimizer_state.report_numbers(),
+            remainders,
+            self.gradient_sum.list_frozen_indexes(),
+        )
+        hyperparameters = extract_numbers(report, self._checks.project_samples(self._samples))
+        rate = sum(map(abs, report.rates)) if report.rates else 1.0
+        return Gradient(values, loss, next_step_index, weight, rate, None, usage, hyperparameters)
+
+    def needs_body(self, step: Step) -> bool:
+        """Whether the step follows writes, or uses hooks, that only a body can give this worker."""
+        if self._has_run_body:
+            return False
+        report, _ = self._decode_report(step)
+        return report.has_written > self._has_written or report.hook_count > self._hook_count
+
+    def apply_step(self, step: Step) -> None:
+        self.is_exact &= not self.needs_body(step)
+        report, projections = self._decode_report(step)
+        if projections and self.is_exact:
+            self._checks.compare_samples(self._samples, projections, step.position)
+        is_first = bool(report.is_first)
+        self.schedule.start_step(step.position, report.edits, is_first_iteration=is_first)
+        self._assign_rates(report, step.position)
+        self._optimizer_state.assign_numbers(report.numbers)
+        self._buffers.apply_changes(step.gradient, report.remainders)
+        # A single worker can set any bit of the usage.
+        used = {
+            index: rows
+            for index, rows in self.gradient_sum.decode_usage(step.usage).items()
+            if self.flat_module.parameters[index].requires_grad or index in report.frozen_indexes
+        }
+        self.gradient_sum.clear_sum()
+        self._run_optimizers(step, used)
+        self.schedule.finish_step(step.position)
+        self._checks.check_finite_values(used, step.position)
+        self._buffers.record_values()
+        self.step_count += 1
+        self.has_ever_written |= bool(report.has_written)
+        self._has_written, previous_samples = False, self._samples
+        self._record_state(used)
+        self._checks.add_tolerance(previous_samples, self._samples)
+
+    def get_parameters(self) -> FloatVector:
+        return self.flat_module.create_vector()
+
+    def save_state(self) -> LearnerState:
+        parts = encode_content(self._export_content())
+        return LearnerState(self.flat_module.create_vector(), parts, self.is_exact)
+
+    def load_state(self, state: LearnerState) -> None:
+        content = decode_content(state.optimizer_parts, self.flat_module.device)
+        if content["format_version"] != FORMAT_VERSION:
+            raise InputError(
+                f"the PyTorch state has the format version {content['format_version']}, expected "
+                f"{FORMAT_VERSION}; install the release that wrote it"
+            )
+        self.flat_module.load_vector(state.parameters)
+        self._load_content(content)
+        self.is_exact = state.is_exact
+        self._record_state(dict.fromkeys(content["stepped_indexes"]))
+
+    def _export_content(self) -> dict[str, Any]:
+        content: dict[str, Any] = {
+            "format_version": FORMAT_VERSION,
+            "step_count": self.step_count,
+            "stepped_indexes": list(self._used),
+            "tolerances": self._checks.tolerances.tolist(),
+            "has_written": self._has_written,
+            "has_ever_written": self.has_ever_written,
+        }
+        for part in (self.schedule, self._optimizer_state, self._buffers):
+            content |= part.export_content()
+        return content
+
+    def _load_content(self, content: dict[str, Any]) -> None:
+        for part in (self.schedule, self._optimizer_state, self._buffers):
+            part.load_content(content)
+        self.step_count, self._checks.tolerances[:] = content["step_count"], content["tolerances"]
+        self._has_written = content["has_written"]
+        self.has_ever_written = content["has_ever_written"]
+
+    def _record_state(self, used: UsedRows) -> None:
+        """Make the current values those against which the next body's writes are detected."""
+        self._used, self._samples = used, self._checks.read_samples()
+        self._signature = (
+            self._samples.tobytes(),
+            self._checks.compute_signature(used, set(self._buffers.list_bounded_tables())),
+            self._optimizer_state.compute_signature(),
+            [(item.data_ptr(), item._version) for item in self._buffers.list_written_buffers()],
+        )
+        self._has_run_body = False
+        self._own_report: Report | None = None
+
+    def _decode_report(self, step: Step) -> tuple[Report, list[float]]:
+        if step.hyperparameters:
+            fields, projections = insert_numbers(step.hyperparameters)
+            if (report := Report(*fields)).step_count == self.step_count:
+                return report, projections
+        return Report(self.step_count), []
+
+    def _list_rated_groups(self) -> list[dict[str, Any]]:
+        groups = (group for optimizer in self.optimizers for group in optimizer.param_groups)
+        return [group for group in groups if group.get("lr") is not None]
+
+    def _assign_rates(self, report: Report, position: int) -> None:
+        """The last bits of a scheduler's result can depend on the machine."""
+        has_same_edits = self._own_report and self._own_report.edits == report.edits
+        for group, rate in zip(self._list_rated_groups(), report.rates, strict=False):
+            if (own_rate := float(group["lr"])) == rate:
+                continue
+            if has_same_edits and not math.isclose(own_rate, rate, rel_tol=1e-5, abs_tol=1e-15):
+                raise InputError(
+                    f"the learning rate of round {position} is {own_rate} here and {rate} in the "
+                    "job; use the same optimizer and scheduler arguments on every worker"
+                )
+            group["lr"] = group["lr"].fill_(rate) if torch.is_tensor(group["lr"]) else rate
+
+    def _run_optimizers(self, step: Step, used: UsedRows) -> None:
+        flat_module, gradients = self.flat_module, []
+        means = flat_module.split_tensor(flat_module.convert_vector(step.gradient))
+        self._buffers.renormalize_rows({flat_module.parameters[i]: means[i] for i in used})
+        sparse = find_sparse_parameters(self._all_optimizers)
+        for index, parameter in flat_module.parameters.items():
+            parameter.grad = None
+            if index in used:
+                mean = convert_gradient(parameter, means[index], used[index], sparse.get(parameter))
+                parameter.grad = mean
+                gradients.append(mean)
+        if self._max_gradient_norm is not None:
+            clip_gradients(gradients, self._max_gradient_norm)
+        with _seed_generators(flat_module, self.step_count):
+            for optimizer in self.optimizers:
+                optimizer.step()
+        for parameter in flat_module.parameters.values():
+            parameter.grad = None
+
+
+@contextmanager
+def _seed_generators(flat_module: FlatModule, step_count: int) -> Iterator[None]:
+    """Give a step the same random numbers on every worker, and leave the loop's own alone."""
+    states = [generator.get_state() for generator in flat_module.generators]
+    flat_module.seed_generators(-1, step_count)
+    try:
+        yield
+    finally:
+        for generator, state in zip(flat_module.generators, states, strict=True):
+            generator.set_state(state)
