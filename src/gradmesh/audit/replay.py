@@ -23,6 +23,7 @@ from gradmesh.protocol import (
     count_attackers,
     is_input_conserved,
     replay_total,
+    summarize_weights,
 )
 
 

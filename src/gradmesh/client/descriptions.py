@@ -58,9 +58,9 @@ def _describe_slow_workers(slow: Sequence[int], lagging: Sequence[int]) -> str:
     sentences = []
     if late := set(slow).difference(lagging):
         sentences.append(
-            f"slowed by workers {format_indexes(late)}: their gradients arrive late, so rounds wait "
-            "for them or lack them. Check their links, their processors, and the disks of their "
-            "state directories and shards."
+            f"slowed by workers {format_indexes(late)}: their gradients arrive late, so rounds "
+            "wait for them or lack them. Check their links, their processors, and the disks of "
+            "their state directories and shards."
         )
     if lagging:
         sentences.append(
