@@ -8,7 +8,6 @@ import sys
 from contextlib import closing, contextmanager
 
 import pytest
-from gradmesh.storage.log import read_records
 
 from gradmesh.chunks import Chunks
 from gradmesh.storage.disk import DirectoryDisk
