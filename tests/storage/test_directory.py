@@ -138,7 +138,8 @@ def test_path_that_another_process_created_is_synced(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.add(os.fstat(file).st_ino))
     directory = tmp_path / "workers" / "0"
     directory.mkdir(parents=True)
-    with open_log(directory):
+    with open_log(directory) as log:
+        append_record(log, b"record")
         assert synced_inodes >= {p.stat().st_ino for p in (directory, directory.parent, tmp_path)}
 
 

@@ -22,11 +22,13 @@ class DirectorySnapshot:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._files: dict[str, BinaryIO] = {}
+        names: set[str] = set()
         try:
-            while (names := self._list_store_files()) != set(self._files):
+            while (latest_names := self._list_store_files()) != names:
                 self.close()
-                with suppress(FileNotFoundError):
-                    for name in names:
+                names = latest_names
+                for name in names:
+                    with suppress(FileNotFoundError):
                         self._files[name] = (directory / name).open("rb")
         except OSError:
             self.close()
@@ -62,8 +64,7 @@ class DirectorySnapshot:
     def _list_store_files(self) -> set[str]:
         names = DirectoryReader(self._directory).list_names()
         segment_names = map(get_segment_name, list_segment_numbers(names))
-        names = [*segment_names, *filter(CHECKPOINT_NAME_PATTERN.fullmatch, names)]
-        return {name for name in names if (self._directory / name).exists()}
+        return {*segment_names, *filter(CHECKPOINT_NAME_PATTERN.fullmatch, names)}
 
 
 def read_store(directory: Path, convert: Callable[[ReadOnlyStore], ResultType]) -> ResultType:
