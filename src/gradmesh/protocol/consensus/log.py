@@ -92,31 +92,26 @@ class ReplicatedLog:
         if newer.index <= self.committed_index:
             raise LogConflictError
 
-    def append_entry(self, entry: Entry, *, is_public: bool) -> LogItem:
-        """Replace the entries after its parent."""
-        header = entry.header
-        del self._items[header.parent.index - self.base.index :]
-        self._items.append(LogItem(entry.signed, entry.byte_count, entry))
-        self.head, self.public_head = entry.id, entry.id if is_public else header.parent
-        if header.commits_parent and is_public:
-            self.committed_index = max(self.committed_index, header.parent.index)
-        return self._items[-1]
+    def append_item(self, item: LogItem) -> None:
+        """Replace the entries after its parent. It is not public until `publish_head`."""
+        del self._items[item.header.parent.index - self.base.index :]
+        self._items.append(item)
+        self.head, self.public_head = item.id, item.header.parent
 
     def publish_head(self) -> None:
         self.public_head, header = self.head, self._items[-1].header
         if header.commits_parent:
-            self.committed_index = header.parent.index
+            self.committed_index = max(self.committed_index, header.parent.index)
 
     def move_base(self, base: EntryId) -> None:
-        """Discard the entries up to a committed one, or all of them if the log lacks it."""
-        if self.has_entry(base):
-            del self._items[: base.index - self.base.index]
-            self.committed_index = max(self.committed_index, base.index)
-        else:
-            self._items.clear()
-            self.head = self.public_head = base
-            self.committed_index = base.index
+        """Discard the entries up to a committed one."""
+        del self._items[: base.index - self.base.index]
         self.base = base
+
+    def clear_entries(self, base: EntryId) -> None:
+        self._items.clear()
+        self.base = self.head = self.public_head = base
+        self.committed_index = base.index
 
     def find_first_segment(self) -> int | None:
         """Return the oldest segment of the commit log that has one of the entries."""
