@@ -18,6 +18,7 @@ _SOAP_RATE_AT_ONE_ROUND = 3.0
 # Averaging the models between two validations halves the distance that they move.
 _AVERAGING_RATE_FACTOR = 2
 DEFAULT_SOAP_MOMENTUM = 0.7
+_MAX_SAMPLE_COUNT = 128
 
 
 def compute_default_soap_rate(config: TrainingConfig) -> float:
@@ -49,6 +50,13 @@ def compute_schedule_factor(config: TrainingConfig, schedule_round: int) -> floa
         "cosine": sine * sine,
     }
     return warmup * decays[config.schedule]
+
+
+def sample_schedule_factors(config: TrainingConfig) -> tuple[float, ...]:
+    """Return `ProtocolSettings.rate_factors`: the factor in the middle of each part."""
+    count = min(config.rounds, _MAX_SAMPLE_COUNT)
+    rounds = ((2 * index + 1) * config.rounds // (2 * count) for index in range(count))
+    return tuple(compute_schedule_factor(config, schedule_round) for schedule_round in rounds)
 
 
 def _compute_sine(angle: float) -> float:

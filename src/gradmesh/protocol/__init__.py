@@ -17,6 +17,12 @@ from gradmesh.protocol.consensus.roster import (
     is_quorum_of,
 )
 from gradmesh.protocol.overlay.trees import TreePlan
+from gradmesh.protocol.progress.ledger import Ledger, resume_ledger
+from gradmesh.protocol.progress.weights import (
+    WeightSummary,
+    list_member_statuses,
+    summarize_weights,
+)
 from gradmesh.protocol.reduce.replay import is_input_conserved, replay_total
 from gradmesh.protocol.wire.actions import Compute, Log, QueueName, Send
 from gradmesh.protocol.wire.checkpoints import (
@@ -122,6 +128,7 @@ __all__ = [
     "InfluenceConfig",
     "Learner",
     "LearnerState",
+    "Ledger",
     "Location",
     "Log",
     "LogCondition",
@@ -158,6 +165,7 @@ __all__ = [
     "Verifier",
     "Vote",
     "WaitReason",
+    "WeightSummary",
     "WorkerStateName",
     "WorkerStatus",
     "compute_digest",
@@ -173,7 +181,10 @@ __all__ = [
     "is_input_conserved",
     "is_quorum_of",
     "list_indexes",
+    "list_member_statuses",
     "read_checkpoint",
     "replay_total",
+    "resume_ledger",
+    "summarize_weights",
     "write_checkpoint",
 ]

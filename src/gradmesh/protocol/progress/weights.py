@@ -1,68 +1,94 @@
-"""The weights that users see. The schedule repairs only those before clipping."""
+"""The weights that users see."""
 
-from collections.abc import Collection, Iterable, Mapping
-from dataclasses import replace
+import math
+from collections.abc import Mapping
 from typing import NamedTuple
 
-from gradmesh.protocol.exchange.tally import (
-    WEIGHT_TOLERANCE,
-    Tally,
-    clear_empty_flags,
-    compute_applied_weights,
-    find_missing_workers,
-)
-from gradmesh.protocol.exchange.versions import Version
+import numpy as np
+from numpy.typing import NDArray
+
 from gradmesh.protocol.consensus.members import Membership
-from gradmesh.protocol.consensus.roster import create_mask
+from gradmesh.protocol.progress.accounts import RECENT_DISCOUNT, ModelProgress, amend_accounts
+from gradmesh.protocol.progress.ledger import Ledger
+from gradmesh.protocol.progress.participation import WORKER_TYPE, amend_workers
+from gradmesh.protocol.progress.tables import Table, copy_table
+from gradmesh.protocol.wire.status import LIMITED_WEIGHT, MemberStatus
 
 
 class WeightSummary(NamedTuple):
-    """Every worker whose applied weight is outside the tolerance is missing, clipped, or both.
+    """Every member whose applied weight is below `LIMITED_WEIGHT` is missing, clipped, or both.
 
     Attributes:
-        applied_weights: Those of the members with rows, after clipping, relative to the largest.
-        missing_workers: Those whose weight is wrong through absence or removal.
+        applied_weights: Those of the members with rows, as a fraction of the objective's.
+        missing_workers: Those whose weight is too low through absence.
         clipped_workers: The fraction of its weight that each clipped member has retained.
+        removed_workers: The last round of each former member whose training is in the model.
     """
 
     applied_weights: dict[int, float]
     missing_workers: tuple[int, ...] = ()
     clipped_workers: Mapping[int, float] = {}
+    removed_workers: Mapping[int, int] = {}
 
 
-def summarize_weights(tally: Tally, member_indexes: Collection[int]) -> WeightSummary:
-    net_tally = tally.copy()
-    net_tally["weight"] -= tally["withheld_weight"]
-    weights = compute_applied_weights(net_tally, member_indexes)
-    missing = find_missing_workers(tally, member_indexes)
-    unclipped = compute_applied_weights(tally, member_indexes)
+def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
+    """Cover the amendments of `membership` that the log lacks too."""
+    model, workers = _apply_later_amendments(ledger, membership)
+    accounts = model.accounts
+    averages = 1 - accounts["deficit"]
+    presences = (1 - RECENT_DISCOUNT) ** accounts["absent_count"]
+    limits = [averages, presences, 1 - accounts["recent_deficit"], 1 - _compute_debts(model)]
+    unclipped = np.min(limits, axis=0).clip(0, 1)
+    retained = (1 - accounts["clipped_weight"] / averages.clip(1e-9)).clip(0, 1)
+    indexes = np.flatnonzero(workers["is_member"] & ~workers["is_empty"]).tolist()
+    # A clip that applies to all workers alike changes no weight.
+    retained /= retained[indexes].max(initial=0) or 1.0
+    weights = {index: float(unclipped[index] * retained[index]) for index in indexes}
+    missing = tuple(index for index in indexes if unclipped[index] < LIMITED_WEIGHT)
     # A short absence and a slight clip can exceed the tolerance only together.
-    retained = {
-        i: w / unclipped[i] if i in missing else w for i, w in weights.items() if unclipped[i]
-    }
-    clipped = {i: fraction for i, fraction in retained.items() if fraction < 1 - WEIGHT_TOLERANCE}
-    return WeightSummary(weights, missing, clipped)
+    fractions = weights | {index: float(retained[index]) for index in missing}
+    clipped = {index: value for index, value in fractions.items() if value < LIMITED_WEIGHT}
+    last_rounds = (accounts["last_round"] * ~workers["is_member"]).tolist()
+    removed = {index: last_round for index, last_round in enumerate(last_rounds) if last_round}
+    return WeightSummary(weights, missing, clipped, removed)
 
 
-def add_late_changes(
-    missing_workers: Iterable[int],
-    tally: Tally,
-    term_indexes: Collection[int],
-    member_indexes: Collection[int],
-) -> tuple[int, ...]:
-    """Also name the workers that were added or removed after the version with `tally`."""
-    added = set(member_indexes).difference(term_indexes)
-    removed = compute_applied_weights(tally, term_indexes).keys() - member_indexes
-    return tuple(sorted(added.union(removed, missing_workers)))
+def list_member_statuses(ledger: Ledger, membership: Membership) -> list[MemberStatus]:
+    """The caller replaces `state`, which the log does not have."""
+    model, workers = _apply_later_amendments(ledger, membership)
+    summary, debts = summarize_weights(ledger, membership), _compute_debts(model).tolist()
+    rows = workers[["voted_round", "loss", "total_count", "rejected_file_count"]].tolist()
+    first_rounds, statuses = model.accounts["first_round"].tolist(), []
+    for index, member in sorted(membership.members.items()):
+        round_number, loss, total_count, rejected_file_count = rows[index]
+        statuses.append(
+            MemberStatus(
+                index=index,
+                site=member.site,
+                round=round_number,
+                state="training",
+                loss=loss if math.isfinite(loss) else 0.0,
+                effective_weight=summary.clipped_workers.get(index, 1.0),
+                commit_index=total_count,
+                applied_weight=summary.applied_weights.get(index),
+                debt=debts[index],
+                rejected_file_count=rejected_file_count,
+                first_round=first_rounds[index],
+            )
+        )
+    return statuses
 
 
-def clear_stale_empty_flags(version: Version, membership: Membership) -> Version:
-    """Release 0.4.0 stored `is_empty` also for workers that were provisioned with rows."""
-    tally = clear_empty_flags(version.state.tally, create_mask(membership.list_workers_with_rows()))
-    return replace(version, state=replace(version.state, tally=tally))
+def _compute_debts(model: ModelProgress) -> NDArray[np.float64]:
+    """Return each debt as a fraction of the learning rate so far."""
+    debts: NDArray[np.float64] = model.accounts["debt"] / (model.scheduled_rate or 1.0)
+    return debts.clip(0, 1)
 
 
-def summarize_version(version: Version, member_indexes: Collection[int]) -> WeightSummary:
-    """The weights in an imported version were not measured, so it only names missing workers."""
-    summary = summarize_weights(version.state.tally, member_indexes)
-    return summary._replace(applied_weights={}) if version.header.is_imported else summary
+def _apply_later_amendments(ledger: Ledger, membership: Membership) -> tuple[ModelProgress, Table]:
+    model = ledger.model
+    workers = copy_table(ledger.worker_bytes, WORKER_TYPE, membership.index_count)
+    for amendment in membership.amendments[ledger.membership_version :]:
+        amend_workers(workers, amendment, membership)
+        model = amend_accounts(model, amendment, len(workers))
+    return model, workers

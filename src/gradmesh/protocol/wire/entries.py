@@ -78,6 +78,7 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
         clip_summary: What the clip of later rounds needs from this one.
         is_conserved: Whether the sum, plus clipping and rounding, equals the signed totals.
         input_digest: That of the `RoundInput` in the leader's log.
+        has_expired_rows: Whether any total has `Total.has_expired_rows`.
     """
 
     contributors: EncodedMask
@@ -97,6 +98,7 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
     clip_summary: bytes = b""
     is_conserved: bool = True
     input_digest: Digest = b""
+    has_expired_rows: bool = False
 
 
 class Header(Struct, frozen=True, omit_defaults=True):

@@ -51,6 +51,8 @@ class Gradient:
         rate: The learning rate of the step at the task's position, in any constant unit.
         usage: Bits that mark the tensors and rows that have a gradient, or empty if all have one.
         rejected_file_count: The files of the shard that the worker cannot use.
+        has_expired_rows: Whether the shard has lost files since the previous cursor, so that
+            earlier steps cannot be repeated.
     """
 
     values: FloatVector | None
@@ -62,6 +64,7 @@ class Gradient:
     usage: bytes = b""
     hyperparameters: Hyperparameters | None = None
     rejected_file_count: int = 0
+    has_expired_rows: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -29,7 +29,7 @@ class RoundPlan:
     Attributes:
         round: The number that workers publish once the entry is committed. It never falls.
         position: The steps of the schedule that the model has taken. A repair sets it back.
-        model_number: Rises with every step and every restore, and with no other entry.
+        model_number: Rises with every step, restore and extension, and with no other entry.
         min_model_number: The oldest model whose totals the round may use.
         cursors: Each worker's number of consumed minibatches, by index. Later indexes have 0.
         needs_gradients: False once the model is final. Only no-ops follow then.

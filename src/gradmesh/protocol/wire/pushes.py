@@ -48,6 +48,7 @@ class Total(Struct, frozen=True, array_like=True, omit_defaults=True):
     validation: Validation | None = None
     hyperparameters: Hyperparameters | None = None
     rejected_file_count: Count = 0
+    has_expired_rows: bool = False
 
 
 class Vote(Struct, frozen=True, array_like=True, omit_defaults=True):

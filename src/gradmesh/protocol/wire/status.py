@@ -26,6 +26,7 @@ class MemberStatus(Struct, frozen=True):
             for a member without rows.
         debt: The part of the job's learning rate that it has missed and not repaid, from 0 to 1.
         rejected_file_count: The files of its shard that it cannot use.
+        first_round: The first whose model has its training, or 0. Earlier checkpoints have none.
     """
 
     index: int
@@ -38,6 +39,7 @@ class MemberStatus(Struct, frozen=True):
     applied_weight: float | None = None
     debt: float = 0.0
     rejected_file_count: int = 0
+    first_round: int = 0
 
     @property
     def is_limited(self) -> bool:

@@ -1,0 +1,180 @@
+"""What each worker has contributed to one model. A restore returns it together with the model.
+
+A model may never forget a step, and then lacks a worker's *debt*: the learning rate of the steps
+that the worker has missed, less what later steps have repaid. It may also forget quickly, and then
+lacks the worker's *deficits*: its part in moving averages of the latest steps.
+"""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from gradmesh.protocol.consensus.members import Amendment
+from gradmesh.protocol.progress.participation import Participation
+from gradmesh.protocol.progress.schedule import compute_factor, sum_remaining_factors
+from gradmesh.protocol.progress.tables import Flags, Table, copy_table
+from gradmesh.protocol.wire.entries import RoundSum
+from gradmesh.protocol.wire.settings import ProtocolSettings
+
+# Near convergence, an adaptive optimizer follows the latest rounds however small its rate is.
+RECENT_DISCOUNT = 0.1
+MAX_OWNER_FACTOR = 3.0
+# A step is part of an outage if it lacks more than this fraction of the objective's weight.
+_OUTAGE_FRACTION = 0.1
+# At the peak learning rate, `deficit` averages over as many rounds as momentum does, kept between
+# these parts of the job.
+_MEMORY_FRACTIONS = 0.01, 0.1
+
+ACCOUNT_TYPE = np.dtype(
+    [
+        ("cursor", "<i8"),
+        ("first_round", "<i8"),  # The round after its first step, or 0.
+        ("last_round", "<i8"),  # The round after its latest step, or 0.
+        ("absent_count", "<i8"),  # The steps since then.
+        ("debt", "<f8"),  # In the unit of `RoundSum.rate`. An extension can make it negative.
+        # The next three omit the absences that `Step.owner_factors` compensate.
+        ("missed_factor", "<f8"),  # The sum of the schedule's factors in its absences.
+        ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
+        ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
+        ("clipped_weight", "<f8"),  # What the clip has removed, discounted as `deficit` is.
+        ("validation_loss", "<f8"),  # Its latest, and that of the best version on the same rows.
+        ("reference_loss", "<f8"),
+        ("is_compared", "?"),  # Whether those two count.
+        ("had_outage", "?"),  # Whether its latest absence included an outage.
+    ]
+)
+
+
+class ModelProgress(Struct, frozen=True, array_like=True):
+    """The steps that have led to one model.
+
+    Attributes:
+        max_position: The highest position so far. A step below it is an extension.
+        scheduled_rate: The sum of the rates of all steps but extensions.
+        scheduled_factor: The sum of the schedule's factors in those steps.
+        best_indexes: The checkpoints that may replace the last version. The last is the best one.
+            It can follow an earlier one, which it has replaced without some worker's validation.
+        selected_position: That of the earlier version that early stopping has returned to.
+    """
+
+    account_bytes: bytes
+    position: int = 0
+    max_position: int = 0
+    step_count: int = 0
+    scheduled_rate: float = 0.0
+    scheduled_factor: float = 0.0
+    best_indexes: tuple[int, ...] = ()
+    selected_position: int | None = None
+
+    @property
+    def accounts(self) -> Table:
+        return np.frombuffer(self.account_bytes, ACCOUNT_TYPE)
+
+    @property
+    def peak_rate(self) -> float:
+        """The rate that a factor of 1 stands for, as far as the steps so far show."""
+        return self.scheduled_rate / self.scheduled_factor if self.scheduled_rate else 1.0
+
+    def copy_accounts(self, row_count: int = 0) -> Table:
+        return copy_table(self.account_bytes, ACCOUNT_TYPE, row_count)
+
+
+def compute_memory(settings: ProtocolSettings) -> float:
+    """Return the time constant of `deficit`, as a sum of the schedule's factors."""
+    min_rounds, max_rounds = (fraction * settings.rounds for fraction in _MEMORY_FRACTIONS)
+    return max(2, min_rounds, min(1 / RECENT_DISCOUNT, max_rounds))
+
+
+def amend_accounts(model: ModelProgress, amendment: Amendment, row_count: int) -> ModelProgress:
+    accounts, index = model.copy_accounts(row_count), amendment.member.index
+    if amendment.action == "add" and amendment.predecessor_index is not None:
+        accounts[index] = accounts[amendment.predecessor_index]
+        accounts["first_round"][index] = accounts["last_round"][index] = 0
+    elif amendment.action == "add":
+        accounts["deficit"][index] = accounts["recent_deficit"][index] = model.step_count > 0
+    return replace(model, account_bytes=accounts.tobytes())
+
+
+def record_step(
+    model: ModelProgress,
+    workers: Table,
+    participation: Participation,
+    round_sum: RoundSum,
+    next_round: int,
+    settings: ProtocolSettings,
+) -> tuple[ModelProgress, Mapping[int, float]]:
+    """Return the progress after one more step, and that step's `Step.owner_factors`."""
+    accounts, (is_contributing, is_absent, step_counts) = model.copy_accounts(), participation
+    rate, factor = round_sum.rate, compute_factor(settings, model.position)
+    is_scheduled = model.position == model.max_position
+    accounts["cursor"] += step_counts
+    accounts["first_round"][is_contributing & (accounts["last_round"] == 0)] = next_round
+    accounts["last_round"][is_contributing] = next_round
+    shares, owner_factors = is_contributing.astype(np.float64), {}
+    if settings.has_row_owners:
+        shares *= _compute_repayment_factors(model, rate, settings)
+        indexes = np.flatnonzero(workers["is_expected"] & (shares != 1))
+        shard_indexes = workers["shard_index"][indexes].tolist()
+        owner_factors = dict(zip(shard_indexes, shares[indexes].tolist(), strict=True))
+    accounts["debt"] += rate * ((workers["is_expected"] & is_scheduled) - shares)
+    is_lacking = ~is_contributing
+    if is_absent.any():
+        is_outage, weight_ratio = _measure_absence(workers, participation)
+        had_outage = accounts["had_outage"] & (is_contributing | (accounts["absent_count"] > 0))
+        accounts["had_outage"] = had_outage | is_outage
+        if settings.has_row_owners:
+            is_lacking &= is_outage | ~is_absent
+        # An absent worker's relative error is 1, but that of the present ones can be larger.
+        accounts["missed_factor"] += (is_absent & is_lacking) * (factor * max(1.0, weight_ratio))
+    accounts["absent_count"] = (accounts["absent_count"] + 1) * is_absent
+    discount = factor / compute_memory(settings)
+    accounts["clipped_weight"] = _discount_values(accounts["clipped_weight"], discount)
+    for index, clip_factor in round_sum.clip_factors.items():
+        accounts["clipped_weight"][index] += discount * (1 - clip_factor)
+    for name, weight in ("deficit", discount), ("recent_deficit", max(RECENT_DISCOUNT, discount)):
+        accounts[name] = _discount_values(accounts[name], weight) + weight * is_lacking
+    next_model = ModelProgress(
+        accounts.tobytes(),
+        position=model.position + 1,
+        max_position=model.max_position + is_scheduled,
+        step_count=model.step_count + 1,
+        scheduled_rate=model.scheduled_rate + is_scheduled * rate,
+        scheduled_factor=model.scheduled_factor + is_scheduled * factor,
+        best_indexes=model.best_indexes,
+    )
+    return next_model, owner_factors
+
+
+def _compute_repayment_factors(
+    model: ModelProgress, rate: float, settings: ProtocolSettings
+) -> NDArray[np.float64] | float:
+    """Repay the debts that the rest of a running extension leaves."""
+    if not rate:
+        return 1.0
+    before, after = (
+        sum_remaining_factors(settings, p) for p in (model.position, model.max_position)
+    )
+    debts = model.accounts["debt"] - model.peak_rate * (before - after)
+    # Whole multiples leave no rounding error to repay.
+    factors: NDArray[np.float64] = 1 + np.rint(np.maximum(debts, 0) / rate)
+    return np.minimum(factors, MAX_OWNER_FACTOR)
+
+
+def _measure_absence(workers: Table, participation: Participation) -> tuple[Flags, float]:
+    """Return the workers in an outage, and the absent members' weight over the present ones'."""
+    weights, is_member = workers["objective_weight"], workers["is_member"]
+    present_weight = math.fsum(weights[participation.is_contributing].tolist())
+    absent_weight = math.fsum(weights[participation.is_absent & is_member].tolist())
+    # A removed worker's shard counts only for its own successor.
+    lacking_weights = absent_weight + weights * ~is_member
+    is_outage = lacking_weights > _OUTAGE_FRACTION * (lacking_weights + present_weight)
+    return participation.is_absent & is_outage, absent_weight / (present_weight or 1.0)
+
+
+def _discount_values(values: NDArray[np.float64], discount: float) -> NDArray[np.float64]:
+    """A subnormal number is slow, and some libraries make the processor flush it to zero."""
+    return values * (values > 1e-9) * (1 - discount)
