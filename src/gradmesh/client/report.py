@@ -8,14 +8,17 @@ from msgspec import Struct
 from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.replay import audit_durable_states, count_final_models
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import read_durable_states, read_findings, read_state_directory
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol import Finding, Membership, StoredState
+from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.metrics import Metrics
 from gradmesh.training.scoring import evaluate_parameters
-from gradmesh.worker.publication import TrainedModel, describe_model
+from gradmesh.worker.publication import TrainedModel, describe_model, read_final_model
 
 _NO_RESULT_MESSAGE = "no worker has a final model; run the same command again to resume"
 
@@ -80,6 +83,14 @@ def create_report(
         best_round=trained.position if trained.position < ledger.plan.position else None,
     )
     return report, trained
+
+
+def create_run_report(run: RunDirectory, kit: Kit) -> tuple[JobReport, TrainedModel]:
+    def read_model(index: int) -> FloatVector | None:
+        return read_state_directory(run.get_state_directory(index), read_final_model)
+
+    states, membership = read_durable_states(run, kit)
+    return create_report(states, membership, read_model, read_findings(run, states))
 
 
 def evaluate_holdout(manifest: Manifest, model: FloatVector, holdout_path: Path) -> Metrics:

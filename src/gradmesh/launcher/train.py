@@ -7,9 +7,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gradmesh.client.report import JobReport, create_report, evaluate_holdout
+from gradmesh.client.report import JobReport, create_run_report, evaluate_holdout
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.client.states import read_durable_states, read_findings, read_state_directory
 from gradmesh.launcher.launcher import Launcher, LaunchListener
 from gradmesh.launcher.process_faults import create_fault_injector
 from gradmesh.launcher.processes import WorkerProcesses
@@ -19,7 +18,6 @@ from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer
 from gradmesh.worker.model_output import save_trained_model
-from gradmesh.worker.publication import read_final_model
 from gradmesh.worker.stop_signals import list_stop_signals, preserve_stop_handlers
 
 
@@ -57,13 +55,7 @@ def train_job(
         with _stop_on_signals(run):
             Launcher(processes, injector, listener or LaunchListener()).run()
         kit = load_kit(run.kits_directory)
-        states, membership = read_durable_states(run, kit)
-        report, trained = create_report(
-            states,
-            membership,
-            lambda index: read_state_directory(run.get_state_directory(index), read_final_model),
-            read_findings(run, states),
-        )
+        report, trained = create_run_report(run, kit)
         save_trained_model(run.model_path, kit.manifest, trained)
     if job.data.holdout is None:
         return report

@@ -145,6 +145,11 @@ class WorkerDriver(EndpointDriver):
 
     def _send_packet(self, action: Send) -> None:
         peer, payload = action.peer, encode_packet(action.packet)
+        if isinstance(payload, bytes) and self._endpoint.has_bulk_frame(
+            peer, is_request=action.is_dialed
+        ):
+            action.packet.is_overtaking = True
+            payload = encode_packet(action.packet)
         self.components.observer.observe_send(peer, payload)
         send = self._endpoint.send_request if action.is_dialed else self._endpoint.send_reply
         send(peer, pack_payload(payload))
