@@ -66,7 +66,8 @@ class SharedBuffers:
     @np.errstate(invalid="ignore")
     def encode_changes(self) -> tuple[dict[str, FloatVector], dict[str, list[float]]]:
         """Return each buffer's gradient, and the remainders of the changes."""
-        gradients, excesses, remainders = {}, {}, {}
+        gradients: dict[str, FloatVector] = {}
+        excesses, remainders = {}, {}
         for name, buffer in self._flat_module.get_buffers().items():
             before, after = self._values[name], buffer.numpy(force=True)
             if buffer.is_floating_point():

@@ -54,7 +54,8 @@ class OptimizerState:
     def count_hooks(self) -> int:
         names = ("_optimizer_step_pre_hooks", "_optimizer_step_post_hooks")
         tables = [vars(item).get(name, ()) for item in self._optimizers for name in names]
-        return sum(map(len, [_global_optimizer_pre_hooks, _global_optimizer_post_hooks, *tables]))
+        tables += [_global_optimizer_pre_hooks, _global_optimizer_post_hooks]
+        return sum(map(len, tables))
 
     def compute_signature(self) -> list[object]:
         """Return a value that an assignment or an in-place operation changes."""
@@ -102,7 +103,7 @@ class OptimizerState:
         if content["optimizer_types"] != self._type_names:
             raise InputError(
                 f"the job's state has the optimizers {content['optimizer_types']}, but the program "
-                f"has {self._type_names}; use the same optimizers on every worker and at every start"
+                f"has {self._type_names}; use the same ones on every worker and at every start"
             )
         unpack, self._medians = self._packer.unpack_value, content["medians"]
         rows = zip(self._optimizers, content["states"], content["extras"], strict=False)

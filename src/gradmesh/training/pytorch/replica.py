@@ -16,10 +16,12 @@ body changes either travels in a `Report`, or is a write that every worker makes
 import math
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import torch
+from msgspec import Struct
+from msgspec.structs import astuple
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
@@ -48,7 +50,7 @@ from gradmesh.training.pytorch.serialization import (
 FORMAT_VERSION = 2
 
 
-class Report(NamedTuple):
+class Report(Struct, frozen=True):
     """What a body has done apart from its gradient. An entry has the workers' median.
 
     Attributes:
@@ -104,6 +106,7 @@ class Replica:
         self.step_count = 0
         self.is_exact, self.has_ever_written, self._has_written = True, False, False
         self._hook_count = 0
+        self._own_report: Report | None = None
         self._record_state({})
 
     def start_body(self, settings: Settings) -> None:
@@ -155,7 +158,8 @@ class Replica:
             remainders,
             self.gradient_sum.list_frozen_indexes(),
         )
-        hyperparameters = extract_numbers(report, self._checks.project_samples(self._samples))
+        projections = self._checks.project_samples(self._samples)
+        hyperparameters = extract_numbers(astuple(report), projections)
         rate = sum(map(abs, report.rates)) if report.rates else 1.0
         return Gradient(values, loss, next_step_index, weight, rate, None, usage, hyperparameters)
 
@@ -242,7 +246,7 @@ class Replica:
             [(item.data_ptr(), item._version) for item in self._buffers.list_written_buffers()],
         )
         self._has_run_body = False
-        self._own_report: Report | None = None
+        self._own_report = None
 
     def _decode_report(self, step: Step) -> tuple[Report, list[float]]:
         if step.hyperparameters:
@@ -257,14 +261,16 @@ class Replica:
 
     def _assign_rates(self, report: Report, position: int) -> None:
         """The last bits of a scheduler's result can depend on the machine."""
-        has_same_edits = self._own_report and self._own_report.edits == report.edits
+        # A replay may follow a deliberate change of a scheduler's function.
+        is_checked = self._own_report or report.hook_count
         for group, rate in zip(self._list_rated_groups(), report.rates, strict=False):
             if (own_rate := float(group["lr"])) == rate:
                 continue
-            if has_same_edits and not math.isclose(own_rate, rate, rel_tol=1e-5, abs_tol=1e-15):
+            if is_checked and not math.isclose(own_rate, rate, rel_tol=1e-5, abs_tol=1e-15):
                 raise InputError(
                     f"the learning rate of round {position} is {own_rate} here and {rate} in the "
-                    "job; use the same optimizer and scheduler arguments on every worker"
+                    "job; use the same optimizer and scheduler arguments on every worker, and keep "
+                    "a scheduler that a hook steps in loop_state"
                 )
             group["lr"] = group["lr"].fill_(rate) if torch.is_tensor(group["lr"]) else rate
 

@@ -124,7 +124,7 @@ class Schedule:
 
     Attributes:
         position: The round that follows the last step.
-        edits: What the loop changed in each round. Beyond `MAX_EDIT_COUNT`, the oldest are merged.
+        edits: What the loop changed in each round. Beyond `MAX_EDIT_COUNT`, close ones are merged.
         last_edit: The latest one that did not come from a program's first iteration.
     """
 
@@ -196,7 +196,7 @@ class Schedule:
         if content["scheduler_types"] != self._type_names:
             raise InputError(
                 f"the job's state has the schedulers {content['scheduler_types']}, but the program "
-                f"has {self._type_names}; use the same schedulers on every worker and at every start"
+                f"has {self._type_names}; use the same ones on every worker and at every start"
             )
         self.position, self.edits, self._rewound = content["position"], dict(content["edits"]), {}
         self.last_edit = content["last_edit"] and LastEdit(*content["last_edit"])
@@ -206,8 +206,9 @@ class Schedule:
     def _merge_closest_edits(self) -> None:
         """A merged edit counts from the round of the next one."""
         positions = list(self.edits)
-        gaps = sorted(range(len(positions) - 1), key=lambda i: positions[i + 1] - positions[i])
-        for index in sorted(index for index in gaps[: len(gaps) // 2] if index % 2):
+        indexes = range(0, len(positions) - 2, 2)
+        closest = sorted(indexes, key=lambda index: positions[index + 1] - positions[index])
+        for index in closest[: len(closest) // 2]:
             earlier, later = positions[index : index + 2]
             self.edits[later] = self.edits.pop(earlier) | self.edits[later]
 

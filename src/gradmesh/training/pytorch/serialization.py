@@ -22,7 +22,7 @@ from gradmesh.protocol import Hyperparameters
 
 _SCALAR_TYPES = {NoneType, bool, int, float, str}
 _SEQUENCE_TYPES = {"list": list, "tuple": tuple, "deque": deque, "size": Size, "set": set}
-_SEQUENCE_NAMES = {sequence_type: name for name, sequence_type in _SEQUENCE_TYPES.items()}
+_SEQUENCE_NAMES: dict[type, str] = {value: name for name, value in _SEQUENCE_TYPES.items()}
 _TENSOR_KEY = "__tensor__"
 _MAX_EXACT_INTEGER = 2**53
 
