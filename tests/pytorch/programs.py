@@ -34,7 +34,10 @@ class Network(nn.Module):
 
 def create_batch(index, position):
     generator = torch.Generator().manual_seed(1000 * index + position)
-    inputs, keys = torch.randn(8, 4, generator=generator), torch.randint(200, [8], generator=generator)
+    inputs, keys = (
+        torch.randn(8, 4, generator=generator),
+        torch.randint(200, [8], generator=generator),
+    )
     return inputs, keys, inputs.sum(1, keepdim=True).sin() + index % 3 / 10
 
 
@@ -334,7 +337,9 @@ PROGRAMS = {
     "view_hook": Program(run_setup=add_view_hook),
     "mask_hook": Program(run_setup=add_mask_hook),
     "late_hook": Program(run_before=add_late_hook),
-    "random_hook": Program(run_setup=add_hook(lambda loop: loop.weight.data.add_(torch.randn(4) / 99))),
+    "random_hook": Program(
+        run_setup=add_hook(lambda loop: loop.weight.data.add_(torch.randn(4) / 99))
+    ),
     "reloaded_state": Program(
         run_before=lambda loop: (
             loop.mesh.round % 4 or loop.optimizer.load_state_dict(loop.optimizer.state_dict())

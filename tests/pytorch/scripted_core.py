@@ -58,7 +58,9 @@ class ScriptedCore:
             if "mixed" in self.faults and index % 2:
                 optimizer = options["optimizer"]
                 optimizer = optimizer[0] if isinstance(optimizer, list) else optimizer
-                optimizer.step = update_wrapper(partial(round_step, optimizer.step, module), optimizer.step)
+                optimizer.step = update_wrapper(
+                    partial(round_step, optimizer.step, module), optimizer.step
+                )
             paths = self.kit_directory / f"worker-{index}", self.state_directory / str(index)
             return MeshOptimizer(module, kit=paths[0], state_directory=paths[1], **options)
 

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer, TorchRootOptimizer
 from torch import nn
 
 from gradmesh.protocol import BufferGradient
@@ -17,7 +18,6 @@ from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.learner import RestartAdapter
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.gradients import GradientSum
-from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer, TorchRootOptimizer
 from tests.protocol.cluster import create_simulator, get_final_header, list_events
 from tests.protocol.test_rollback import create_kill
 from tests.pytorch.test_batch_order import LOADERS

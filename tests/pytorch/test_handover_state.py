@@ -8,14 +8,14 @@ from types import MethodType, SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from gradmesh.pytorch.loop_optimizer import LoopOptimizer
+from gradmesh.training.pytorch.root_optimizer import TorchRootOptimizer
 from torch import nn
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from gradmesh.errors import InputError
-from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from gradmesh.training.pytorch.flat_module import FlatModule
-from gradmesh.training.pytorch.root_optimizer import TorchRootOptimizer
 
 
 class CountingOptimizer(Optimizer):

@@ -7,13 +7,14 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
-from msgspec.structs import replace
-
-from gradmesh.protocol import InfluenceConfig
 from gradmesh.protocol.exchange.blocks import compute_dither, encode_vector
 from gradmesh.protocol.exchange.rebasing import BufferGradient, Rebaser
 from gradmesh.protocol.exchange.totals import EncodedTotal, Total
 from gradmesh.protocol.exchange.versions import VersionId
+from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer, TorchRootOptimizer
+from msgspec.structs import replace
+
+from gradmesh.protocol import InfluenceConfig
 from gradmesh.pytorch import MeshOptimizer
 from gradmesh.simulation.faults import Partition
 from gradmesh.simulation.simulator import Simulator
@@ -21,7 +22,6 @@ from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.training.pytorch.buffer_averaging import encode_remaining_changes
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.gradients import GradientSum
-from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer, TorchRootOptimizer
 from tests.protocol.cluster import create_settings, create_simulator, run_to_position
 from tests.protocol.test_budget import list_leaves
 

@@ -6,11 +6,11 @@ import msgspec
 import numpy as np
 import pytest
 import torch
+from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from torch import nn
 from torch.optim.lr_scheduler import CosineAnnealingLR, ExponentialLR, LRScheduler, MultiStepLR
 
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from gradmesh.training.pytorch.flat_module import FlatModule
 
 ROUND_COUNT = 30

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 import torch
+from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from torch import nn
 
-from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from gradmesh.training.pytorch.flat_module import FlatModule
 
 

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 import torch
+from gradmesh.training.pytorch.root_optimizer import TorchRootOptimizer
 from torch import nn
 
 from gradmesh.errors import InputError
 from gradmesh.training.pytorch.flat_module import FlatModule
-from gradmesh.training.pytorch.root_optimizer import TorchRootOptimizer
 
 
 def compare_with_pytorch(create_optimizer):

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from gradmesh.training.pytorch.root_optimizer import TorchRootOptimizer
 from torch import nn
 from torch.optim.lr_scheduler import CosineAnnealingLR
 
@@ -14,7 +15,6 @@ from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.learner import RestartAdapter
 from gradmesh.training.pytorch.flat_module import FlatModule
-from gradmesh.training.pytorch.root_optimizer import TorchRootOptimizer
 from tests.protocol.cluster import (
     create_simulator,
     find_leader,

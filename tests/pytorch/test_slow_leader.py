@@ -7,16 +7,16 @@ import msgspec
 import numpy as np
 import pytest
 import torch
+from gradmesh.pytorch.loop_optimizer import LoopOptimizer
+from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer
 from torch import nn
 
 from gradmesh.protocol import Gradient
-from gradmesh.pytorch.loop_optimizer import LoopOptimizer
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.pytorch.flat_module import FlatModule
-from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer
 from tests.protocol.cluster import TOPOLOGIES, create_settings, list_cores, run_to_position
 from tests.pytorch.test_training_scripts import run_workers, start_worker
 

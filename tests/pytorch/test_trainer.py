@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 import safetensors.torch
 import torch
+from gradmesh.protocol.learning import GradientTask
 from torch import nn, optim
 from torch.nn.functional import binary_cross_entropy_with_logits
 from torch.optim import lr_scheduler
 
 from gradmesh.data.batch import Batch
 from gradmesh.errors import InputError
-from gradmesh.protocol.learning import GradientTask
 from gradmesh.pytorch import TorchTrainer
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.logistic import LogisticTrainer

@@ -6,20 +6,20 @@ from itertools import product
 import numpy as np
 import pytest
 import torch
-from torch import nn
-
-from gradmesh.protocol import Gradient
 from gradmesh.protocol.defense.smoothing import GradientSmoother, SmoothingInverter
 from gradmesh.protocol.defense.sparsity import encode_unused_blocks, intersect_masks
-from gradmesh.simulation.scenario import Scenario
-from gradmesh.simulation.simulator import Simulator
-from gradmesh.simulation.weight_test import create_topology
-from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.root_optimizer import (
     BufferAveragingOptimizer,
     LoopSettings,
     TorchRootOptimizer,
 )
+from torch import nn
+
+from gradmesh.protocol import Gradient
+from gradmesh.simulation.scenario import Scenario
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology
+from gradmesh.training.pytorch.flat_module import FlatModule
 from tests.protocol.cluster import create_settings, list_cores, run_to_position
 from tests.pytorch.test_training_scripts import run_workers, start_worker
 

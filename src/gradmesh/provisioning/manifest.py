@@ -10,13 +10,22 @@ from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.job import Job
 from gradmesh.migration.jobs import convert_manifest
-from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site, TensorProfile
+from gradmesh.protocol import (
+    Amendment,
+    Member,
+    ProtocolSettings,
+    Site,
+    TensorProfile,
+    TrackingConfig,
+)
 from gradmesh.training.validation_limits import ShardSummary, compute_loss_tolerance
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
 
 # The range of protocol versions that this release can use.
 MIN_PROTOCOL_VERSION, PROTOCOL_VERSION = 4, 4
+# A share of 64 bits then has at most 512 kB.
+_MAX_SMALL_MODEL_SIZE = 2**16
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
@@ -31,6 +40,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
         row_digests: See `compute_row_digest`. Manifests of 0.4.0 and earlier have none.
         loss_scale: The ratio of a custom model's validation loss to the log loss.
+        has_buffers: Whether the model is a PyTorch module with floating-point buffers.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
 
@@ -49,6 +59,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     shard_fingerprints: tuple[ShardFingerprint, ...] = ()
     row_digests: tuple[str, ...] = ()
     loss_scale: float = 1.0
+    has_buffers: bool = False
     gossip_job: dict[str, Any] | None = None
 
     def create_protocol_settings(self) -> ProtocolSettings:
@@ -56,6 +67,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
             self.job.create_protocol_settings(),
             runs_all_rounds=self.runs_all_rounds,
             tensors=self.tensors,
+            tracking=self._resolve_tracking(),
             validation_tolerance=self._compute_validation_tolerance(),
             positive_rate=self.encoding.positive_rate,
         )
@@ -70,6 +82,13 @@ class Manifest(Struct, frozen=True, kw_only=True):
             )
             if row_count
         ]
+
+    def _resolve_tracking(self) -> TrackingConfig:
+        """With under 64 bits, a large gradient rounds away the smaller values of its block."""
+        size = sum(tensor.row_count * tensor.width for tensor in self.tensors)
+        if self.job.model.factory and (self.has_buffers or 0 < size <= _MAX_SMALL_MODEL_SIZE):
+            return msgspec.structs.replace(self.job.tracking, share_bits=64)
+        return self.job.tracking
 
     def _compute_validation_tolerance(self) -> float:
         training, model = self.job.training, self.job.model

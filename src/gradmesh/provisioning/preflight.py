@@ -114,6 +114,7 @@ def check_job(
         row_digests=tuple(map(compute_row_digest, shards)),
         encoding=encoding,
         model_layout=layout.compute_fingerprint(),
+        has_buffers=getattr(trainer, "has_buffers", False),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),
     )
     if job.model.factory and job.training.early_stopping:

@@ -5,6 +5,7 @@ has, and then the real schedulers take their step.
 """
 
 import warnings
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -18,11 +19,13 @@ from gradmesh.training.pytorch.serialization import ValuePacker, assign_item
 
 # Packed values with the keys "group/OPTIMIZER/GROUP/NAME", "scheduler/INDEX/NAME",
 # "loop_state/NAME" and "requires_grad". In a difference, a removed item has the value `_DELETED`.
+# ["original", value] is a mutable object that the program created the item with, and may refer to.
 Settings = dict[str, Any]
 
 MAX_EDIT_COUNT = 1024
 _DELETED = ["deleted"]
 _GRADIENT_FLAGS = "requires_grad"
+_MUTABLE_TYPES = {list, dict, Counter, defaultdict, Tensor}
 
 
 class LastEdit(NamedTuple):
@@ -67,41 +70,61 @@ class ProgramSettings:
         self._optimizers = list({id(item.param_groups): item for item in wrapped}.values())
         self._schedulers = find_wrapped_objects(schedulers, LRScheduler)
         self._loop_state = loop_state
+        self._originals = {prefix: dict(items) for prefix, items in self._list_owners()}
         self.read_values()
 
     def read_values(self) -> Settings:
         settings: Settings = {_GRADIENT_FLAGS: [p.requires_grad for p in self._parameters.values()]}
-        for index, optimizer in enumerate(self._optimizers):
-            for group_index, group in enumerate(optimizer.param_groups):
-                settings |= self._packer.pack_items(group, f"group/{index}/{group_index}/")
-        for index, scheduler in enumerate(self._schedulers):
-            settings |= self._packer.pack_items(vars(scheduler), f"scheduler/{index}/")
+        for prefix, items in self._list_owners():
+            settings |= self._packer.pack_items(items, prefix)
+            for name, original in self._get_originals(prefix).items():
+                is_kept = type(original) in _MUTABLE_TYPES and items.get(name) is original
+                if is_kept and (key := f"{prefix}{name}") in settings:
+                    settings[key] = ["original", settings[key]]
         for name, value in self._loop_state.items():
-            state = value.state_dict() if hasattr(value, "state_dict") else value
-            settings[f"loop_state/{name}"] = self._packer.pack_value(state)
+            if (key := f"loop_state/{name}") not in settings:
+                state = value.state_dict() if hasattr(value, "state_dict") else value
+                settings[key] = ["state_dict", self._packer.pack_value(state)]
         self.current = settings
         return settings
 
     def write_values(self, settings: Settings) -> None:
-        # An update in place fails if two groups share an object here, but not in `settings`.
-        for assign in (assign_item, dict.__setitem__):
-            if not (difference := compute_difference(self.current, settings)):
-                return
-            flags = difference.pop(_GRADIENT_FLAGS, ())
-            for parameter, flag in zip(self._parameters.values(), flags, strict=False):
-                parameter.requires_grad = flag
-            for key, packed in difference.items():
-                items, name = self._locate_item(key)
-                if packed == _DELETED:
+        if not (difference := compute_difference(self.current, settings)):
+            return
+        flags = difference.pop(_GRADIENT_FLAGS, ())
+        for parameter, flag in zip(self._parameters.values(), flags, strict=False):
+            parameter.requires_grad = flag
+        for key, packed in difference.items():
+            items, name = self._locate_item(key)
+            match packed:
+                case ["deleted"]:
                     items.pop(name, None)
-                elif hasattr(items.get(name), "load_state_dict"):
-                    items[name].load_state_dict(self._packer.unpack_value(packed))
-                else:
-                    assign(items, name, self._packer.unpack_value(packed))
-            for optimizer in self._optimizers:
-                groups = optimizer.param_groups
-                groups[:] = [group for group in groups if "params" in group]
-            self.read_values()
+                case ["state_dict", state]:
+                    items[name].load_state_dict(self._packer.unpack_value(state))
+                case ["original", value]:
+                    items[name] = self._get_originals(key.removesuffix(name)).get(name)
+                    assign_item(items, name, self._packer.unpack_value(value))
+                case _:
+                    items[name] = self._packer.unpack_value(packed)
+        for optimizer in self._optimizers:
+            optimizer.param_groups[:] = [
+                item for item in optimizer.param_groups if "params" in item
+            ]
+        self.read_values()
+
+    def _list_owners(self) -> Iterator[tuple[str, dict[str, Any]]]:
+        for index, optimizer in enumerate(self._optimizers):
+            for group_index, group in enumerate(optimizer.param_groups):
+                yield f"group/{index}/{group_index}/", group
+        for index, scheduler in enumerate(self._schedulers):
+            yield f"scheduler/{index}/", vars(scheduler)
+        yield "loop_state/", self._loop_state
+
+    def _get_originals(self, prefix: str) -> dict[str, Any]:
+        """An added group shares the objects in its optimizer's `defaults`."""
+        if prefix in self._originals:
+            return self._originals[prefix]
+        return getattr(self._optimizers[int(prefix.split("/")[1])], "defaults", {})
 
     def _locate_item(self, key: str) -> tuple[dict[str, Any], str]:
         kind, path = key.split("/", 1)

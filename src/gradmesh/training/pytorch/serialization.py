@@ -2,7 +2,7 @@
 
 A packed value is None, a bool, a number, a string, a tensor, or a list that starts with the name
 of a type: ["dict", pairs], [SEQUENCE_TYPE, items, maximum length], ["parameter", index],
-["parameter_id", index], ["array", tensor], ["tensor", dtype, nested lists] or ["nan"].
+["parameter_id", index], ["array", tensor], ["tensor", dtype, is_cpu, nested lists] or ["nan"].
 """
 
 import json
@@ -82,8 +82,9 @@ class ValuePacker:
                 return float("nan")
             case ["array", tensor]:
                 return self.unpack_value(tensor).numpy(force=True)
-            case ["tensor", type_name, values]:
-                return torch.tensor(values, dtype=getattr(torch, type_name))
+            case ["tensor", type_name, is_cpu, values]:
+                device = "cpu" if is_cpu else next(iter(self._parameters.values())).device
+                return torch.tensor(values, dtype=getattr(torch, type_name), device=device)
             case ["dict", items]:
                 return {self.unpack_value(key): self.unpack_value(item) for key, item in items}
             case ["deque", items, max_length]:
@@ -96,7 +97,7 @@ class ValuePacker:
         if id(tensor) in self._indexes:
             return ["parameter", self._indexes[id(tensor)]]
         if self._copies_tensors:
-            return ["tensor", _get_type_name(tensor), tensor.tolist()]
+            return ["tensor", _get_type_name(tensor), tensor.is_cpu, tensor.tolist()]
         return tensor
 
 

@@ -70,6 +70,7 @@ class TorchTrainer:
         if not isinstance(module, torch.jit.ScriptModule):
             check_call(module.forward, _INPUT_NAMES, f"{type(module).__name__}.forward")
         self.layout = flat_module.layout
+        self.has_buffers = len(flat_module.parameters) < len(flat_module.sizes)
 
     def create_parameters(self, seed: int) -> FloatVector:
         return self._create_flat_module(seed).create_vector()
