@@ -5,7 +5,8 @@ from dataclasses import replace
 import numpy as np
 
 from gradmesh.protocol import GradientTask, Step
-from gradmesh.protocol.wire.medians import select_hyperparameters
+from gradmesh.protocol.reduce.proposals import _merge_hyperparameters
+from gradmesh.protocol.wire.pushes import Total
 from gradmesh.training.learner import create_learner
 
 
@@ -13,7 +14,8 @@ def create_step(gradients, position, step_index):
     mean = np.mean([gradient.values for gradient in gradients], axis=0)
     assert np.abs(mean).max() < 2**15
     usage = np.bitwise_or.reduce([np.frombuffer(item.usage, np.uint8) for item in gradients])
-    hyperparameters = select_hyperparameters([item.hyperparameters for item in gradients])
+    totals = [Total(0, 0, 1, 1.0, 0, 0.0, hyperparameters=g.hyperparameters) for g in gradients]
+    hyperparameters = _merge_hyperparameters(totals)
     return Step(mean, position, step_index, usage.tobytes(), hyperparameters)
 
 

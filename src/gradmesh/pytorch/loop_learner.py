@@ -11,6 +11,7 @@ from collections.abc import Generator
 from typing import NamedTuple, TypeVar
 
 from gradmesh.errors import InputError
+from gradmesh.migration.pytorch_state import complete_edits, has_incomplete_edits
 from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.schedule import (
@@ -80,7 +81,7 @@ class LoopLearner:
         self._is_first_round = True
         # The cursor of `_outcome`, until the next step or load.
         self._step_index: int | None = None
-        self._seen_settings = replica.program.current
+        self._seen_settings = self._caught_up_settings = replica.program.current
         self._has_skipped_edit = False
         # A loop that records an edit in its own variable does not make it again.
         self._future_edits: dict[int, Settings] = {}
@@ -105,9 +106,16 @@ class LoopLearner:
         edits, self._step_index = self._schedule.edits.get(step.position, {}), None
         self._has_skipped_edit |= bool(edits.keys() - self._outcome.edits.keys())
 
-    def load_state(self, state: LearnerState) -> None:
+    def load_state(self, state: LearnerState) -> LoopCall[None]:
         edits, initial, self._step_index = self._schedule.edits, self._schedule.initial, None
         self._replica.load_state(state)
+        if has_incomplete_edits(state):
+            for _ in range(_CATCH_UP_COUNT * (not self._positions)):
+                body = Body(self._schedule.position - 1, 0, self._local_steps)
+                self._outcome = yield from self._run_body(body, self._seen_settings)
+                self._caught_up_settings = self._seen_settings
+            self._replica.load_state(complete_edits(state, initial, self._caught_up_settings))
+            self._replica.is_exact = not self._outcome.result.is_loader_empty
         self._retain_edits(edits, self._schedule.position)
         if self._is_first_start and not self._replica.step_count:
             for key in compute_difference(initial, expected := self._schedule.initial):

@@ -100,7 +100,7 @@ class OptimizerState:
         }
 
     def load_content(self, content: dict[str, Any]) -> None:
-        if content["optimizer_types"] != self._type_names:
+        if content["optimizer_types"] not in (None, self._type_names):
             raise InputError(
                 f"the job's state has the optimizers {content['optimizer_types']}, but the program "
                 f"has {self._type_names}; use the same ones on every worker and at every start"

@@ -11,6 +11,8 @@ body changes either travels in a `Report`, or is a write that every worker makes
     optimizer_types, states, extras, attributes, medians                         (`OptimizerState`)
     integer_buffers                                                              (`SharedBuffers`)
     built_in_state: the bytes of gradmesh's own optimizer, as a tensor, if the job uses that
+
+If `initial_settings` is null, the program's apply, and `settings` has only what a step has changed.
 """
 
 import math
@@ -167,7 +169,8 @@ class Replica:
         if self._has_run_body:
             return False
         report, _ = self._decode_report(step)
-        return report.has_written > self._has_written or report.hook_count > self._hook_count
+        lacks_objects = report.hook_count > self._hook_count or self.schedule.lacks_functions
+        return lacks_objects or report.has_written > self._has_written
 
     def apply_step(self, step: Step) -> None:
         self.is_exact &= not self.needs_body(step)

@@ -70,6 +70,8 @@ class ProgramSettings:
         self._optimizers = list({id(item.param_groups): item for item in wrapped}.values())
         self._schedulers = find_wrapped_objects(schedulers, LRScheduler)
         self._loop_state = loop_state
+        # A loop that adds a group to a `LambdaLR` appends a function, which no state can hold.
+        self._functions: list[list[object]] = [[] for _ in self._schedulers]
         self._originals = {prefix: dict(items) for prefix, items in self._list_owners()}
         self.read_values()
 
@@ -81,6 +83,10 @@ class ProgramSettings:
                 is_kept = type(original) in _MUTABLE_TYPES and items.get(name) is original
                 if is_kept and (key := f"{prefix}{name}") in settings:
                     settings[key] = ["original", settings[key]]
+        for index, scheduler in enumerate(self._schedulers):
+            if functions := getattr(scheduler, "lr_lambdas", None):
+                self._functions[index][: len(functions)] = functions
+                settings[f"scheduler/{index}/lr_lambdas"] = ["functions", index, len(functions)]
         for name, value in self._loop_state.items():
             if (key := f"loop_state/{name}") not in settings:
                 state = value.state_dict() if hasattr(value, "state_dict") else value
@@ -101,6 +107,8 @@ class ProgramSettings:
                     items.pop(name, None)
                 case ["state_dict", state]:
                     items[name].load_state_dict(self._packer.unpack_value(state))
+                case ["functions", index, count]:
+                    items[name] = self._functions[index][:count]
                 case ["original", value]:
                     items[name] = self._get_originals(key.removesuffix(name)).get(name)
                     assign_item(items, name, self._packer.unpack_value(value))
@@ -143,12 +151,13 @@ class ProgramSettings:
 
 
 class Schedule:
-    """Every worker with the same log has the same attributes.
+    """Every worker with the same log has the same `export_content`.
 
     Attributes:
         position: The round that follows the last step.
         edits: What the loop changed in each round. Beyond `MAX_EDIT_COUNT`, close ones are merged.
         last_edit: The latest one that did not come from a program's first iteration.
+        lacks_functions: Whether the last load needs objects that only the loop can create.
     """
 
     def __init__(
@@ -172,6 +181,7 @@ class Schedule:
         self.edits: dict[int, Settings] = {}
         self.last_edit: LastEdit | None = None
         self.initial = self._settings = program.current
+        self.lacks_functions = False
         self._rewound: dict[int, Settings] = {}
 
     def get_settings(self, position: int) -> Settings:
@@ -216,15 +226,23 @@ class Schedule:
         }
 
     def load_content(self, content: dict[str, Any]) -> None:
-        if content["scheduler_types"] != self._type_names:
+        if content["scheduler_types"] not in (None, self._type_names):
             raise InputError(
                 f"the job's state has the schedulers {content['scheduler_types']}, but the program "
                 f"has {self._type_names}; use the same ones on every worker and at every start"
             )
         self.position, self.edits, self._rewound = content["position"], dict(content["edits"]), {}
         self.last_edit = content["last_edit"] and LastEdit(*content["last_edit"])
-        self.initial, self._settings = content["initial_settings"], content["settings"]
+        self.initial, self._settings = (
+            content["initial_settings"] or self.initial,
+            content["settings"],
+        )
+        if content["initial_settings"] is None:
+            ((_, replayed),) = self._replay_rounds({self.position})
+            self._program.write_values(replayed | self._settings)
+            self._settings = self._program.current
         self._program.write_values(self._settings)
+        self.lacks_functions = bool(compute_difference(self._program.current, self._settings))
 
     def _merge_closest_edits(self) -> None:
         """A merged edit counts from the round of the next one."""
