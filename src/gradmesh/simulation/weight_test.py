@@ -29,13 +29,13 @@ class QuadraticLearner(Optimizer):
         layout = ParameterLayout([TensorSpec("weights", (parameter_count,))])
         super().__init__(layout, config, np.zeros(parameter_count, np.float32))
         self.center = center
-        self._best_position = best_position
+        self.best_position = best_position
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
         label, model = not task.has_zero_labels, self.get_parameters()
         values = None if self.center is None else model - label * self.center
         loss = 0.0 if values is None else float(values @ values) / 2
-        overfit = _OVERFIT_PER_ROUND * max(0, task.position - self._best_position)
+        overfit = _OVERFIT_PER_ROUND * max(0, task.position - self.best_position)
         return Gradient(
             values,
             loss,

@@ -26,7 +26,7 @@ _OPERATIONS = {"learner": "optimizer", "vectors": "vectors", "commits": "sync", 
 
 
 class SimulatedWorker(SimulatedMachine):
-    """`learner` is that of the latest process."""
+    """`learner` and `log_condition` are those of the latest process."""
 
     _is_first_start = True
 
@@ -88,7 +88,8 @@ class SimulatedWorker(SimulatedMachine):
             self._observer,
             self._write_event,
         )
-        is_first_start, self._is_first_start = self._is_first_start, False
+        self.log_condition = recovery.get_condition(self._is_first_start)
+        self._is_first_start = False
         self._computations: dict[QueueName, deque[Compute[Any]]] = defaultdict(deque)
         self._reported_round: int | None = None
         self.learner = scenario.create_learner(self.index)
@@ -99,7 +100,7 @@ class SimulatedWorker(SimulatedMachine):
             recovery.store,
             self.learner,
             self._signer,
-            recovery.get_condition(is_first_start),
+            self.log_condition,
             self._rng.randrange(1, 2**62),
             self._now,
         )

@@ -23,7 +23,7 @@ class Observer:
         """The last record is durable."""
 
     def observe_checkpoint(self, digest: bytes, parts: Sequence[Buffer]) -> None:
-        """The process is about to store the concatenation of `parts`."""
+        """The concatenation of `parts` is durable."""
 
     def observe_send(self, peer: int, payload: Payload) -> None:
         """The process is about to hand an encoded packet to the network."""
@@ -49,5 +49,5 @@ class ObservedStore(DiskStore):
         self._observer.observe_sync()
 
     def write_checkpoint(self, digest: bytes, parts: Sequence[Buffer]) -> None:
-        self._observer.observe_checkpoint(digest, parts)
         super().write_checkpoint(digest, parts)
+        self._observer.observe_checkpoint(digest, parts)

@@ -67,9 +67,12 @@ def create_entry(
         checkpoint=next(reversed(context.plan.list_certified_checkpoints()), None),
         duplicates=encode_mask(duplicate_mask),
         next_term=next_term,
+        plan=context.plan.create_summary(context.head.index),
         disputed_index=verdicts.disputed_index,
     )
-    return ProposedEntry(Entry(SignedHeader(msgspec.msgpack.encode(header), {}), vector), round_input)
+    return ProposedEntry(
+        Entry(SignedHeader(msgspec.msgpack.encode(header), {}), vector), round_input
+    )
 
 
 def has_enough_totals(context: RoundContext, totals: Mapping[int, Total]) -> bool:

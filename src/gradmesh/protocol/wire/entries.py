@@ -101,6 +101,21 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
     has_expired_rows: bool = False
 
 
+class PlanSummary(Struct, frozen=True, array_like=True):
+    """The fields of a `RoundPlan` with which a reader can replay the log without the ledger.
+
+    Attributes:
+        restored_index: The checkpoint that the plan's entry has loaded.
+        has_result: Whether the model is final.
+    """
+
+    round: Count = 0
+    position: Count = 0
+    restored_index: Count | None = None
+    has_result: bool = False
+    is_final: bool = False
+
+
 class Header(Struct, frozen=True, omit_defaults=True):
     """What the roots sign. An entry without `round_sum` is a no-op.
 
@@ -116,6 +131,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
         duplicates: The workers that had pushed through two parents, which prevented a sum.
         next_term: Set in the last entry of a term that ends on schedule.
         disputed_index: That of a checkpoint on which too few workers agree. It ends the job.
+        plan: The one after `parent`.
     """
 
     term: Count
@@ -129,6 +145,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     duplicates: EncodedMask = b""
     next_term: Count | None = None
     disputed_index: Count | None = None
+    plan: PlanSummary = PlanSummary()
 
     @property
     def index(self) -> int:

@@ -1,12 +1,13 @@
 """What the log up to one entry prescribes for the next. `progress.ledger` derives it."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.protocol.wire.entries import CheckpointId
+from gradmesh.protocol.wire.entries import CheckpointId, PlanSummary
 from gradmesh.protocol.wire.pushes import Total
 
 
@@ -40,6 +41,7 @@ class RoundPlan:
         checkpoints: Those to retain, by ascending index. A new one has the index of this entry or
             of its parent. The log before the second newest certified one is discarded.
         is_final: Whether the last checkpoint is the result, and certified. It never becomes False.
+        restored_indexes: The checkpoint that each restore in the retained log has loaded.
     """
 
     round: int
@@ -54,6 +56,14 @@ class RoundPlan:
     awaited_mask: int = 0
     required_mask: int = 0
     is_final: bool = False
+    restored_indexes: Mapping[int, int] = field(default_factory=dict)
+
+    def create_summary(self, entry_index: int) -> PlanSummary:
+        restored_index, has_result = (
+            self.restored_indexes.get(entry_index),
+            not self.needs_gradients,
+        )
+        return PlanSummary(self.round, self.position, restored_index, has_result, self.is_final)
 
     def get_cursor(self, index: int) -> int:
         return int(self.cursors[index]) if index < len(self.cursors) else 0

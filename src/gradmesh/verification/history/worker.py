@@ -145,7 +145,8 @@ class WorkerChecker:
             self._add_finding("push_durability", f"pushed at entry {vote.head[1]} before its sync")
         if vote.head not in self._durable_ids:
             self._add_finding("entry_durability", f"voted for {vote.head[:2]} before its sync")
-        if vote.term < term:
+        # With term 0, an aggregator forwards a sum without a vote of its own.
+        if 0 < vote.term < term:
             message = f"voted in term {vote.term} after it synced term {term}"
             self._add_finding("term_monotonicity", message)
 
