@@ -14,6 +14,8 @@ from torch.optim.lr_scheduler import (
 )
 
 from gradmesh.errors import InputError
+from gradmesh.training.pytorch.schedule import MAX_EDIT_COUNT
+from tests.pytorch.single_loop import SingleLoop
 
 ROUND_COUNT = 30
 

@@ -6,7 +6,10 @@ from functools import partial
 import numpy as np
 import pytest
 import torch
+from torch import nn
+from torch.optim import Optimizer
 
+from gradmesh.errors import InputError
 from tests.pytorch.single_loop import SingleLoop
 
 
