@@ -14,6 +14,7 @@ from collections.abc import Hashable, Iterable, Iterator
 from gradmesh.chunks import MIN_CHUNK_BYTES
 from gradmesh.protocol.wire.actions import Send
 from gradmesh.protocol.wire.entries import EntryId
+from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.messages import Message, Packet, PeerState, Proposal, Submission
 
 _REPEATED_ACKNOWLEDGMENT_COUNT = 64
@@ -47,6 +48,10 @@ class Link:
     @property
     def is_acknowledged(self) -> bool:
         return not self._unacknowledged
+
+    @property
+    def is_finished(self) -> bool:
+        return bool(decode_mask(self.state.finished) >> self.peer & 1)
 
     def get_key(self, slot: Hashable) -> Hashable:
         """Return the key that has arrived or is on its way, or None."""

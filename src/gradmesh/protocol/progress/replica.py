@@ -90,11 +90,12 @@ class Replica:
     def is_current(self) -> bool:
         return self.entry == self._log.public_head and self.started_at == math.inf
 
-    def list_own_digests(self) -> list[bytes]:
-        """Return those of its checkpoints that the log may still certify, and forget the others."""
+    def list_own_digests(self) -> list[bytes] | None:
+        """Return those of its checkpoints that the plan lists, or None while one is written."""
         indexes = {checkpoint.index for checkpoint in self._job_log.state.plan.checkpoints}
         self._own = {entry: own for entry, own in self._own.items() if entry.index in indexes}
-        return [own.id.digest for own in self._own.values() if own]
+        digests = [own.id.digest for own in self._own.values() if own]
+        return digests if len(digests) == len(self._own) else None
 
     def list_reports(self) -> tuple[CheckpointId, ...]:
         """Return the value of `Vote.checkpoints`."""

@@ -1,0 +1,83 @@
+"""When a worker leaves a parent that answers its probes, or asks to replace such a leader."""
+
+import math
+
+from gradmesh.protocol.consensus.terms import Election
+from gradmesh.protocol.overlay.routes import Router
+from gradmesh.protocol.overlay.timeouts import Timeouts
+from gradmesh.protocol.wire.entries import Header
+from gradmesh.protocol.wire.masks import decode_mask
+from gradmesh.protocol.wire.settings import NetworkConfig
+
+# A worker waits longer than its parent does, because the omitting worker may be above both.
+_OMISSIONS_PER_LEVEL = 3
+_SPARE_ENTRY_COUNT = 32
+
+
+class Watchdog:
+    """The state of one term. Without the defence, a leader is trusted to resign by itself."""
+
+    def __init__(
+        self,
+        index: int,
+        election: Election,
+        router: Router,
+        timeouts: Timeouts,
+        network: NetworkConfig,
+        now: float,
+    ) -> None:
+        self._index = index
+        self._election = election
+        self._router = router
+        self._timeouts = timeouts
+        self._network = network
+        self._omission_count = self._entry_count = 0
+        self._has_timed_out = False
+        self._suspected_at = -math.inf
+        self._resign_at = now + network.liveness_timeout_seconds
+
+    def check_entry(self, header: Header, present_mask: int, *, has_pushed: bool) -> None:
+        """Notice a parent that drops this worker's pushes, and a leader that omits or stays."""
+        election, roster = self._election, self._election.roster
+        if not roster.is_defended or header.term != election.term:
+            return
+        self._entry_count += 1
+        voter_mask = decode_mask(header.voters)
+        if voter_mask >> self._index & 1:
+            self._omission_count = max(0, self._omission_count - 1)
+        else:
+            self._omission_count += has_pushed
+        is_faulty = self._entry_count > 2 * self._network.reroute_rounds + _SPARE_ENTRY_COUNT
+        is_faulty |= (election.request_mask & ~voter_mask).bit_count() > roster.attacker_count
+        if self._omission_count >= _OMISSIONS_PER_LEVEL * max(1, len(self._router.path or ()) - 1):
+            self._omission_count = 0
+            is_faulty |= not self._router.suspect_parent()
+        if is_faulty:
+            election.request_view_change(present_mask)
+
+    def check_progress(self, pushed_at: float, present_mask: int, now: float) -> None:
+        """`pushed_at` is when this worker did its part in the current round, or infinity."""
+        parent, seconds = self._router.parent, self._timeouts.leader_seconds
+        if not (parent and self._election.roster.is_defended):
+            return
+        if parent.state.wait_reason in ("start", "restart", "recovery"):
+            seconds += self._network.start_timeout_seconds
+        if now >= max(pushed_at, self._suspected_at) + seconds:
+            self._suspected_at = now
+            self._router.suspect_parent()
+            if parent.state.wait_reason != "recovery":
+                self._record_timeout()
+            self._election.request_view_change(present_mask)
+
+    def must_resign(self, closed_at: float, now: float, *, can_certify: bool) -> bool:
+        """For the leader. `closed_at` is when its disk or its closed round began to hold it up."""
+        if can_certify:
+            self._resign_at = now + self._network.link_timeout_seconds / 2
+        if is_stalled := now >= closed_at + self._timeouts.leader_seconds:
+            self._record_timeout()
+        return is_stalled or now >= self._resign_at
+
+    def _record_timeout(self) -> None:
+        if not self._has_timed_out:
+            self._has_timed_out = True
+            self._timeouts.record_leader_timeout()

@@ -1,0 +1,99 @@
+"""A worker's status. What it says of the other members comes from its log."""
+
+import math
+
+from msgspec.structs import replace
+
+from gradmesh.protocol.consensus.roster import format_term
+from gradmesh.protocol.node import Node
+from gradmesh.protocol.progress.job_state import JobState
+from gradmesh.protocol.progress.weights import list_member_statuses, summarize_weights
+from gradmesh.protocol.wire.masks import decode_mask, list_indexes
+from gradmesh.protocol.wire.status import (
+    AuditVerdict,
+    CheckpointStatus,
+    Finding,
+    MemberStatus,
+    TermStatus,
+    WorkerStateName,
+    WorkerStatus,
+)
+
+
+def create_status(node: Node) -> WorkerStatus:
+    state, committed, members = node.state, node.committed_state, _list_members(node)
+    term, parent = _describe_term(node), node.roles.router.parent
+    summary = summarize_weights(committed.ledger, node.membership)
+    absent = (m.index for m in members if m.state == "unreachable" or m.index in term.lagging_workers)
+    messages = node.job_log.committer.hard_state.findings
+    findings = [Finding(node.index, "lost_commits", message) for message in messages]
+    checkpoints = tuple(
+        CheckpointStatus(item.index, item.round, item.position, certified.size, certified.digest)
+        for item in committed.plan.checkpoints
+        if (certified := item.certified)
+    )
+    return WorkerStatus(
+        index=node.index,
+        state=_get_own_state(node),
+        round=node.reported_round,
+        step_index=state.plan.get_cursor(node.index),
+        loss=node.loss if math.isfinite(node.loss) else 0.0,
+        neighbors=(parent.peer,) if parent else (),
+        membership_version=node.membership.version,
+        audit=_create_verdict(state, summary.missing_workers if node.is_finished else tuple(absent)),
+        missing_workers=summary.missing_workers if node.is_finished else (),
+        removed_workers=dict(summary.removed_workers),
+        members=members,
+        clock=state.plan.position,
+        findings=tuple(dict.fromkeys(findings + node.notices.list_findings())),
+        term=term,
+        model_membership_version=node.committed_version,
+        start_membership_version=node.start_membership_version * (node.reported_round is None),
+        final_digest=checkpoints[-1].digest if node.is_finished else b"",
+        extension_rounds=state.ledger.extension_rounds,
+        remaining_rounds=state.ledger.remaining_rounds,
+        checkpoints=checkpoints,
+    )
+
+
+def _describe_term(node: Node) -> TermStatus:
+    election, wait = node.election, node.wait_state
+    masks = (wait.required * bool(node.wait_reason), wait.slow, wait.lagging)
+    required, slow, lagging = (
+        () if node.is_finished else tuple(list_indexes(decode_mask(mask))) for mask in masks
+    )
+    name = format_term(election.term)
+    return TermStatus(name, election.leader, node.wait_reason, required, slow, lagging)
+
+
+def _create_verdict(state: JobState, missing_workers: tuple[int, ...]) -> AuditVerdict:
+    """The roots check the tracker sum of every round, and the ledger keeps the first failure."""
+    if state.ledger.failed_index:
+        return AuditVerdict("failed", state.ledger.failed_index, None, missing_workers)
+    if not state.plan.round:
+        return AuditVerdict(missing_workers=missing_workers)
+    verdict = AuditVerdict("passed", state.entry.index, 0.0 if state.header else None)
+    return replace(verdict, verdict="incomplete", missing_workers=missing_workers) if missing_workers else verdict
+
+
+def _get_own_state(node: Node) -> WorkerStateName:
+    if node.is_finished:
+        return "finished"
+    return "recovering" if node.reported_round is None else "training"
+
+
+def _list_members(node: Node) -> tuple[MemberStatus, ...]:
+    committed_round, statuses = node.committed_state.plan.round, []
+    connected_mask = node.roles.router.subtree_mask | decode_mask(node.wait_state.slow)
+    connected_mask |= node.discovery.reachable_mask or node.state.voter_mask
+    for status in list_member_statuses(node.state.ledger, node.membership):
+        index, round_number = status.index, min(status.round, committed_round)
+        state: WorkerStateName = "training" if connected_mask >> index & 1 else "unreachable"
+        if index == node.index:
+            state, round_number = _get_own_state(node), node.job_log.durable_round
+        elif node.completion.finished_mask >> index & 1:
+            state, round_number = "finished", committed_round
+        elif state == "training" and node.discovery.recovering_mask >> index & 1:
+            state = "recovering"
+        statuses.append(replace(status, state=state, round=round_number))
+    return tuple(statuses)

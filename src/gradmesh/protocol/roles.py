@@ -1,0 +1,150 @@
+"""A worker's roles in one term, and what it tells its neighbors about them."""
+
+import math
+from collections.abc import Callable
+
+from gradmesh.protocol.consensus.certificates import Verifier
+from gradmesh.protocol.consensus.log import ReplicatedLog
+from gradmesh.protocol.consensus.terms import Election
+from gradmesh.protocol.overlay.links import Link, LinkTable
+from gradmesh.protocol.overlay.routes import Router
+from gradmesh.protocol.overlay.timeouts import Timeouts
+from gradmesh.protocol.overlay.watchdog import Watchdog
+from gradmesh.protocol.reduce.aggregator import Aggregator
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.cosigner import Cosigner
+from gradmesh.protocol.reduce.deadlines import Subtree
+from gradmesh.protocol.reduce.inbox import Inbox
+from gradmesh.protocol.reduce.leader import Leader
+from gradmesh.protocol.reduce.proposals import ProposedEntry
+from gradmesh.protocol.wire.actions import ActionSink
+from gradmesh.protocol.wire.masks import create_mask, encode_mask
+from gradmesh.protocol.wire.messages import (
+    Endorsement,
+    PeerState,
+    PrematureMessageError,
+    Proposal,
+    ProposalInput,
+    Submission,
+)
+
+
+class TermRoles:
+    """Every worker aggregates, unless it leads. A leader that has resigned has no path."""
+
+    def __init__(
+        self,
+        index: int,
+        context: RoundContext,
+        election: Election,
+        log: ReplicatedLog,
+        verifier: Verifier,
+        links: LinkTable,
+        timeouts: Timeouts,
+        emit: ActionSink,
+        append_entry: Callable[[ProposedEntry], None] | None,
+        now: float,
+    ) -> None:
+        """`append_entry` is None unless this worker leads the term."""
+        self._index = index
+        self._links = links
+        self.term, roster, network = context.term, context.roster, context.settings.network
+        self.router = Router(index, self.term, roster, context.present_mask, links)
+        self.watchdog = Watchdog(index, election, self.router, timeouts, network, now)
+        self.inbox = Inbox(index, verifier.signer, context, emit, now)
+        self.aggregator = Aggregator(self.inbox, self.router, emit)
+        self.leader: Leader | None = None
+        self.cosigner: Cosigner | None = None
+        if append_entry:
+            self.leader = Leader(self.inbox, log, verifier, links, emit, append_entry)
+            self.router.is_leading = True
+        elif self.term and index in roster.list_cosigners(self.term):
+            self.cosigner = Cosigner(context, log, verifier, links, emit)
+        # The workers that started the term count as connected while they dial their new parents.
+        requests = election.certificate.view_changes if election.certified_term == self.term else ()
+        self._dialing_mask = create_mask(item.index for item in requests) or context.present_mask
+        self._dialing_until = now + network.link_timeout_seconds
+
+    @property
+    def deadline(self) -> float:
+        return (self.leader or self.aggregator).deadline
+
+    @property
+    def has_closed_round(self) -> bool:
+        """Whether co-signers may have signed its next entry, which then fixes that one's parent."""
+        return self.leader is not None and self.leader.closed_at < math.inf
+
+    def start_round(self, context: RoundContext, now: float) -> None:
+        self.inbox.start_round(context, now)
+        if self.leader:
+            self.leader.start_round()
+
+    def resign_leadership(self) -> None:
+        if self.leader:
+            self.leader.start_round()
+        self.leader, self.router.is_leading = None, False
+
+    def receive_message(self, link: Link, message: Submission | Proposal | Endorsement) -> None:
+        if isinstance(message, Endorsement):
+            if self.leader:
+                self.leader.receive_endorsement(link, message)
+        elif isinstance(message, Proposal | ProposalInput):
+            term = message.header.header.term if isinstance(message, Proposal) else message.term
+            if self._is_current(term) and self.cosigner:
+                self.cosigner.receive_message(link, message)
+        elif (push := message.push).sender != link.peer:
+            raise ValueError(f"its push begins with the vote of worker {push.sender}")
+        elif self._is_current(max(vote.term for vote in push.votes.values())):
+            self.inbox.receive_push(push)
+
+    def poll(self, now: float, *, is_lagging: bool, start_deadline: float) -> None:
+        self.inbox.poll()
+        subtree = self.get_subtree(is_lagging=is_lagging)
+        if self.leader:
+            self._dialing_mask &= ~subtree.connected_mask if now < self._dialing_until else 0
+            subtree = subtree._replace(connected_mask=subtree.connected_mask | self._dialing_mask)
+            self.leader.poll(subtree, start_deadline, now)
+        else:
+            self.aggregator.poll(subtree, now)
+        if self.cosigner:
+            self.cosigner.poll(self.inbox.context)
+
+    def get_subtree(self, *, is_lagging: bool) -> Subtree:
+        router = self.router
+        return Subtree(router.subtree_mask, router.lagging_mask | is_lagging << self._index)
+
+    def offer_messages(self, link: Link) -> None:
+        aggregator = self.aggregator
+        if self.leader:
+            self.leader.offer_proposal(link)
+        elif aggregator.submission and link is self.router.parent and link.peer == aggregator.parent:
+            # A narrow link must not queue the pushes of rounds that have ended.
+            if aggregator.submission.push.head == self.inbox.context.head:
+                link.offer_message("push", (self.term, aggregator.submission_count), aggregator.submission)
+        if self.cosigner:
+            self.cosigner.offer_endorsement(link)
+
+    def describe_wait(self, *, is_waiting: bool, is_lagging: bool) -> PeerState:
+        """Return the fields that the leader decides, and that travel down the tree."""
+        leader, parent = self.leader, self.router.parent
+        if leader:
+            subtree = self.get_subtree(is_lagging=is_lagging)
+            has_quorum = self.inbox.context.roster.is_quorum(subtree.connected_mask)
+            is_announced = is_waiting or leader.wait_reason not in ("gradients", "stragglers")
+            return PeerState(
+                self.term,
+                lagging=encode_mask(subtree.lagging_mask),
+                wait_reason=(leader.wait_reason if has_quorum else "quorum") if is_announced else None,
+                required=encode_mask(leader.required_mask),
+                slow=encode_mask(leader.find_slow_workers(subtree, is_waiting=is_waiting)),
+            )
+        if parent is None or parent.state.term != self.term:
+            return PeerState(self.term, wait_reason="quorum" if is_waiting else None)
+        state = parent.state
+        return PeerState(
+            self.term,
+            lagging=state.lagging,
+            wait_reason=state.wait_reason,
+            required=state.required,
+            slow=state.slow,
+        )
