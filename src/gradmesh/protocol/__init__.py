@@ -1,6 +1,7 @@
 """The worker state machine. It imports no socket, file, clock or global random source."""
 
 from gradmesh.protocol.consensus.certificates import Verifier
+from gradmesh.protocol.consensus.log import read_entry
 from gradmesh.protocol.consensus.members import (
     Amendment,
     AmendmentAction,
@@ -16,14 +17,27 @@ from gradmesh.protocol.consensus.roster import (
     count_attackers,
     is_quorum_of,
 )
+from gradmesh.protocol.node import TICKS_PER_TIMEOUT, Node
 from gradmesh.protocol.overlay.trees import TreePlan
 from gradmesh.protocol.progress.ledger import Ledger, resume_ledger
 from gradmesh.protocol.progress.weights import (
     WeightSummary,
     list_member_statuses,
     summarize_weights,
+from gradmesh.protocol.progress.job_state import (
+    JobState,
+    StoredEntry,
+    decode_job_state,
+    encode_job_state,
+)
+from gradmesh.protocol.progress.replica import replay_log
+from gradmesh.protocol.progress.stored_state import (
+    StoredState,
+    create_stored_state,
+    read_stored_state,
 )
 from gradmesh.protocol.reduce.replay import is_input_conserved, replay_total
+from gradmesh.protocol.reporting import create_status
 from gradmesh.protocol.wire.actions import Compute, Log, QueueName, Send
 from gradmesh.protocol.wire.checkpoints import (
     Checkpoint,
@@ -106,6 +120,7 @@ __all__ = [
     "MEMBERS_PER_ATTACKER",
     "SIGNATURE_SIZE",
     "TERMS_PER_VERSION",
+    "TICKS_PER_TIMEOUT",
     "Amendment",
     "AmendmentAction",
     "AmendmentConflictError",
@@ -126,6 +141,7 @@ __all__ = [
     "Header",
     "Hyperparameters",
     "InfluenceConfig",
+    "JobState",
     "Learner",
     "LearnerState",
     "Ledger",
@@ -136,6 +152,7 @@ __all__ = [
     "MemberStatus",
     "Membership",
     "NetworkConfig",
+    "Node",
     "Owner",
     "Packet",
     "ProtocolSettings",
@@ -154,6 +171,8 @@ __all__ = [
     "Site",
     "Step",
     "Store",
+    "StoredEntry",
+    "StoredState",
     "TensorProfile",
     "TermStatus",
     "Total",
@@ -172,10 +191,14 @@ __all__ = [
     "compute_max_packet_bytes",
     "count_attackers",
     "create_mask",
+    "create_status",
+    "create_stored_state",
     "decode_checkpoint",
+    "decode_job_state",
     "decode_mask",
     "decode_packet",
     "decode_record",
+    "encode_job_state",
     "encode_mask",
     "encode_packet",
     "is_input_conserved",
@@ -183,6 +206,9 @@ __all__ = [
     "list_indexes",
     "list_member_statuses",
     "read_checkpoint",
+    "read_entry",
+    "read_stored_state",
+    "replay_log",
     "replay_total",
     "resume_ledger",
     "summarize_weights",

@@ -109,7 +109,9 @@ class Node:
         self._start_term(now, may_lead=False)
         self.handle_amendments((), now)
         for finding in state.hard_state.findings[-1:]:
-            self.notices.announce_notice(Notice("lost_commits", self._log.head.index, finding[:1000]))
+            self.notices.announce_notice(
+                Notice("lost_commits", self._log.head.index, finding[:1000])
+            )
 
     @property
     def deadline(self) -> float:
@@ -290,7 +292,9 @@ class Node:
         self._committer.update_state(certificate=election.certificate)
         is_first = hard_state.is_new and not self._log.head.index
         self._start_term(now, may_lead=hard_state.is_trusted or is_first or election.is_witnessed)
-        is_view_change = election.certificate.view_changes and election.certified_term == election.term
+        is_view_change = (
+            election.certificate.view_changes and election.certified_term == election.term
+        )
         if is_view_change and not self._is_final:
             message = f"worker {election.leader} leads term {format_term(election.term)}"
             self._emit(Log("election", message))
@@ -380,7 +384,9 @@ class Node:
             self._files.delete_checkpoints(needed + own_digests, now)
         is_silent = now >= self._progressed_at + network.liveness_timeout_seconds
         self._is_waiting = is_silent and not self._is_final
-        self.wait_state = roles.describe_wait(is_waiting=self._is_waiting, is_lagging=self._is_lagging)
+        self.wait_state = roles.describe_wait(
+            is_waiting=self._is_waiting, is_lagging=self._is_lagging
+        )
         if is_silent:
             discovery.update_masks(self._log.head, is_recovering=self.reported_round is None)
         present_mask = discovery.reachable_mask if is_silent else self.state.voter_mask
@@ -404,7 +410,9 @@ class Node:
             roles.watchdog.check_progress(arrival.time, inbox.context.present_mask, now)
         if self._is_waiting:
             required_mask = decode_mask(self.wait_state.required)
-            self.notices.check_remaining_members(roster, self.discovery.reachable_mask, required_mask)
+            self.notices.check_remaining_members(
+                roster, self.discovery.reachable_mask, required_mask
+            )
 
     def _update_routes(self, now: float) -> None:
         election = self.election
@@ -452,14 +460,18 @@ class Node:
             self._is_stopping = self.completion.may_exit(context.roster.mask, self.links, now)
             return
         if self.index not in context.roster.members:
-            is_confirmed = self.index not in self._verifier.rosters.get_roster(
-                self.committed_state.entry.term
-            ).members and self.index in self.membership.former_members
+            is_confirmed = (
+                self.index
+                not in self._verifier.rosters.get_roster(self.committed_state.entry.term).members
+                and self.index in self.membership.former_members
+            )
             is_abandoned = now >= self._term_started_at + network.start_timeout_seconds
             self._is_stopping = is_confirmed or (is_abandoned and not self.links.live_links)
         if context.term and (self._is_lagging or self.contributor.is_ready(context)):
             contribution = self.contributor.select_contribution(context)
-            self.voter.cast_vote(context.term, context.head, contribution, self.replica.list_reports())
+            self.voter.cast_vote(
+                context.term, context.head, contribution, self.replica.list_reports()
+            )
         self.voter.release_votes(roles.inbox, now)
         start_deadline = self._progressed_at + network.start_timeout_seconds
         roles.poll(now, is_lagging=self._is_lagging, start_deadline=start_deadline)
@@ -493,11 +505,15 @@ class Node:
         if not (is_live or is_dialing):
             return
         if is_parent:
-            state = replace(state, subtree=encode_mask(subtree_mask), lagging=encode_mask(lagging_mask))
+            state = replace(
+                state, subtree=encode_mask(subtree_mask), lagging=encode_mask(lagging_mask)
+            )
         offer_term(link, self.membership, self.election)
         link.offer_message("state", state, state)
         self.notices.offer_notices(link)
         is_lost = peer_state.term >= 0 and (peer_state.path is None or self._is_final)
-        if is_live and (peer_state.subtree or is_lost or (is_parent and peer_state.term == state.term)):
+        if is_live and (
+            peer_state.subtree or is_lost or (is_parent and peer_state.term == state.term)
+        ):
             self._replicator.offer_entries(link)
         self.roles.offer_messages(link)

@@ -24,7 +24,9 @@ def create_status(node: Node) -> WorkerStatus:
     state, committed, members = node.state, node.committed_state, _list_members(node)
     term, parent = _describe_term(node), node.roles.router.parent
     summary = summarize_weights(committed.ledger, node.membership)
-    absent = (m.index for m in members if m.state == "unreachable" or m.index in term.lagging_workers)
+    absent = (
+        m.index for m in members if m.state == "unreachable" or m.index in term.lagging_workers
+    )
     messages = node.job_log.committer.hard_state.findings
     findings = [Finding(node.index, "lost_commits", message) for message in messages]
     checkpoints = tuple(
@@ -40,7 +42,9 @@ def create_status(node: Node) -> WorkerStatus:
         loss=node.loss if math.isfinite(node.loss) else 0.0,
         neighbors=(parent.peer,) if parent else (),
         membership_version=node.membership.version,
-        audit=_create_verdict(state, summary.missing_workers if node.is_finished else tuple(absent)),
+        audit=_create_verdict(
+            state, summary.missing_workers if node.is_finished else tuple(absent)
+        ),
         missing_workers=summary.missing_workers if node.is_finished else (),
         removed_workers=dict(summary.removed_workers),
         members=members,
@@ -73,7 +77,11 @@ def _create_verdict(state: JobState, missing_workers: tuple[int, ...]) -> AuditV
     if not state.plan.round:
         return AuditVerdict(missing_workers=missing_workers)
     verdict = AuditVerdict("passed", state.entry.index, 0.0 if state.header else None)
-    return replace(verdict, verdict="incomplete", missing_workers=missing_workers) if missing_workers else verdict
+    return (
+        replace(verdict, verdict="incomplete", missing_workers=missing_workers)
+        if missing_workers
+        else verdict
+    )
 
 
 def _get_own_state(node: Node) -> WorkerStateName:

@@ -114,13 +114,10 @@ class TermRoles:
         return Subtree(router.subtree_mask, router.lagging_mask | is_lagging << self._index)
 
     def offer_messages(self, link: Link) -> None:
-        aggregator = self.aggregator
         if self.leader:
             self.leader.offer_proposal(link)
-        elif aggregator.submission and link is self.router.parent and link.peer == aggregator.parent:
-            # A narrow link must not queue the pushes of rounds that have ended.
-            if aggregator.submission.push.head == self.inbox.context.head:
-                link.offer_message("push", (self.term, aggregator.submission_count), aggregator.submission)
+        elif link is self.router.parent:
+            self.aggregator.offer_push(link)
         if self.cosigner:
             self.cosigner.offer_endorsement(link)
 
@@ -134,7 +131,9 @@ class TermRoles:
             return PeerState(
                 self.term,
                 lagging=encode_mask(subtree.lagging_mask),
-                wait_reason=(leader.wait_reason if has_quorum else "quorum") if is_announced else None,
+                wait_reason=(leader.wait_reason if has_quorum else "quorum")
+                if is_announced
+                else None,
                 required=encode_mask(leader.required_mask),
                 slow=encode_mask(leader.find_slow_workers(subtree, is_waiting=is_waiting)),
             )
@@ -148,3 +147,8 @@ class TermRoles:
             required=state.required,
             slow=state.slow,
         )
+
+    def _is_current(self, term: int) -> bool:
+        if term > self.term:
+            raise PrematureMessageError
+        return term == self.term

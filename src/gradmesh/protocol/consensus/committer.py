@@ -110,7 +110,9 @@ class Committer:
         entries = tuple(item.entry for item in self._items if item.entry)
         if not self._location.ordinal:
             contributions = tuple(self._retained)
-            return Record(self.hard_state, entries, contributions, self._round_input, self._is_reset)
+            return Record(
+                self.hard_state, entries, contributions, self._round_input, self._is_reset
+            )
         return Record(
             None if self.hard_state is self._written_state else self.hard_state,
             entries,

@@ -1,8 +1,8 @@
 """The votes that a new entry needs.
 
 They must be a quorum, so that the entry's parent is on enough disks. And no other quorum may have
-committed an entry that the voters lack. A worker whose disk may be an old copy cannot rule that out,
-so it counts against the voters until it is *trusted*, or until nobody else is left to ask.
+committed an entry that the voters lack. A worker whose disk may be an old copy cannot rule that
+out, so it counts against the voters until it is *trusted*, or until nobody else is left to ask.
 """
 
 from collections.abc import Mapping

@@ -78,7 +78,9 @@ class CheckpointFiles:
     def delete_checkpoint(self, digest: bytes) -> None:
         self.digests.discard(digest)
         self.served_at.pop(digest, None)
-        self._emit(Compute("files", partial(self._store.delete_checkpoint, digest), lambda *_: None))
+        self._emit(
+            Compute("files", partial(self._store.delete_checkpoint, digest), lambda *_: None)
+        )
 
     def receive_request(self, link: Link, request: StripeRequest, now: float) -> None:
         def read_stripe() -> Buffer | None:
@@ -100,7 +102,9 @@ class CheckpointFiles:
 
     def receive_stripe(self, link: Link, stripe: Stripe, now: float) -> None:
         download = self._download
-        if not (download and download.source is link and download.checkpoint.digest == stripe.digest):
+        if not (
+            download and download.source is link and download.checkpoint.digest == stripe.digest
+        ):
             return
         if stripe.offset not in download.list_missing_offsets():
             return

@@ -43,6 +43,7 @@ class Link:
         self._sequence = 0
         self._incarnation: int | None = None
         self._outgoing: list[tuple[Hashable, Message]] = []
+        self._acknowledgments: list[int] = []
         self._forget_peer()
 
     @property
@@ -81,7 +82,8 @@ class Link:
         messages = [
             message
             for message in packet.messages
-            if type(message) not in _ORDERED_TYPES or self._is_newest(type(message), packet.sequence)
+            if type(message) not in _ORDERED_TYPES
+            or self._is_newest(type(message), packet.sequence)
         ]
         return messages, has_loss
 
@@ -141,7 +143,7 @@ class Link:
         self._unacknowledged: dict[int, list[tuple[Hashable, Hashable]]] = {}
         self._newest_sequences: dict[type, int] = {}
         self._received: deque[int] = deque(maxlen=_REPEATED_ACKNOWLEDGMENT_COUNT)
-        self._acknowledgments: list[int] = []
+        self._acknowledgments = []
         self._answer = (0, False)
 
 
@@ -194,7 +196,7 @@ class LinkTable:
         link.asked_at = max(link.asked_at, now)
 
     def check_links(self, kept_links: Iterable[Link], silent_since: float, now: float) -> None:
-        """Expire silent links, probe those in use, and tell the sender of a large packet to wait."""
+        """Expire silent links, probe those in use, and answer the sender of a large packet."""
         for link in list(self.live_links):
             if now >= link.heard_at + self.timeout_seconds:
                 del self.live_links[link]

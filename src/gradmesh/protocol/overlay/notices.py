@@ -68,7 +68,9 @@ class NoticeBoard:
             if notice.kind == "lost_commits"
         ]
 
-    def check_remaining_members(self, roster: Roster, running_mask: int, required_mask: int) -> None:
+    def check_remaining_members(
+        self, roster: Roster, running_mask: int, required_mask: int
+    ) -> None:
         """Raise the failed workers' error if the others cannot continue without them."""
         failed_mask = create_mask(index for index, kind in self._notices if kind != "lost_commits")
         failed_mask &= roster.mask & ~running_mask

@@ -1,4 +1,4 @@
-"""The pull: entries go to a neighbor whose log is older, one batch for each head that it reports."""
+"""The pull: entries go to a neighbor whose log is older, one batch for each head it reports."""
 
 from collections.abc import Callable, Collection
 from functools import partial
@@ -106,7 +106,11 @@ class Replicator:
         for index in range(log.public_head.index, log.base.index, -1):
             item = log.get_item(index)
             checkpoint = item.header.checkpoint
-            if checkpoint and checkpoint.digest in self._digests and log.has_entry(checkpoint.entry):
+            if (
+                checkpoint
+                and checkpoint.digest in self._digests
+                and log.has_entry(checkpoint.entry)
+            ):
                 offer = CheckpointOffer(checkpoint, item.signed)
                 break
         if offer:

@@ -115,7 +115,9 @@ class Router:
 
     def _get_path(self, link: Link, now: float) -> Path:
         links = self._links
-        if not (links.is_responsive(link.peer, now) if link.is_dialed else link in links.live_links):
+        if not (
+            links.is_responsive(link.peer, now) if link.is_dialed else link in links.live_links
+        ):
             return None
         if link.state.term != self._term:
             return (link.peer,)

@@ -47,7 +47,9 @@ class Timeouts:
     def record_round(self, seconds: float) -> None:
         self._durations.append(seconds)
         self.round_seconds = sorted(self._durations)[len(self._durations) // 4]
-        self._backoff_seconds = min(self._backoff_seconds, max(seconds, 0.9 * self._backoff_seconds))
+        self._backoff_seconds = min(
+            self._backoff_seconds, max(seconds, 0.9 * self._backoff_seconds)
+        )
         self._lossy_round_count = max(0, self._lossy_round_count - 1)
 
     def record_loss(self) -> None:

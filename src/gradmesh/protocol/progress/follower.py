@@ -137,7 +137,7 @@ class Follower:
             self._handle_head(now)
 
     def _resolve_conflict(self, newer: EntryId, now: float) -> bool:
-        """Give up the own log, and return True, if it has no entry or the operator has waived it."""
+        """Give up the own log, and return True, if it has no entry or has been waived."""
         log, membership = self._log, self._verifier.rosters.membership
         committed_term = log.get_id(log.committed_index).term
         waived_indexes = membership.list_waived_workers(committed_term // TERMS_PER_VERSION)

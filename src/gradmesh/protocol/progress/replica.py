@@ -19,7 +19,7 @@ from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.progress.job_state import JobState, StoredEntry, encode_job_state
 from gradmesh.protocol.progress.ledger import RestoreUpdate, StepUpdate
 from gradmesh.protocol.progress.stored_state import StoredState
-from gradmesh.protocol.reduce.summing import decode_mean
+from gradmesh.protocol.reduce.blocks import decode_mean
 from gradmesh.protocol.wire.actions import ActionSink, Compute
 from gradmesh.protocol.wire.checkpoints import Checkpoint, read_checkpoint, write_checkpoint
 from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId
@@ -165,7 +165,9 @@ class Replica:
         if item.update is None:
             self.entry = item.id
         elif isinstance(item.update, StepUpdate):
-            self._call_learner(partial(self._apply_step, item), partial(self._finish_step, item), now)
+            self._call_learner(
+                partial(self._apply_step, item), partial(self._finish_step, item), now
+            )
         elif item.update.checkpoint.digest in self._files.digests:
             self._load_checkpoint(item.update.checkpoint, item.id, now)
         else:

@@ -44,7 +44,9 @@ class Voter:
     @property
     def is_trusted(self) -> bool:
         committer = self._committer
-        return self._was_trusted or (committer.synced_count > 0 and committer.durable_state.is_trusted)
+        return self._was_trusted or (
+            committer.synced_count > 0 and committer.durable_state.is_trusted
+        )
 
     def handle_head(self) -> bool:
         """Return whether the new head is the first entry that lists the incarnation."""

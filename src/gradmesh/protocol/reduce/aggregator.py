@@ -3,6 +3,7 @@
 import math
 from functools import partial
 
+from gradmesh.protocol.overlay.links import Link
 from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.reduce.deadlines import (
     Subtree,
@@ -23,7 +24,6 @@ class Aggregator:
     """Sums its inbox when all expected workers have answered, and at each deadline before that.
 
     Attributes:
-        submission: The latest sum, for the worker `parent`. `submission_count` identifies it.
         deadline: The time at which `poll` must be called again.
     """
 
@@ -35,9 +35,9 @@ class Aggregator:
         self._revision = self._answered_mask = 0
         self._summed_at = 0.0
         self._is_summing = False
-        self.submission: Submission | None = None
-        self.parent: int | None = None
-        self.submission_count = 0
+        self._submission: Submission | None = None
+        self._parent: int | None = None
+        self._submission_count = 0
         self.deadline = math.inf
 
     def poll(self, subtree: Subtree, now: float) -> None:
@@ -53,6 +53,12 @@ class Aggregator:
         self._round, self._revision = (link.peer, inbox.context.head), inbox.revision
         self._answered_mask, self._summed_at = inbox.answered_mask, now
         self._sum_pushes(inbox.list_pushes(link.peer, self._router.children), link.peer, now)
+
+    def offer_push(self, link: Link) -> None:
+        """A narrow link must not queue the pushes of rounds that have ended."""
+        submission, context = self._submission, self._inbox.context
+        if submission and link.peer == self._parent and submission.push.head == context.head:
+            link.offer_message("push", (context.term, self._submission_count), submission)
 
     def _find_deadline(self, subtree: Subtree, is_first: bool) -> float:
         inbox = self._inbox
@@ -79,5 +85,5 @@ class Aggregator:
             self._emit(Compute("vectors", run, partial(self._finish_sum, parent)))
 
     def _finish_sum(self, parent: int, push: Push, _: float) -> None:
-        self._is_summing, self.parent, self.submission = False, parent, Submission(push)
-        self.submission_count += 1
+        self._is_summing, self._parent, self._submission = False, parent, Submission(push)
+        self._submission_count += 1

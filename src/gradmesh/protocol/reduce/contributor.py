@@ -1,7 +1,7 @@
 """The role of every worker: it computes gradients at the model that the log produces.
 
-Its cursor is the one in the plan. So rows whose total no entry has are read again, and no restart or
-failover skips rows or counts them twice.
+Its cursor is the one in the plan. So rows whose total no entry has are read again, and no restart
+or failover skips rows or counts them twice.
 """
 
 import math
@@ -89,7 +89,11 @@ class Contributor:
         """Call it only while the learner is idle, and has the model of `context`."""
         if not context.needs_totals or self._index not in context.roster.members:
             return None
-        key, usable, plan = _create_task_key(context), self.select_contribution(context), context.plan
+        key, usable, plan = (
+            _create_task_key(context),
+            self.select_contribution(context),
+            context.plan,
+        )
         if key == self._task_key and usable and now < self._retry_at:
             return None
         reference = None

@@ -73,7 +73,9 @@ class Inbox:
 
     def find_arrival(self, mask: int, count: int) -> _Arrival | None:
         """Return the first state in which `count` of the workers in `mask` had answered."""
-        return next((a for a in self._arrivals if (a.answered_mask & mask).bit_count() >= count), None)
+        return next(
+            (a for a in self._arrivals if (a.answered_mask & mask).bit_count() >= count), None
+        )
 
     def find_answered_workers(self, time: float) -> int:
         return next(a.answered_mask for a in reversed(self._arrivals) if a.time <= time)
@@ -114,7 +116,9 @@ class Inbox:
         self._is_verifying = False
         for push in pushes:
             if error := errors.get(push.sender):
-                self._emit(Log("invalid_message", f"worker {push.sender}: {error}", is_warning=True))
+                self._emit(
+                    Log("invalid_message", f"worker {push.sender}: {error}", is_warning=True)
+                )
             elif is_usable_push(self.context, push):
                 self._verified[push.sender] = push
                 self._count_votes(list_current_votes(self.context, [push]), now)

@@ -173,7 +173,10 @@ class Leader:
     def _select_next_term(self, votes: dict[int, Vote]) -> int | None:
         context, first = self._inbox.context, self._first_context
         entry_count = context.head.index + 1 - first.head.index
-        if entry_count < max(2, context.settings.network.reroute_rounds) or not context.needs_totals:
+        if (
+            entry_count < max(2, context.settings.network.reroute_rounds)
+            or not context.needs_totals
+        ):
             return None
         mask = create_mask(index for index, vote in votes.items() if not vote.incarnation)
         mask &= context.present_mask

@@ -127,6 +127,7 @@ def _describe_sum(totals: dict[int, Total], result: RoundTotal, context: RoundCo
         is_calibration=is_calibration_due(context),
         clip_summary=result.clip_summary,
         is_conserved=result.is_conserved,
+        has_expired_rows=any(total.has_expired_rows for total in totals.values()),
         input_digest=result.round_input.compute_digest(),
     )
 
