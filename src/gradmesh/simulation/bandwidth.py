@@ -49,26 +49,28 @@ class Link:
 
 
 class Links:
-    """`site_links` has those that were used, by the names of the source and the target."""
+    """A link's `rate` may be changed at any time. `sites` has the site of each worker index."""
 
     def __init__(self, model: BandwidthModel, sites: Mapping[int, str]) -> None:
         self._model = model
         self._sites = sites
-        self._interfaces: dict[tuple[int, bool], Link] = {}
-        self.site_links: dict[tuple[str, str], Link] = {}
+        self._links: dict[tuple[int, bool] | tuple[str, str], Link] = {}
+
+    def get_interface(self, index: int, *, is_outbound: bool) -> Link:
+        rate = self._model.worker_rates.get(index, self._model.worker_rate)
+        return self._links.setdefault((index, is_outbound), Link(rate))
+
+    def get_site_link(self, source: str, target: str) -> Link:
+        rate = self._model.site_rates.get((source, target), self._model.site_rate)
+        return self._links.setdefault((source, target), Link(rate))
 
     def find_path(self, sender: int, receiver: int) -> list[Link]:
-        model, sites = self._model, (self._sites[sender], self._sites[receiver])
-        path = [
-            self._interfaces.setdefault(
-                (index, index == sender), Link(model.worker_rates.get(index, model.worker_rate))
-            )
-            for index in (sender, receiver)
+        source, target = self._sites[sender], self._sites[receiver]
+        return [
+            self.get_interface(sender, is_outbound=True),
+            *([self.get_site_link(source, target)] if source != target else []),
+            self.get_interface(receiver, is_outbound=False),
         ]
-        if sites[0] != sites[1]:
-            link = Link(model.site_rates.get(sites, model.site_rate))
-            path.append(self.site_links.setdefault(sites, link))
-        return path
 
 
 @dataclass(slots=True)

@@ -97,6 +97,7 @@ class Ledger(Struct, kw_only=True, dict=True):
             reference_index=best_indexes[-1] if best_indexes else None,
             awaited_mask=0 if self.has_result else pack_mask(awaited),
             required_mask=decode_mask(self.required),
+            restored_indexes=self.restored_indexes,
             is_final=self.has_result and self.snapshots[-1].certified is not None,
         )
 

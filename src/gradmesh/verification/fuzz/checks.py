@@ -16,7 +16,7 @@ from gradmesh.verification.fuzz.replay import check_replicas
 from gradmesh.verification.fuzz.trial import Trial
 from gradmesh.verification.history import Finding, HistoryReport, check_history
 from gradmesh.verification.history.formats import decode_indexes
-from gradmesh.worker.publication import TrainedModel
+from gradmesh.worker.publication import TrainedModel, describe_model
 
 _WEIGHT_TOLERANCE = 0.02
 # A worker that could contribute for this many liveness timeouts must have been noticed.
