@@ -64,7 +64,7 @@ def assert_equal_weights(simulator, missing=(), excluded=()):
     assert abs(models[0].sum() - 1) < 0.02
     audit = simulator.audit()
     assert (audit.violations, audit.altered_sums, audit.missing_workers) == ((), (), tuple(missing))
-    assert not list_events(simulator, "invalid_message") + list_events(simulator, "invalid_version")
+    assert not list_events(simulator, "invalid_message") + list_events(simulator, "refused_version")
 
 
 def run_until(simulator, is_reached, timeout_seconds=120):
@@ -85,6 +85,23 @@ def list_nodes(simulator):
 
 def find_newest_node(simulator):
     return max(list_nodes(simulator), key=lambda node: node.state.entry)
+
+
+def get_head_index(simulator):
+    return find_newest_node(simulator).state.entry.index
+
+
+def count_rounds(simulator, seconds):
+    """Run for `seconds`, and return the number of steps that the job has taken meanwhile."""
+    previous_round = find_newest_node(simulator).state.plan.round
+    simulator.queue.run_for(seconds)
+    return find_newest_node(simulator).state.plan.round - previous_round
+
+
+def apply_fault(simulator, fault, seconds):
+    simulator.inject_fault(fault)
+    simulator.queue.run_for(seconds)
+    simulator.remove_fault(fault)
 
 
 def find_leader(simulator):

@@ -1,15 +1,15 @@
 """What a peer sends occupies no more memory than an honest peer's pushes."""
 
 import pytest
-from msgspec import inspect
-from msgspec.structs import replace
-
-from gradmesh.protocol import Push, Send, WorkerCore
 from gradmesh.protocol.exchange.spot_checks import InputBatch, InputRequest
 from gradmesh.protocol.exchange.transcripts import Receipt
 from gradmesh.protocol.messages import LinkState
+from msgspec import inspect
+from msgspec.structs import replace
+
+from gradmesh.protocol import Node, Push, Send
 from gradmesh.simulation.weight_test import create_topology
-from tests.protocol.cluster import create_simulator, list_cores, run_to_position
+from tests.protocol.cluster import create_simulator, list_nodes, run_to_position
 from tests.protocol.parents import LEADER, LIAR, OTHERS, create_parent, create_push
 from tests.protocol.test_resources import list_retained_objects
 from tests.protocol.test_spot_checks import CheckedAggregator
@@ -25,7 +25,7 @@ def count_large_buffers(root):
 
 @pytest.mark.parametrize("field", ["push", "copies"])
 def test_the_padding_of_a_message_is_not_retained(field):
-    class PaddingCore(WorkerCore):
+    class PaddingNode(Node):
         def poll(self, now):
             for action in (actions := super().poll(now)):
                 if isinstance(action, Send) and getattr(action.message, field):
@@ -35,10 +35,10 @@ def test_the_padding_of_a_message_is_not_retained(field):
 
     # Worker 20 is the only one that its site can dial, so it aggregates in every term.
     topology, padded_messages = create_topology([7, 7, 6, 6], outbound_only=range(21, 26)), []
-    simulator = create_simulator(topology, core_types={20: PaddingCore})
+    simulator = create_simulator(topology, node_types={20: PaddingNode})
     for position in range(2, 6):
         run_to_position(simulator, position)
-        assert not count_large_buffers([c for c in list_cores(simulator) if c.index != 20])
+        assert not count_large_buffers([c for c in list_nodes(simulator) if c.index != 20])
     assert padded_messages
 
 

@@ -72,6 +72,9 @@ from gradmesh.protocol.wire.masks import (
     list_indexes,
 )
 from gradmesh.protocol.wire.messages import (
+    Entries,
+    Message,
+    Stripe,
     Packet,
     compute_max_packet_bytes,
     decode_packet,

@@ -46,6 +46,7 @@ class SimulatedMachine(ABC):
         network: Network,
     ) -> None:
         self.index = index
+        self.timing = scenario.timing
         self._scenario = scenario
         self._amendment_count = amendment_count
         self._commit_counter = CommitCounter()
@@ -73,7 +74,7 @@ class SimulatedMachine(ABC):
         if self.node is None and not self._is_start_scheduled:
             self._is_start_scheduled = True
             self._queue.schedule(
-                self._sample_duration(self._scenario.timing.restart_seconds), self._start_process
+                self._sample_duration(self.timing.restart_seconds), self._start_process
             )
 
     def kill(self, *, is_power_loss: bool) -> None:
@@ -149,7 +150,7 @@ class SimulatedMachine(ABC):
             self._call_later(delay, partial(self._expire_timer, deadline))
 
     def _sample_half_sync(self) -> float:
-        return self._sample_duration(self._scenario.timing.sync_seconds / 2)
+        return self._sample_duration(self.timing.sync_seconds / 2)
 
     def _expire_timer(self, deadline: float, _: Node) -> None:
         if deadline == self._timer_deadline:
@@ -165,4 +166,4 @@ class SimulatedMachine(ABC):
         self._queue.schedule(delay, lambda: self.dispatch(event) if self.node is node else None)
 
     def _sample_duration(self, mean: float) -> float:
-        return mean * (1 + self._scenario.timing.jitter * self._rng.uniform(-1, 1))
+        return mean * (1 + self.timing.jitter * self._rng.uniform(-1, 1))

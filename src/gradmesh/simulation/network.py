@@ -8,11 +8,16 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from gradmesh.chunks import MIN_CHUNK_BYTES
-from gradmesh.protocol import decode_packet, encode_packet
+from gradmesh.protocol import Entries, Message, Stripe, decode_packet, encode_packet
 from gradmesh.simulation.bandwidth import BandwidthModel, Links, SendBuffer
 from gradmesh.simulation.cluster import SimulatedCluster
 from gradmesh.simulation.faults import BlockedDial, PowerLoss
 from gradmesh.simulation.scenario import Scenario
+
+# A checkpoint has the model and two moments.
+_STATE_VECTOR_COUNT = 3
+# A push pads the model to 64 values.
+_BLOCK_BYTES = 256
 
 
 @dataclass(slots=True, eq=False)
@@ -88,12 +93,21 @@ class ConnectedCluster(SimulatedCluster):
             path = self.links.find_path(socket.index, socket.peer)
             socket.buffer = SendBuffer(self.queue, path, partial(self._send_slice, socket))
         packet = decode_packet(payload)
-        vector_bytes = sum(message.vector_bytes for message in packet.messages)
+        vector_bytes = sum(map(self._count_vector_bytes, packet.messages))
         size = len(payload) + (vector_scale - 1) * vector_bytes
         if size < MIN_CHUNK_BYTES and socket.buffer.has_bulk_packet:
             packet.is_overtaking = True
             payload = bytes(encode_packet(packet))
         socket.buffer.add_packet(payload, size)
+
+    def _count_vector_bytes(self, message: Message) -> int:
+        """Count those that grow with the model, unlike a header or the job's state."""
+        if isinstance(message, Entries):
+            return sum(entry.vector.byte_count for entry in message.entries if entry.vector)
+        if isinstance(message, Stripe):
+            model = self.scenario.initial_model
+            return min(message.vector_bytes, _STATE_VECTOR_COUNT * max(model.nbytes, _BLOCK_BYTES))
+        return message.vector_bytes
 
     def _send_slice(self, socket: _Socket, payload: bytes | None) -> bool:
         if socket.is_closed:

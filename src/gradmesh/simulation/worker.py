@@ -132,7 +132,7 @@ class SimulatedWorker(SimulatedMachine):
 
     def _start_computation(self, action: Compute[Any]) -> None:
         """It takes effect halfway through its duration, so a crash can come before or after."""
-        timing, seconds = self._scenario.timing, self._scenario.timing.vector_seconds
+        timing, seconds = self.timing, self.timing.vector_seconds
         if action.step_count:
             self.round_count += 1
             step_seconds = timing.round_seconds / self._scenario.settings.local_steps
