@@ -82,7 +82,7 @@ def run_mutated_job(seed, rate=0.3):
 
 @pytest.mark.parametrize("seed", range(2))
 def test_mutated_messages_harm_no_honest_worker(seed):
-    simulator, attacker, honest = run_mutated_job(seed)
+    _, attacker, honest = run_mutated_job(seed)
     models = np.array([worker.final_model for worker in honest])
     assert np.isfinite(models).all() and (models == models[0]).all()
     for log in (log for worker in honest for _, log in worker.events):

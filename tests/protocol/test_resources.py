@@ -13,6 +13,7 @@ from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     create_settings,
     create_simulator,
+    find_leader,
     get_term,
     list_nodes,
     run_to_position,

@@ -19,22 +19,23 @@ from gradmesh.protocol.consensus.roster import (
 )
 from gradmesh.protocol.node import TICKS_PER_TIMEOUT, Node
 from gradmesh.protocol.overlay.trees import TreePlan
-from gradmesh.protocol.progress.ledger import Ledger, resume_ledger
-from gradmesh.protocol.progress.weights import (
-    WeightSummary,
-    list_member_statuses,
-    summarize_weights,
 from gradmesh.protocol.progress.job_state import (
     JobState,
     StoredEntry,
     decode_job_state,
     encode_job_state,
 )
+from gradmesh.protocol.progress.ledger import Ledger, resume_ledger
 from gradmesh.protocol.progress.replica import replay_log
 from gradmesh.protocol.progress.stored_state import (
     StoredState,
     create_stored_state,
     read_stored_state,
+)
+from gradmesh.protocol.progress.weights import (
+    WeightSummary,
+    list_member_statuses,
+    summarize_weights,
 )
 from gradmesh.protocol.reduce.replay import is_input_conserved, replay_total
 from gradmesh.protocol.reporting import create_status
@@ -74,8 +75,8 @@ from gradmesh.protocol.wire.masks import (
 from gradmesh.protocol.wire.messages import (
     Entries,
     Message,
-    Stripe,
     Packet,
+    Stripe,
     compute_max_packet_bytes,
     decode_packet,
     encode_packet,
@@ -134,6 +135,7 @@ __all__ = [
     "Compute",
     "Contribution",
     "Counter",
+    "Entries",
     "Entry",
     "EntryId",
     "Finding",
@@ -154,6 +156,7 @@ __all__ = [
     "Member",
     "MemberStatus",
     "Membership",
+    "Message",
     "NetworkConfig",
     "Node",
     "Owner",
@@ -176,6 +179,7 @@ __all__ = [
     "Store",
     "StoredEntry",
     "StoredState",
+    "Stripe",
     "TensorProfile",
     "TermStatus",
     "Total",
