@@ -7,7 +7,6 @@ import msgspec
 
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol import Amendment, Learner, Member, Membership, Node, ProtocolSettings, Site
-from gradmesh.simulation.attacks import SourceFactory
 from gradmesh.simulation.bandwidth import BandwidthModel
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.worker.observer import Observer
@@ -70,7 +69,7 @@ class Scenario:
     _: KW_ONLY
     connections: ConnectionModel = field(default_factory=ConnectionModel)
     bandwidth: BandwidthModel | None = None
-    create_attack_source: SourceFactory | None = field(default=None)
+    create_attack_source: Callable[[int | None, bool], Learner] | None = field(default=None)
     node_type: Callable[..., Node] = Node
     node_types: Mapping[int, Callable[..., Node]] = field(default_factory=dict)
     faults: FaultPlan = field(default_factory=FaultPlan)
