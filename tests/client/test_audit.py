@@ -27,8 +27,7 @@ def statuses():
 def audit_statuses(monkeypatch, statuses, sample_size=5):
     """Worker 0 is in the sample that the audit asks first."""
     answers = [
-        SimpleNamespace(status=status, amendment_digests=b"", neighbor_findings=())
-        for status in statuses.values()
+        SimpleNamespace(status=status, amendment_digests=b"") for status in statuses.values()
     ]
     cluster = SimpleNamespace(
         run=None,

@@ -1,6 +1,7 @@
 """`gradmesh audit`: the workers' online verdict, or the offline audit of a stopped run."""
 
 import time
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
@@ -58,7 +59,7 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
         if not (is_waiting or outdated) or time.monotonic() >= deadline:
             # Any one worker may have a finding, another final model or too few amendments.
             answers = _add_all_answers(cluster, answers, Query(attachment="none"))
-            findings = _collect_findings(answers)
+            findings = _collect_findings(cluster, answers)
             report = convert_verdict(verdict, _find_dead_workers(cluster), findings)
             if violations := _list_disagreements(cluster, answers):
                 violations = (*report.violations, *violations)
@@ -133,9 +134,12 @@ def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerS
     return select_view([s for s in statuses if s.audit.verdict != "failed"], cluster)
 
 
-def _collect_findings(answers: Sequence[Answer]) -> tuple[Finding, ...]:
-    """A finding counts only from the worker that it names."""
+def _collect_findings(cluster: Cluster, answers: Sequence[Answer]) -> tuple[Finding, ...]:
+    """A finding counts from the worker that it names, or from more workers than can be liars."""
     findings = {f for a in answers for f in a.status.findings if f.worker == a.status.index}
+    counts = Counter(finding for answer in answers for finding in set(answer.status.findings))
+    liar_count = count_attackers(len(cluster.membership.members))
+    findings.update(finding for finding, count in counts.items() if count > liar_count)
     return tuple(sorted(findings, key=astuple))
 
 

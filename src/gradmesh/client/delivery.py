@@ -40,9 +40,9 @@ def send_amendments(cluster: Cluster, path: Path) -> list[int]:
         indexes = sorted(answer.status.index for answer in answers)
         cause = f"workers {indexes} have received it; `gradmesh status` shows what they wait for"
     raise GradmeshError(
-        "the change is pending: it is signed and stored, but no quorum has confirmed it, so the "
-        f"job can still finish without it; retry with `gradmesh members deliver {path}`. "
-        f"Cause: {cause}"
+        "the change is pending: it is signed and stored, but no worker has confirmed that a quorum "
+        "has logged it, so the job can still finish without it; retry with "
+        f"`gradmesh members deliver {path}`. Cause: {cause}"
     )
 
 
@@ -57,7 +57,14 @@ def _list_confirmations(cluster: Cluster, answers: list[Answer]) -> list[int]:
     version = cluster.membership.version
     indexes = sorted(s.index for s in current if s.model_membership_version >= version)
     witness = select_corroborated(statuses, lambda status: (status.index in indexes,), cluster)
-    return indexes if witness.index in indexes else []
+    if witness.index not in indexes:
+        return []
+    if 0 < version == witness.failed_restore_version:
+        raise GradmeshError(
+            "nothing was restored, because the job had discarded that checkpoint; choose another "
+            "one from `gradmesh checkpoints`"
+        )
+    return indexes
 
 
 def _check_model_has_amendments(cluster: Cluster, answers: list[Answer]) -> None:

@@ -37,6 +37,7 @@ class Ledger(Struct, kw_only=True, dict=True):
         repair_rounds: Those of repairs.
         remaining_rounds: Those that are left, with the repair that the debts would need.
         failed_index: The first entry whose sum is not that of its totals, or 0.
+        failed_restore_version: The latest amendment whose checkpoint was not retained, or 0.
         restore_indexes: The checkpoints before departures, to which a repair may return.
         restored_indexes: The checkpoint that each restore in the retained log has loaded.
         periodic_index: The newest checkpoint that serves to shorten the log, or the result.
@@ -58,6 +59,7 @@ class Ledger(Struct, kw_only=True, dict=True):
     skipped_rounds: int = 0
     remaining_rounds: int = 0
     failed_index: int = 0
+    failed_restore_version: int = 0
     restore_indexes: tuple[int, ...] = ()
     restored_indexes: dict[int, int] = {}
     periodic_index: int = 0
@@ -236,6 +238,7 @@ class _TransitionBuilder:
                 snapshot, f"for the operator's restore of round {snapshot.round}"
             )
         else:
+            ledger.failed_restore_version = amendment.version
             message = f"amendment {amendment.version} restores nothing: the job has finished, or "
             message += f"no longer retains checkpoint {amendment.checkpoint_index}"
             self._events.append(Log("restore_failed", message, is_warning=True))

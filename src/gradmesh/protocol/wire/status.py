@@ -110,6 +110,7 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         extension_rounds: The rounds that repairs have added so far.
         remaining_rounds: Those that are left, with the repair that the present debts would need.
         removed_workers: As in `WeightSummary`.
+        failed_restore_version: As in `Ledger`.
     """
 
     index: int
@@ -132,3 +133,4 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     remaining_rounds: int = 0
     checkpoints: tuple[CheckpointStatus, ...] = ()
     removed_workers: dict[int, int] = {}
+    failed_restore_version: int = 0
