@@ -57,6 +57,7 @@ def create_status(node: Node) -> WorkerStatus:
         extension_rounds=state.ledger.extension_rounds,
         remaining_rounds=state.ledger.remaining_rounds,
         checkpoints=checkpoints,
+        failed_restore_version=committed.ledger.failed_restore_version,
     )
 
 
