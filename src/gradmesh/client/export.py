@@ -84,7 +84,7 @@ def _select_state_directory(run: RunDirectory, worker_index: int | None) -> Path
             _raise_corruption_error(errors[0])
         for error in errors:
             _log_corruption_warning(error)
-        worker_index = newest.owner.index if newest else None
+        worker_index = newest.hard_state.owner.index if newest else None
     if worker_index is None:
         raise GradmeshError(f"{run.path} has no trained model; retry once it is training")
     if not 0 <= worker_index < membership.index_count:

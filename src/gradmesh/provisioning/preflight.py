@@ -19,7 +19,7 @@ from gradmesh.data.statistics import (
 )
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, check_key_effects, load_job, parse_job
-from gradmesh.protocol import Member, Roster, Site, has_handovers
+from gradmesh.protocol import Member, Roster, Site
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_profiles
@@ -35,7 +35,6 @@ from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.defaults import resolve_local_steps, resolve_validation_fraction
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_example_batch, create_trainer
-from gradmesh.training.learner import check_optimizer_state
 from gradmesh.training.regularization import resolve_l2
 from gradmesh.training.trainer import Trainer
 from gradmesh.training.validation_limits import measure_loss_scale
@@ -131,17 +130,12 @@ def check_job_as_written(
 ) -> JobPlan:
     """Check a job as a deployment if it names any address, and else as a local run."""
     has_addresses = any(site.addresses for site in load_job(job_path).sites)
-    plan = check_job(
+    return check_job(
         job_path,
         statistics_directory,
         needs_addresses=has_addresses,
         allows_duplicates=allows_duplicates,
     )
-    manifest, job = plan.manifest, plan.manifest.job
-    if job.model.factory and has_handovers(manifest.create_protocol_settings()):
-        with prefix_errors(job_path):
-            check_optimizer_state(create_trainer(job.model, manifest.encoding), job.training)
-    return plan
 
 
 def analyze_provisioned_layout(manifest: Manifest) -> TreeLayout:
