@@ -26,6 +26,7 @@ from gradmesh.optimizers.moments import (
     compute_unbiased_decay,
     flush_small_values,
 )
+from gradmesh.optimizers.ownership import RowOwnership
 from gradmesh.optimizers.schedule import compute_learning_rate, compute_schedule_factor
 from gradmesh.optimizers.soap import select_soap_rule, split_tiles
 from gradmesh.protocol import LearnerState, Step
@@ -69,10 +70,12 @@ class Optimizer:
         config: TrainingConfig,
         parameters: FloatVector,
         table_names: Collection[str] = (),
+        ownership: RowOwnership | None = None,
     ) -> None:
         self._layout = layout
         self._config = config
         self._parameters = parameters
+        self._ownership = ownership
         tensors = layout.split_vector(parameters)
         shapes = [tensor.shape for name, tensor in tensors.items() if name not in table_names]
         self._width_factor = compute_width_factor(config, shapes)
@@ -115,6 +118,8 @@ class Optimizer:
         update = np.ascontiguousarray(step.gradient)
         rate = compute_learning_rate(config, position)
         self._step_count += 1
+        if self._ownership:
+            self._ownership.suspend_penalty(update, self._parameters, step.owner_factors)
         if config.optimizer == "sgd":
             update *= rate
         else:
@@ -122,6 +127,8 @@ class Optimizer:
         if config.optimizer == "adamw":
             is_penalized = self._layout.create_penalty_mask()
             update += rate * config.weight_decay * np.where(is_penalized, self._parameters, 0)
+        if self._ownership:
+            self._ownership.scale_update(update, step.owner_factors)
         if self._averager:
             self._averager.adjust_step(update, position, config.validation_rounds)
         if not np.isfinite(update).all():
