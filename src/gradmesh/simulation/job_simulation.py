@@ -1,14 +1,13 @@
 """`gradmesh simulate`: a job's real data and model, on simulated time, network and disks."""
 
-from functools import partial
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
 from gradmesh.client.report import JobReport, create_report, evaluate_holdout
 from gradmesh.protocol import Finding, Learner
 from gradmesh.provisioning.preflight import check_job
-from gradmesh.simulation.attacks.job_sources import create_job_source
 from gradmesh.simulation.fault_file import load_fault_plan
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import Scenario
@@ -34,9 +33,14 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
 
     model = trainer.create_parameters(job.training.seed)
     inputs = (manifest.create_protocol_settings(), manifest.sites, manifest.members, model)
-    create_source = partial(
-        create_job_source, manifest, job_path.parent, lambda i: Path(plan.shards[i].path)
-    )
+
+    def create_source(*arguments: Any) -> Any:
+        from gradmesh.simulation.attacks.job_sources import create_job_source
+
+        return create_job_source(
+            manifest, job_path.parent, lambda i: Path(plan.shards[i].path), *arguments
+        )
+
     cluster = Simulator(
         Scenario(
             *inputs,
