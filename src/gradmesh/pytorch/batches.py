@@ -123,7 +123,7 @@ class _SeededLoader:
             self._initializer.seed_and_epoch.copy_(torch.tensor([seed, epoch]))
         if self._is_iterable:
             return islice(batches, start_index, None)
-        skipped_count = 0 if len(wrapper) == len(self._loader) else start_index
+        skipped_count = 0 if len(wrapper) == len(owner[name]) else start_index
         self._sampler.seed, self._sampler.start_index = seed, start_index - skipped_count
         # It gives the seeds of the subprocesses, which must not repeat the epoch's first draws.
         stream = RandomStream(seed, _DATA_STREAM, start_index - 1)

@@ -24,6 +24,7 @@ from gradmesh.training.pytorch.schedule import (
 
 # The first body lacks the code after `step`, so a new process needs two to catch up.
 _CATCH_UP_COUNT = 2
+_MAX_PROBE_COUNT = 10
 
 
 class Body(NamedTuple):
@@ -149,9 +150,10 @@ class LoopLearner:
             outcome = yield from self._run_body(body, settings)
         if outcome.edits and not (self._has_loop_state or self._is_first_round):
             yield from self._check_new_edit(body, settings, outcome)
-        expected = apply_difference(settings, self._future_edits.get(position, {}) | outcome.edits)
-        self._replica.program.write_values(expected)
-        if edits := compute_difference(settings, expected):
+        known_edits = self._future_edits.get(position, {})
+        if omitted := {key: known_edits[key] for key in known_edits.keys() - outcome.edits.keys()}:
+            outcome = yield from self._run_body(body, apply_difference(settings, omitted))
+        if edits := compute_difference(settings, self._seen_settings):
             self._future_edits[position] = edits
         self._outcome, self._step_index = outcome._replace(edits=edits), body.step_index
         start = self._positions.start if self._positions else position
@@ -200,19 +202,20 @@ class LoopLearner:
 
     def _repeat_last_edit(self, body: Body, last_edit: LastEdit) -> LoopCall[None]:
         """A new process whose edits follow `round` makes one in the round in which the job did."""
-        position, interval, replaced = last_edit
+        position, replaced = last_edit
         previous, edits = (
             body._replace(position=position - 1),
             self._schedule.edits.get(position, {}),
         )
         for _ in range(_CATCH_UP_COUNT):
             result, *_ = yield from self._run_body(previous, self._seen_settings)
-        if result.is_loader_empty or (interval > _CATCH_UP_COUNT and self._has_seen_edits(edits)):
+        if result.is_loader_empty or (position == 1 and self._has_seen_edits(edits)):
             return
         settings = apply_difference(self._schedule.get_settings(self._schedule.position), replaced)
-        # A counter must not reach its interval just in the last probe.
-        count = 2 if interval > 6 else 6
-        previous_edits = yield from self._repeat_body(previous, settings, count)
+        # A counter would take the last probe for the round `index`, so that must have no edit.
+        indexes = range(_CATCH_UP_COUNT + 2, _MAX_PROBE_COUNT - 1)
+        index = min(indexes, key=self._schedule.edits.__contains__)
+        previous_edits = yield from self._repeat_body(previous, settings, index - _CATCH_UP_COUNT)
         outcome = yield from self._run_body(body._replace(position=position), settings)
         if outcome.edits == previous_edits and not self._has_seen_edits(edits):
             raise _create_counter_error(

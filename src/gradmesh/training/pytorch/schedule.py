@@ -29,10 +29,9 @@ _MUTABLE_TYPES = {list, dict, Counter, defaultdict, Tensor}
 
 
 class LastEdit(NamedTuple):
-    """The round of an edit, the rounds since the previous one, and its items' earlier values."""
+    """The round of an edit, and the earlier values of its items."""
 
     position: int
-    interval: int
     replaced: Settings
 
 
@@ -202,9 +201,8 @@ class Schedule:
                 self.last_edit = None
         if edits:
             if not is_first_iteration:
-                interval = position - next(reversed(self.edits), -1)
                 replaced = {key: settings.get(key, _DELETED) for key in edits}
-                self.last_edit = LastEdit(position, interval, replaced)
+                self.last_edit = LastEdit(position, replaced)
             self.edits[position] = edits
         if len(self.edits) > MAX_EDIT_COUNT:
             self._merge_closest_edits()
