@@ -116,7 +116,7 @@ class ScriptedCore:
 
     def compute_gradient(self, index, position):
         # The last request is a retry on the next batch, as after a non-finite gradient.
-        offsets = (0, 0, index % 2) if "no_ops" in self.faults else (0,)
+        offsets = (0, 0, index % 2 * ("retries" in self.faults and position > 0))
         tasks = [GradientTask(position + offset, 1, position) for offset in offsets]
         *_, gradient = map(self.get_learner(index).compute_gradient, tasks)
         if "liar" in self.faults and index == LIAR_INDEX:

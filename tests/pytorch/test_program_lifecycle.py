@@ -53,10 +53,11 @@ def test_restart_gives_the_current_model_and_rates(provision_kits, tmp_path, sta
                 has_ended.wait(0.01)
             model, optimizer = start_worker(tmp_path, 2, state_name)
             with optimizer:
-                assert optimizer.round >= current_round and model[0].item() > 10
                 # Two iterations see the program's own values, so that the loop can catch up.
                 for _ in range(2):
                     take_step(model, optimizer)
+                assert optimizer.round >= current_round and model[0].item() > 10
+                take_step(model, optimizer)
                 first_group, added_group = optimizer.param_groups
                 assert added_group["lr"] == first_group["lr"]
         finally:

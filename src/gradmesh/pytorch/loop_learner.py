@@ -8,6 +8,7 @@ journal/replicated-optimizer.md has the alternatives.
 """
 
 from collections.abc import Generator
+from itertools import takewhile
 from typing import NamedTuple, TypeVar
 
 from gradmesh.errors import InputError
@@ -25,6 +26,7 @@ from gradmesh.training.pytorch.schedule import (
 # The first body lacks the code after `step`, so a new process needs two to catch up.
 _CATCH_UP_COUNT = 2
 _MAX_PROBE_COUNT = 10
+_DIFFERENT_RUNS = "two runs of round {} make different edits"
 
 
 class Body(NamedTuple):
@@ -83,7 +85,6 @@ class LoopLearner:
         # The cursor of `_outcome`, until the next step or load.
         self._step_index: int | None = None
         self._seen_settings = self._caught_up_settings = replica.program.current
-        self._has_skipped_edit = False
         # A loop that records an edit in its own variable does not make it again.
         self._future_edits: dict[int, Settings] = {}
 
@@ -104,8 +105,7 @@ class LoopLearner:
         self._retain_edits(self._schedule.edits, step.position)
         self._replica.apply_step(step)
         self._future_edits.pop(step.position, None)
-        edits, self._step_index = self._schedule.edits.get(step.position, {}), None
-        self._has_skipped_edit |= bool(edits.keys() - self._outcome.edits.keys())
+        self._step_index = None
 
     def load_state(self, state: LearnerState) -> LoopCall[None]:
         edits, initial, self._step_index = self._schedule.edits, self._schedule.initial, None
@@ -129,6 +129,17 @@ class LoopLearner:
         if next(reversed(edits), -1) >= position:
             self._future_edits |= {key: item for key, item in edits.items() if key >= position}
 
+    def _has_skipped_edit(self) -> bool:
+        """A loop that edits an item in every round needs no probe for that."""
+        skipped = takewhile(
+            lambda item: item[0] > self._position, reversed(self._schedule.edits.items())
+        )
+        return any(edits.keys() - self._outcome.edits.keys() for _, edits in skipped)
+
+    def _knows_all_edits(self) -> bool:
+        """Otherwise the job may have merged an edit into a later one."""
+        return len(self._schedule.edits) + len(self._future_edits) < MAX_EDIT_COUNT // 2
+
     def _run_round(self, body: Body) -> LoopCall[None]:
         position, schedule, self._is_first_round = (
             body.position,
@@ -138,7 +149,7 @@ class LoopLearner:
         self._retain_edits(schedule.edits, position)
         has_history = schedule.edits or self._future_edits or self._replica.has_ever_written
         is_restart = self._is_first_round and position > 0
-        has_jumped = is_restart or position < self._position or self._has_skipped_edit
+        has_jumped = is_restart or position < self._position or self._has_skipped_edit()
         if has_history and has_jumped and not self._outcome.result.is_loader_empty:
             snapshot = self._replica.save_state()
             yield from self._run_probes(body)
@@ -153,12 +164,14 @@ class LoopLearner:
         known_edits = self._future_edits.get(position, {})
         if omitted := {key: known_edits[key] for key in known_edits.keys() - outcome.edits.keys()}:
             outcome = yield from self._run_body(body, apply_difference(settings, omitted))
+            if outcome.edits.keys() & omitted and self._knows_all_edits():
+                raise _create_counter_error(_DIFFERENT_RUNS.format(position), omitted)
         if edits := compute_difference(settings, self._seen_settings):
             self._future_edits[position] = edits
         self._outcome, self._step_index = outcome._replace(edits=edits), body.step_index
         start = self._positions.start if self._positions else position
         self._positions = range(start, max(self._positions.stop, position + 1))
-        self._position, self._has_skipped_edit = position, False
+        self._position = position
 
     def _run_body(self, body: Body, settings: Settings) -> LoopCall[_Outcome]:
         self._replica.start_body(settings)
@@ -229,23 +242,20 @@ class LoopLearner:
         _, expected, _ = yield from self._run_body(body, settings)
         for _ in range(count - 1):
             if (edits := (yield from self._run_body(body, settings)).edits) != expected:
-                problem = f"two runs of round {body.position} make different edits"
-                raise _create_counter_error(problem, edits | expected)
+                raise _create_counter_error(_DIFFERENT_RUNS.format(body.position), edits | expected)
         return expected
 
     def _check_new_edit(self, body: Body, settings: Settings, outcome: _Outcome) -> LoopCall[None]:
         position, schedule = body.position, self._schedule
-        # Otherwise the job may have merged this round's edit into a later one.
-        is_complete = len(schedule.edits) + len(self._future_edits) < MAX_EDIT_COUNT // 2
-        if is_complete and position in self._positions[:-1] and position not in self._future_edits:
+        is_new = position in self._positions[:-1] and position not in self._future_edits
+        if is_new and self._knows_all_edits():
             raise _create_counter_error(
                 f"a repeat of round {position} has a new edit", outcome.edits
             )
         if self._positions.start and not (schedule.last_edit or outcome.result.reads_round):
             repeated = yield from self._run_body(body, settings)
             if repeated.edits != outcome.edits:
-                problem = f"two runs of round {position} make different edits"
-                raise _create_counter_error(problem, outcome.edits)
+                raise _create_counter_error(_DIFFERENT_RUNS.format(position), outcome.edits)
 
 
 def _create_counter_error(problem: str, edits: Settings) -> InputError:

@@ -38,7 +38,8 @@ class ParameterChecks:
         ]
         self._indexes = [torch.from_numpy(item).to(flat_module.device) for item in indexes]
         *self._offsets, sample_count = np.cumsum([0, *map(len, indexes)])
-        self._signs = generator.choice([-1.0, 1.0], sample_count)
+        signs = generator.choice([-1.0, 1.0], sample_count)
+        self._weights = signs * generator.uniform(0.5, 1, sample_count)
         self._finite_indexes = {i for i, p in self._parameters.items() if p.isfinite().all()}
         self.tolerances = np.zeros(len(indexes))
 
@@ -49,13 +50,11 @@ class ParameterChecks:
         return samples.numpy(force=True).astype(np.float64)
 
     def project_samples(self, samples: Samples) -> list[float]:
-        return list(np.add.reduceat(samples * self._signs, self._offsets).tolist())
+        return list(np.add.reduceat(samples * self._weights, self._offsets).tolist())
 
     def compare_samples(self, samples: Samples, medians: Sequence[float], position: int) -> None:
         """Raise InputError if rounding cannot explain a difference from the workers' median."""
         errors = np.abs(np.subtract(self.project_samples(samples), medians))
-        # The handshake has compared the initial values.
-        self.tolerances = np.where(errors, self.tolerances, 0) if position else 2 * errors
         limits = self.tolerances + _INITIAL_ERROR * self._compute_norms(samples)
         for index in np.flatnonzero(errors > limits):
             raise InputError(
@@ -65,6 +64,13 @@ class ParameterChecks:
                 "changed; make the same writes on every worker, pass every optimizer to "
                 "MeshOptimizer, and keep such variables in loop_state or in optimizer.state"
             )
+
+    def update_tolerances(
+        self, samples: Samples, medians: Sequence[float], *, is_initial: bool
+    ) -> None:
+        """Accept any initial difference, because the handshake has."""
+        errors = np.abs(np.subtract(self.project_samples(samples), medians))
+        self.tolerances = 2 * errors if is_initial else np.where(errors, self.tolerances, 0)
 
     def add_tolerance(self, before: Samples, after: Samples) -> None:
         """Account for a step."""

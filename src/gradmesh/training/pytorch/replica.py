@@ -18,6 +18,7 @@ If `initial_settings` is null, the program's apply, and `settings` has only what
 import math
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from typing import Any
 
 import torch
@@ -106,7 +107,7 @@ class Replica:
         self._max_gradient_norm = max_gradient_norm
         self.step_count = 0
         self.is_exact, self.has_ever_written, self._has_written = True, False, False
-        self._hook_count = 0
+        self._hook_count, self._has_jumped = 0, False
         self._own_report: Report | None = None
         self._record_state({})
 
@@ -174,8 +175,24 @@ class Replica:
 
     def apply_step(self, step: Step) -> None:
         self.is_exact &= not self.needs_body(step)
+        if not (self._has_jumped and self._optimizer_state.count_hooks()):
+            self._run_step(step)
+            return
+        # A hook whose own variables the load has not restored gives two different results.
+        snapshot = self.save_state()
+        self._run_step(replace(step, gradient=step.gradient.copy()))
+        projections = self._checks.project_samples(self._samples)
+        self.load_state(snapshot)
+        self._run_step(step)
+        self._checks.compare_samples(self._samples, projections, step.position + 1)
+
+    def _run_step(self, step: Step) -> None:
+        self._has_jumped = False
         report, projections = self._decode_report(step)
         if projections and self.is_exact:
+            self._checks.update_tolerances(
+                self._samples, projections, is_initial=not self.step_count
+            )
             self._checks.compare_samples(self._samples, projections, step.position)
         is_first = bool(report.is_first)
         self.schedule.start_step(step.position, report.edits, is_first_iteration=is_first)
@@ -213,6 +230,7 @@ class Replica:
                 f"the PyTorch state has the format version {content['format_version']}, expected "
                 f"{FORMAT_VERSION}; install the release that wrote it"
             )
+        self._has_jumped |= content["step_count"] != self.step_count
         self.flat_module.load_vector(state.parameters)
         self._load_content(content)
         self.is_exact = state.is_exact
