@@ -345,13 +345,13 @@ BIND(decode_floats, "Fbnniff") {
     REQUIRE(scales.item_bytes == 4 && scales.size == offsets.size);
     if (!check_share(vectors[1], size)) return NULL;
     Share share = {.data = (uint8_t *)vectors[1].data, .block_count = size / BLOCK_SIZE};
-    float product = decode_floats((void *)output.data, share, start, model);
+    DotProducts products = decode_floats((void *)output.data, share, start, model);
     for (ptrdiff_t i = 0; i < offsets.size; i++) {
         int64_t offset = ((UnalignedInt64 *)offsets.data)[i];
         REQUIRE(offset >= 0 && offset < output.size);
         ((UnalignedFloat *)output.data)[offset] *= ((UnalignedFloat *)scales.data)[i];
     }
-    return PyFloat_FromDouble(product);
+    return Py_BuildValue("dd", products.model, products.own);
 }
 
 /* Its count is 0 unless `values` has `count` matrices, whose rows fit the optional `basis`. */

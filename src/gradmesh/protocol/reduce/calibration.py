@@ -23,7 +23,7 @@ from gradmesh.protocol.reduce.blocks import (
 )
 from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip, create_clip_input
 from gradmesh.protocol.reduce.context import RoundContext
-from gradmesh.protocol.reduce.metric import compute_medians, compute_products
+from gradmesh.protocol.reduce.metric import compute_medians, compute_products, fold_shares
 from gradmesh.protocol.wire.pushes import Push
 from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE
 from gradmesh.protocol.wire.vectors import Calibration, Vector
@@ -66,7 +66,7 @@ def merge_calibrations(pushes: Sequence[Push], context: RoundContext) -> Calibra
     # The job's medians do not describe zero-label gradients.
     state = msgspec.structs.replace(context.clip_state, medians=None)
     inputs = [_create_input(*pair) for pair in pairs]
-    factors, medians = compute_clip(inputs, replace(context, clip_state=state))
+    factors, medians, _ = compute_clip(inputs, replace(context, clip_state=state))
     models = [Vector(part.model_share) for part in parts]
     lengths = [math.sqrt(sum_squares(decode_mean(item, 1, count, np.float32))) for item in models]
     weights = [part.weight for part in parts]
@@ -107,12 +107,14 @@ def _create_input(push: Push, calibration: Calibration) -> ClipInput:
     """The mean stands for all workers of `push`."""
     unit = 2**calibration.shift * math.fsum(push.weights.values())
     item = create_clip_input(push)
-    return item._replace(share=calibration.share, unit=unit, medians=calibration.medians)
+    return item._replace(
+        share=calibration.share, unit=unit, medians=calibration.medians, average=None, lengths=()
+    )
 
 
 def _compute_energy(values: FloatVector, context: RoundContext) -> float:
     """Return the squared length of `values`, in the unit of `WorkerMedians.energies`."""
-    vector, tensors = encode_vector(values, _BITS), context.settings.tensors
-    scales = np.full(1, 4.0**vector.shift)
-    products = compute_products([vector.share], scales, np.ones(1), tensors, len(values), None)
+    vector, layout = encode_vector(values, _BITS), (context.settings.tensors, len(values))
+    folds, bases, _ = fold_shares([vector.share], [2.0**vector.shift], *layout)
+    products = compute_products(folds, bases, np.ones(1), np.ones(1), *layout)
     return math.fsum(products.median_energies.tolist())

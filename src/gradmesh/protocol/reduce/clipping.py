@@ -18,18 +18,19 @@ from typing import NamedTuple
 import numpy as np
 
 from gradmesh.arrays import Buffer
-from gradmesh.kernels.shares import FIXED_POINT_SCALE
+from gradmesh.kernels.bands import Doubles
 from gradmesh.protocol.consensus.roster import Roster
+from gradmesh.protocol.reduce.averages import AverageUpdate
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.metric import (
-    Doubles,
+    Folds,
     Products,
     compute_medians,
     compute_products,
-    count_bands,
+    fold_shares,
 )
 from gradmesh.protocol.wire.medians import MAX_MEDIAN, WorkerMedians
-from gradmesh.protocol.wire.pushes import Push
+from gradmesh.protocol.wire.pushes import Average, Push
 
 # What a label deviation of 1 adds to the radius along the zero-label gradient, and across it, in
 # multiples of that gradient's norm. A shard's frauds differ from the job's, which adds the latter.
@@ -58,6 +59,8 @@ class ClipInput(NamedTuple):
         weights: The objective weight in each of its totals, by worker index.
         loss: The median training loss of its totals, or 0 if it is unknown.
         medians: Those that its aggregator reports.
+        average: That of its sender's earlier pushes.
+        lengths: Those that its workers have signed.
     """
 
     share: Buffer
@@ -65,13 +68,16 @@ class ClipInput(NamedTuple):
     weights: Mapping[int, float]
     loss: float = 0.0
     medians: WorkerMedians | None = None
+    average: Average | None = None
+    lengths: Sequence[float] = ()
 
 
 class ClipResult(NamedTuple):
-    """A factor in [0, 1] for each input, and the medians over the workers of all inputs."""
+    """A factor in [0, 1] and the next average for each input, and the medians of all workers."""
 
     factors: list[float]
     medians: WorkerMedians | None = None
+    averages: Sequence[Average] = ()
 
 
 class _Expectations(NamedTuple):
@@ -95,24 +101,27 @@ class _Measurements(NamedTuple):
 
     Attributes:
         growths: Each input's negated dot product with the model.
+        lengths: The Euclidean norm of each input's push alone.
         unit: The norm of the gradient that a label deviation of 1 causes.
-        reports: Each input's `medians`, if they have the model's number of bands.
     """
 
     parallel: Doubles
     orthogonal: Doubles
     growths: Doubles
+    lengths: Doubles
     unit: float
     products: Products
-    reports: list[WorkerMedians | None]
 
 
 def create_clip_input(push: Push) -> ClipInput:
     assert push.vector
-    totals = (vote.total for vote in push.votes.values() if vote.total)
-    losses = [total.loss for total in totals if total.weight and total.loss > 0]
+    totals = [vote.total for vote in push.votes.values() if vote.total and vote.total.weight]
+    losses = [total.loss for total in totals if total.loss > 0]
     loss = statistics.median_low(losses or [0.0])
-    return ClipInput(push.vector.share, 2.0**push.vector.shift, push.weights, loss, push.medians)
+    unit, lengths = 2.0**push.vector.shift, [total.length for total in totals]
+    return ClipInput(
+        push.vector.share, unit, push.weights, loss, push.medians, push.average, lengths
+    )
 
 
 def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResult:
@@ -129,18 +138,39 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
     votes = _count_votes(inputs, roster.attacker_count)
     # Attackers can control the medians of few workers.
     has_honest_majority = votes.sum() > 2 * roster.attacker_count
-    job_medians = None if has_honest_majority else context.clip_state.medians
-    measured = _measure_inputs(inputs, expected.weights, votes, job_medians, context)
+    job_medians = None if has_honest_majority else context.clip_state.get_medians(context.term)
+    update, measured, decayed = _measure_inputs(
+        inputs, expected.weights, votes, job_medians, context
+    )
     relative_scales = expected.scales / expected.scales.min()
     limits, rate = settings.influence.limit * relative_scales, settings.positive_rate
     medians = _compute_worker_medians(inputs, measured, expected, votes)
-    reports = [job_medians or report for report in measured.reports]
+    reports = [job_medians or item.medians for item in inputs]
     radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
-    scores = np.fmax(
-        _score_norms(measured, expected, radii, rate),
-        _score_growths(measured, expected, job_medians or medians, limits, rate),
-    )
-    return ClipResult((1 / np.maximum(scores / expected.allowances, 1)).tolist(), medians)
+
+    def compute_scores(rows: _Measurements) -> Doubles:
+        growth_scores = _score_growths(rows, expected, job_medians or medians, limits, rate)
+        scores: Doubles = np.fmax(_score_norms(rows, expected, radii, rate), growth_scores)
+        return scores / expected.allowances
+
+    # A score is convex, so it stays below the line between those for the factors 0 and 1.
+    before, after = compute_scores(decayed), compute_scores(measured)
+    headroom = np.maximum(1 - before, 0)
+    factors = np.where(after > 1, headroom / np.maximum(headroom + (after - 1), _TINY), 1.0)
+    max_lengths = _compute_max_sum_length(inputs, roster) * limits * expected.allowances
+    max_lengths[[len(item.weights) == 1 for item in inputs]] = math.inf
+    factors = np.fmin(factors, (max_lengths + _TINY) / (measured.lengths + _TINY))
+    return ClipResult(factors.tolist(), medians, update.encode_averages(factors))
+
+
+def _compute_max_sum_length(inputs: Sequence[ClipInput], roster: Roster) -> float:
+    """Return the sum of the signed lengths, without as many as attackers can have inflated.
+
+    It bounds a sum of most workers, whose aggregator could report any medians until it is checked.
+    """
+    lengths = sorted(length for item in inputs for length in item.lengths)
+    has_most_workers = 2 * len(lengths) > len(roster.members)
+    return math.fsum(lengths[: -roster.attacker_count]) if has_most_workers else math.inf
 
 
 def _count_votes(inputs: Sequence[ClipInput], attacker_count: int) -> Doubles:
@@ -168,8 +198,8 @@ def _compute_worker_medians(
     products, (_, unexplained) = measured.products, _split_norms(measured, expected)
     norms = unexplained / (expected.weights * expected.scales.min())
     growths = np.abs(measured.growths) / expected.weights
-    for index, report in enumerate(measured.reports):
-        if report:
+    for index, item in enumerate(inputs):
+        if report := item.medians:
             norms[index], growths[index] = _compute_worker_norm(products, report), report.growth
     losses = [item.loss if item.loss > 0 else math.inf for item in inputs]
     norm, growth, loss = compute_medians(np.array([norms, growths, losses]), votes)
@@ -231,32 +261,36 @@ def _measure_inputs(
     votes: Doubles,
     job_medians: WorkerMedians | None,
     context: RoundContext,
-) -> _Measurements:
-    settings, calibration = context.settings, context.clip_state.calibration
-    reference, count = [calibration.share] if calibration else [], len(inputs)
-    units, padding = np.array([item.unit for item in inputs]), [0.0] * len(reference)
-    band_count = count_bands(settings.tensors, context.parameter_count)
-    reports = [
-        item.medians if item.medians and len(item.medians.energies) == band_count else None
-        for item in inputs
-    ]
-    products = compute_products(
-        [item.share for item in inputs] + reference,
-        np.concatenate([units * units / weights, padding]),
-        np.concatenate([votes, padding]),
-        settings.tensors,
-        context.parameter_count,
-        calibration.model_share if calibration else None,
-        [report.energies if report else () for report in reports],
-        job_medians.energies if job_medians else (),
+) -> tuple[AverageUpdate, _Measurements, _Measurements]:
+    """Measure each input's next average with its whole push, and without it."""
+    settings, calibration, count = context.settings, context.clip_state.calibration, len(inputs)
+    layout = settings.tensors, context.parameter_count
+    shares, units = [item.share for item in inputs], [item.unit for item in inputs]
+    if calibration:
+        shares, units = [*shares, calibration.share], [*units, 2.0**calibration.shift]
+    folds, bases, lengths = fold_shares(
+        shares, units, *layout, calibration.model_share if calibration else None
     )
-    energies, cross_products, model_products, *_ = products
-    norm = math.sqrt(energies[-1]) if reference else 0.0
-    parallel = cross_products[:count] * units * (1 / norm if norm else 0.0)
-    orthogonal = np.sqrt(np.maximum(energies[:count] * units * units - parallel * parallel, 0))
-    growths = units * model_products[:count] / -(FIXED_POINT_SCALE * FIXED_POINT_SCALE)
+    pushes, reference = folds.select_rows(slice(count)), folds.select_rows(slice(count, None))
+    update = AverageUpdate(
+        [item.average for item in inputs], pushes, weights, settings.tracking.smoothing
+    )
+    groups = update.add_pushes(np.ones(count)), update.decayed, reference
+    folds = Folds(*map(np.concatenate, zip(*groups, strict=True)))
+    reported = [item.medians.energies if item.medians else () for item in inputs]
+    job_energies = job_medians.energies if job_medians else ()
+    products = compute_products(folds, bases, weights, votes, *layout, reported, job_energies)
+    norm = math.sqrt(products.squared_norms[-1]) if calibration else 0.0
+    parallel = products.cross_products * (1 / norm if norm else 0.0)
+    orthogonal = np.sqrt(np.maximum(products.squared_norms - parallel * parallel, 0))
     unit = norm / (settings.positive_rate or 1.0)
-    return _Measurements(parallel, orthogonal, growths, unit, products, reports)
+    whole, decayed = (
+        _Measurements(
+            parallel[rows], orthogonal[rows], folds.growths[rows], lengths[:count], unit, products
+        )
+        for rows in (slice(count), slice(count, 2 * count))
+    )
+    return update, whole, decayed
 
 
 def _predict_norms(

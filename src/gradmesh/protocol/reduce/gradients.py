@@ -8,10 +8,12 @@ import msgspec
 import numpy as np
 
 from gradmesh.errors import DivergenceError, InputError
+from gradmesh.kernels.matrices import sum_squares
 from gradmesh.kernels.vectors import compute_magnitude
 from gradmesh.protocol.reduce.blocks import compute_dither, encode_vector, sketch_vector
 from gradmesh.protocol.reduce.calibration import encode_calibration, needs_calibration
 from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.summaries import compute_vector_digest
 from gradmesh.protocol.wire.learning import Gradient, GradientTask, Learner
 from gradmesh.protocol.wire.pushes import Contribution, Total
 from gradmesh.protocol.wire.vectors import Calibration
@@ -47,6 +49,9 @@ def compute_contribution(
         hyperparameters=gradient.hyperparameters,
         rejected_file_count=gradient.rejected_file_count,
     )
+    if context.roster.is_defended and gradient.values is not None:
+        length = total.weight * math.sqrt(sum_squares(gradient.values))
+        total = msgspec.structs.replace(total, length=length, digest=compute_vector_digest(vector))
     return Contribution(total, vector)
 
 

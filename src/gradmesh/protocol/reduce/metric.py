@@ -1,21 +1,29 @@
-"""The norm of the clip, in which size approximates harm. It depends only on the pushes of a round.
+"""The norm of the clip, in which size approximates harm.
 
 A bias harms most in the directions in which honest gradients are small. So half of the squared norm
-measures each band of each tensor against the pushes' median there. The other half is Euclidean, and
+measures each band of each tensor against the inputs' median there. The other half is Euclidean, and
 bounds a push whatever the attackers do to those medians.
 """
 
 import math
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import groupby
+from itertools import accumulate, groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from gradmesh.arrays import Buffer
-from gradmesh.kernels.bands import BASIS_SIZE, Segment, compute_band_products, create_segment
+from gradmesh.kernels.bands import (
+    BASIS_SIZE,
+    Doubles,
+    Floats,
+    Segment,
+    compute_band_products,
+    create_segment,
+    fold_segment,
+)
+from gradmesh.kernels.shares import FIXED_POINT_SCALE
 from gradmesh.protocol.reduce.blocks import compute_padded_size
 from gradmesh.protocol.wire.settings import TensorProfile
 
@@ -24,8 +32,8 @@ _BAND_DAMPING = 0.01
 # A tensor counts as having this much of a typical one's energy, also if few workers use it.
 _TENSOR_DAMPING = 0.1
 _TINY = 1e-60
-
-Doubles = NDArray[np.float64]
+# Above every honest value. Squares of this still have a sum in float32.
+_MAX_VALUE = 2.0**50
 
 
 class _Layout(NamedTuple):
@@ -42,12 +50,34 @@ class _Layout(NamedTuple):
     dimensions: Doubles
 
 
+class Folds(NamedTuple):
+    """What the clip measures of some vectors, with a row for each, in gradient units.
+
+    Attributes:
+        values: The folds of all segments, padded to whole blocks.
+        growths: The negated products with the model.
+        min_energies: A vector counts as having this squared length in each band, even if its fold
+            has less. For one push, that is the exact value in the segments that are folded.
+    """
+
+    values: Floats
+    growths: Doubles
+    min_energies: Doubles
+
+    def scale_rows(self, factors: Doubles) -> "Folds":
+        column = factors[:, None]
+        values = self.values * column.astype(np.float32)
+        return Folds(values, self.growths * factors, self.min_energies * (column * column))
+
+    def select_rows(self, rows: slice) -> "Folds":
+        return Folds(self.values[rows], self.growths[rows], self.min_energies[rows])
+
+
 class Products(NamedTuple):
-    """Each share's products with itself, the last share and the model, and each band's scale."""
+    """Each vector's products with itself and with the last one, and each band's scale."""
 
     squared_norms: Doubles
     cross_products: Doubles
-    model_products: list[float]
     median_energies: Doubles
     band_weights: Doubles
 
@@ -68,33 +98,53 @@ def count_bands(tensors: tuple[TensorProfile, ...], parameter_count: int) -> int
     return _create_layout(tensors, parameter_count).dimensions.size
 
 
+def fold_shares(
+    shares: Sequence[Buffer],
+    units: Sequence[float],
+    tensors: tuple[TensorProfile, ...],
+    parameter_count: int,
+    model_share: Buffer | None = None,
+) -> tuple[Folds, list[Floats | None], Doubles]:
+    """Return the folds of the shares times their units, each segment's basis, and their norms."""
+    layout, size = _create_layout(tensors, parameter_count), compute_padded_size(parameter_count)
+    folds = (fold_segment(shares, model_share, size, segment) for segment in layout.segments)
+    values, bases, energies, unscaled = zip(*folds, strict=True)
+    fold_size = sum(part.shape[1] for part in values)
+    padding = np.zeros((len(shares), compute_padded_size(fold_size) - fold_size), np.float32)
+    model_products, squared_lengths = np.cumsum(unscaled, axis=0)[-1].T
+    growths, scales = model_products / -FIXED_POINT_SCALE, np.array(units) / FIXED_POINT_SCALE
+    result = Folds(np.hstack([*values, padding]), growths, _merge_bands(energies, layout))
+    result = result.scale_rows(scales)
+    result.values.clip(-_MAX_VALUE, _MAX_VALUE, out=result.values)
+    return result, list(bases), np.sqrt(squared_lengths) * scales
+
+
 def compute_products(
-    shares: list[Buffer],
-    scales: Doubles,
+    folds: Folds,
+    bases: Sequence[Floats | None],
+    worker_weights: Doubles,
     votes: Doubles,
     tensors: tuple[TensorProfile, ...],
     parameter_count: int,
-    model_share: Buffer | None,
     reported_energies: Sequence[Sequence[float]] = (),
     job_energies: Sequence[float] = (),
 ) -> Products:
-    """Return each share's squared norm, its product with the last, and with the model.
+    """Return each row's squared norm, and its product with the last.
 
     Args:
-        scales: Converts each share's energy to that of one worker, for the medians.
-        votes: The weight of each share in the medians.
-        reported_energies: Replaces the converted energies of each share for which it has any.
+        worker_weights: Divides the energy of each of the first rows, which enter the medians.
+        votes: The weight of each of those in the medians.
+        reported_energies: Replaces the divided energies of each row for which it has any.
         job_energies: Defines the norm instead of `median_energies`, unless it is empty.
     """
     layout = _create_layout(tensors, parameter_count)
-    products, model_products = compute_band_products(
-        shares, model_share, compute_padded_size(parameter_count), layout.segments
+    stops = list(accumulate(len(segment.chunks[0].signs) for segment in layout.segments))
+    parts = (folds.values[:, start:stop] for start, stop in pairwise([0, *stops]))
+    products = _merge_bands(list(map(compute_band_products, parts, bases)), layout).transpose(
+        1, 2, 0
     )
-    products *= layout.factors
-    products = _merge_vectors(products, layout.matrix_count).transpose(2, 0, 3, 1)
-    np.maximum(products[0], 0, out=products[0])
-    products = products.reshape(2, -1, len(shares))
-    worker_energies = products[0] * scales
+    np.maximum(products[0], folds.min_energies.T, out=products[0])
+    worker_energies = products[0, :, : len(votes)] / worker_weights
     for index, reported in enumerate(reported_energies):
         if reported:
             worker_energies[:, index] = reported
@@ -106,13 +156,15 @@ def compute_products(
     weights = layout.dimensions / (fractions * damped * len(energies))
     weights += 1 / math.fsum(energies.ravel().tolist())
     squared_norms, cross_products = (products * weights.reshape(-1, 1)).cumsum(axis=1)[:, -1]
-    return Products(squared_norms, cross_products, model_products, median_energies, weights.ravel())
+    return Products(squared_norms, cross_products, median_energies, weights.ravel())
 
 
-def _merge_vectors(products: Doubles, matrix_count: int) -> Doubles:
-    for vector_products in products[matrix_count + 1 :]:
-        products[matrix_count] += vector_products
-    return products[: matrix_count + 1]
+def _merge_bands(segment_products: Sequence[Doubles], layout: _Layout) -> Doubles:
+    """Return one array whose last axis has the bands of each matrix, then those of all vectors."""
+    products = np.stack(segment_products, axis=-2) * layout.factors
+    for index in range(layout.matrix_count + 1, len(layout.segments)):
+        products[..., layout.matrix_count, :] += products[..., index, :]
+    return products[..., : layout.matrix_count + 1, :].reshape(*products.shape[:-2], -1)
 
 
 @lru_cache(4)
@@ -132,7 +184,7 @@ def _create_layout(tensors: tuple[TensorProfile, ...], parameter_count: int) -> 
     return _Layout(
         [segment for segment, _ in matrices + vectors],
         len(matrices),
-        np.array([factor for _, factor in matrices + vectors]).reshape(-1, 1, 1, 1),
+        np.array([factor for _, factor in matrices + vectors]).reshape(-1, 1),
         np.array([[*[fraction] * BASIS_SIZE, 1 - BASIS_SIZE * fraction] for fraction in fractions]),
     )
 

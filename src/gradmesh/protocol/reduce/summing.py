@@ -37,12 +37,20 @@ from gradmesh.protocol.reduce.clip_state import ClipSummary
 from gradmesh.protocol.reduce.clipping import compute_clip, create_clip_input
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.metric import count_bands
-from gradmesh.protocol.wire.pushes import CLIP_DENOMINATOR, Clip, Push, RoundInput
+from gradmesh.protocol.reduce.summaries import check_summaries, compute_short_digest, summarize_sum
+from gradmesh.protocol.wire.pushes import CLIP_DENOMINATOR, Average, Clip, Push, RoundInput
 from gradmesh.protocol.wire.vectors import Vector
 
 _INVERSE_DENOMINATOR = pow(CLIP_DENOMINATOR, -1, MASK_64 + 1)
 # The encoder saturates above this, so a larger sum is divided by a power of two first.
 _MAX_ENCODED_BITS = MAX_SHARE_BITS - 3
+
+
+class Sum(NamedTuple):
+    """`averages` has those that the sum changes, by sender."""
+
+    push: Push
+    averages: dict[int, Average]
 
 
 class RoundTotal(NamedTuple):
@@ -53,6 +61,7 @@ class RoundTotal(NamedTuple):
     clip_summary: bytes
     is_conserved: bool
     round_input: RoundInput
+    averages: dict[int, Average]
 
 
 def check_push(push: Push, context: RoundContext) -> None:
@@ -89,17 +98,18 @@ def check_push(push: Push, context: RoundContext) -> None:
             raise ValueError(f"a push gives worker {index} the weight {weight:g}")
     if not is_conserved(push, checksum):
         raise ValueError("a push is not the sum of the totals that it lists")
+    check_summaries(push)
 
 
-def compute_sum(pushes: Sequence[Push], context: RoundContext) -> Push:
-    """Return the push of the sender of `pushes[0]`, with equal bits on every machine."""
+def compute_sum(pushes: Sequence[Push], context: RoundContext) -> Sum:
+    """Return the sum of the sender of `pushes[0]`, with equal bits on every machine."""
     calibration = merge_calibrations(pushes, context)
     if calibration and not context.clip_state.calibration:
         context = dataclasses.replace(
             context, clip_state=replace(context.clip_state, calibration=calibration)
         )
     summed = [push for push in pushes if push.vector]
-    factors, medians = compute_clip(list(map(create_clip_input, summed)), context)
+    factors, medians, next_averages = compute_clip(list(map(create_clip_input, summed)), context)
     pairs = zip(summed, factors, strict=True)
     numerators = {push.sender: int(f * CLIP_DENOMINATOR) for push, f in pairs if f < 1}
     vector, checksum = None, sum(push.rounding_checksum for push in pushes if not push.vector)
@@ -114,19 +124,21 @@ def compute_sum(pushes: Sequence[Push], context: RoundContext) -> Push:
         vector = replace(vector, usage=_merge_usage(summed), calibration=calibration)
         checksum += rounding_checksum
     envelopes = tuple(envelope for push in pushes for envelope in push.envelopes)
-    return Push(
-        context.head,
-        envelopes,
-        vector,
-        checksum & MASK_64,
-        _list_clips(pushes, numerators),
-        medians,
-    )
+    clips = _list_clips(pushes, numerators)
+    summaries = tuple(summary for push in pushes for summary in push.summaries)
+    result = Push(context.head, envelopes, vector, checksum & MASK_64, clips, medians, summaries)
+    averages = {push.sender: item for push, item in zip(summed, next_averages, strict=False)}
+    if context.roster.is_defended and len(pushes) > 1:
+        digests = pushes[0].average_digests | {i: item.digest for i, item in averages.items()}
+        result = replace(
+            result, summaries=(*summaries, summarize_sum(result, compute_short_digest(digests)))
+        )
+    return Sum(result, averages)
 
 
 def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
     """Return the sum of the roots' inputs, with equal bits on every machine."""
-    push, state = compute_sum(pushes, context), context.clip_state
+    (push, averages), state = compute_sum(pushes, context), context.clip_state
     vector, sketch = push.vector, sketch_vector(push.vector, context.parameter_count)
     if vector and vector.calibration:
         weight, calibration = math.fsum(push.weights.values()), None
@@ -138,7 +150,10 @@ def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
         position = (
             context.plan.position if needs_calibration(context) else state.calibration_position
         )
-        summary = msgpack.encode(ClipSummary(push.medians, position))
+        checks = {
+            index: vote.failed_check for index, vote in push.votes.items() if vote.failed_check
+        }
+        summary = msgpack.encode(ClipSummary(push.medians, position, push.summaries, checks))
         checksums = [(sum_signed_checksums(p) - p.rounding_checksum) & MASK_64 for p in pushes]
     round_input = RoundInput(
         context.head,
@@ -155,6 +170,7 @@ def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
         summary,
         is_conserved(push, sketch.checksum),
         round_input,
+        averages,
     )
 
 

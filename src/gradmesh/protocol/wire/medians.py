@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-# Exceeds the squared length of any share, in fixed-point units.
+# Exceeds the squared length of any share.
 MAX_MEDIAN = 1e60
 
 _Median = Annotated[float, Meta(ge=0, le=MAX_MEDIAN)]

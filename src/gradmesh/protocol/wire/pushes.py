@@ -12,10 +12,10 @@ from msgspec import Meta, Struct, msgpack
 
 from gradmesh.kernels.sketches import Sketch
 from gradmesh.protocol.wire.entries import CheckpointId, EntryId, Hyperparameters, Validation
-from gradmesh.protocol.wire.masks import MAX_WORKER_COUNT, WorkerIndex, create_mask
+from gradmesh.protocol.wire.masks import MAX_WORKER_COUNT, PER_WORKER, WorkerIndex, create_mask
 from gradmesh.protocol.wire.medians import WorkerMedians
 from gradmesh.protocol.wire.settings import Count, Counter, Quantity, Unsigned
-from gradmesh.protocol.wire.signatures import Envelope, compute_digest, decode_statement
+from gradmesh.protocol.wire.signatures import Digest, Envelope, compute_digest, decode_statement
 from gradmesh.protocol.wire.vectors import Vector
 
 # An odd number has an inverse modulo 2**64, so a checksum can be scaled exactly as its vector is.
@@ -32,6 +32,7 @@ class Total(Struct, frozen=True, array_like=True, omit_defaults=True):
         weight: The worker's weight in the objective, by which the gradient is multiplied. It is 0
             for a shard without rows, which has no vector.
         checksum: The linear checksum of the vector.
+        length: Its Euclidean norm. Like its `digest`, it is set only in a defended job.
         seconds: The time that the worker needs for `local_steps` minibatches.
         is_calibration: Whether the vector only serves the clip.
     """
@@ -49,6 +50,20 @@ class Total(Struct, frozen=True, array_like=True, omit_defaults=True):
     hyperparameters: Hyperparameters | None = None
     rejected_file_count: Count = 0
     has_expired_rows: bool = False
+    length: Quantity = 0.0
+    digest: Digest = b""
+
+
+class FailedCheck(Struct, frozen=True, array_like=True):
+    """`aggregator` has not shown that its sum in entry `entry_index` follows from its inputs.
+
+    Attributes:
+        is_mismatch: Whether it has sent wrong inputs. An honest worker may fail to send any.
+    """
+
+    aggregator: WorkerIndex
+    entry_index: Count
+    is_mismatch: bool = False
 
 
 class Vote(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -63,6 +78,7 @@ class Vote(Struct, frozen=True, array_like=True, omit_defaults=True):
         checkpoints: Its own, at committed entries, for which the log has no digest yet. An empty
             digest is an abstention.
         is_starting: Whether no entry has counted a vote of this process yet.
+        failed_check: Its latest, until the log has it.
     """
 
     term: Count
@@ -73,6 +89,7 @@ class Vote(Struct, frozen=True, array_like=True, omit_defaults=True):
     is_new: bool = False
     checkpoints: Annotated[tuple[CheckpointId, ...], Meta(max_length=MAX_REPORTED_CHECKPOINTS)] = ()
     is_starting: bool = False
+    failed_check: FailedCheck | None = None
 
 
 class Clip(Struct, frozen=True, array_like=True):
@@ -83,6 +100,39 @@ class Clip(Struct, frozen=True, array_like=True):
     numerator: Annotated[int, Meta(ge=0, lt=CLIP_DENOMINATOR)]
 
 
+class Average(Struct, frozen=True, array_like=True, dict=True):
+    """A parent's moving average of what it has applied of one child's pushes in the term.
+
+    Attributes:
+        weight: That of the totals in the latest of them.
+        vector: With the next two fields, one row of `reduce.metric.Folds`.
+    """
+
+    push_count: Count
+    weight: Quantity
+    vector: Vector
+    growth: float
+    min_energies: tuple[float, ...]
+
+    @cached_property
+    def digest(self) -> bytes:
+        return compute_digest(msgpack.encode(self))
+
+
+class SumSummary(Struct, frozen=True, array_like=True):
+    """What the log records of one aggregator's sum, so that the workers in it can check it.
+
+    Attributes:
+        averages_digest: That of `Push.average_digests` in the aggregator's next sum.
+    """
+
+    aggregator: WorkerIndex
+    parent: WorkerIndex
+    vote_count: Counter
+    digest: Digest
+    averages_digest: Digest
+
+
 class Push(Struct, frozen=True, array_like=True, omit_defaults=True, dict=True):
     """Signed `Vote`s, of which the first is the sender's own, and the sum of their totals.
 
@@ -91,6 +141,9 @@ class Push(Struct, frozen=True, array_like=True, omit_defaults=True, dict=True):
         rounding_checksum: The checksum of what aggregators kept by rounding.
         clips: Those of all aggregators so far. The product of a total's is its factor in the sum.
         medians: Those of the workers in an aggregator's sum, in a defended job.
+        summaries: Those of all aggregators so far, in a defended job. The sender's is the last.
+        average: Set by the parent, for those who repeat its sum.
+        average_digests: Likewise, in its own push: those of all its averages, by sender.
     """
 
     head: EntryId
@@ -99,6 +152,9 @@ class Push(Struct, frozen=True, array_like=True, omit_defaults=True, dict=True):
     rounding_checksum: Unsigned = 0
     clips: Annotated[tuple[Clip, ...], Meta(max_length=2 * MAX_WORKER_COUNT)] = ()
     medians: WorkerMedians | None = None
+    summaries: Annotated[tuple[SumSummary, ...], PER_WORKER] = ()
+    average: Average | None = None
+    average_digests: dict[WorkerIndex, Digest] = {}
 
     @cached_property
     def votes(self) -> dict[int, Vote]:
