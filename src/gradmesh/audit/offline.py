@@ -18,8 +18,9 @@ class AuditReport(Struct, frozen=True):
         clipped_workers: Those that clipping has underweighted. They do not affect the verdict.
         removed_workers: The last round of each former member whose effect remains in the model.
         altered_sums: The workers whose latest sum to the leader differs from the logs of the
-            workers in it. They make the audit incomplete, and more than the tolerated attackers
-            fail it.
+            workers in it, and the keys of `failed_checks`. They make the audit incomplete.
+        failed_checks: For each aggregator whose sums have failed their checks, the workers that
+            have signed that. Either it is an attacker, or they are.
     """
 
     passed: bool
@@ -33,3 +34,4 @@ class AuditReport(Struct, frozen=True):
     clipped_workers: tuple[int, ...] = ()
     altered_sums: tuple[int, ...] = ()
     removed_workers: dict[int, int] = {}
+    failed_checks: dict[int, list[int]] = {}

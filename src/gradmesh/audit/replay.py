@@ -64,6 +64,8 @@ def audit_durable_states(
         for index, state in states.items()
         for message in state.hard_state.findings
     )
+    disputes = newest.head.clip_state.list_disputes() if newest else {}
+    altered_sums = tuple(sorted({*altered_sums, *disputes}))
     is_incomplete = missing or altered_sums
     verdict: Verdict = "failed" if violations else "incomplete" if is_incomplete else "passed"
     return AuditReport(
@@ -74,6 +76,7 @@ def audit_durable_states(
         violations=tuple(violations),
         findings=tuple(dict.fromkeys((*findings, *stored_findings))),
         altered_sums=altered_sums,
+        failed_checks=disputes,
         applied_weights=summary.applied_weights,
         underweighted_workers=list_underweighted_workers(summary.applied_weights),
         clipped_workers=tuple(summary.clipped_workers),

@@ -30,6 +30,7 @@ from gradmesh.protocol.progress.replica import MAX_REPLAYED_COUNT, Replica
 from gradmesh.protocol.progress.stored_state import StoredState
 from gradmesh.protocol.progress.voter import Voter
 from gradmesh.protocol.progress.weights import list_member_statuses
+from gradmesh.protocol.reduce.checks import SumChecker
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.contributor import Contributor, Pace
 from gradmesh.protocol.reduce.proposals import ProposedEntry
@@ -95,6 +96,7 @@ class Node:
         self.discovery = Discovery(index, membership, links)
         self.notices = NoticeBoard(index, signer)
         self._timeouts = Timeouts(network)
+        self._checker = SumChecker(index, signer, incarnation, links, emit)
         self.election = Election(
             index, incarnation, verifier, state.hard_state.certificate, network.link_timeout_seconds
         )
@@ -256,6 +258,8 @@ class Node:
 
     def _handle_message(self, link: Link, message: Message, now: float) -> None:
         match message:
+            case messages.CheckInput():
+                self._checker.receive_input(link, message)
             case messages.Submission() | messages.Proposal() | messages.Endorsement():
                 self.roles.receive_message(link, message)
             case messages.Entries():
@@ -300,8 +304,7 @@ class Node:
             self._emit(Log("election", message))
 
     def _start_term(self, now: float, *, may_lead: bool) -> None:
-        is_barred = self.state.clip_state.barred_mask >> self.election.leader & 1
-        is_leader = may_lead and self.election.leader == self.index and not is_barred
+        is_leader = may_lead and self.election.leader == self.index
         self.roles = TermRoles(
             self.index,
             self._create_context(),
@@ -310,6 +313,7 @@ class Node:
             self._verifier,
             self.links,
             self._timeouts,
+            self._checker,
             self._emit,
             self._append_own_entry if is_leader else None,
             now,
@@ -318,7 +322,10 @@ class Node:
         self._needs_routes, self._term_started_at = True, now
 
     def _append_own_entry(self, proposed: ProposedEntry) -> None:
-        self.job_log.append_own_entry(*proposed, self._handle_head)
+        entry, total = proposed
+        self.job_log.append_own_entry(
+            entry, total.round_input if total else None, self._handle_head
+        )
 
     def _handle_head(self, now: float) -> None:
         state, inbox = self.state, self.roles.inbox
@@ -334,8 +341,10 @@ class Node:
                 link.needs_packet = True
         if not (state.header and state.header.parent == inbox.context.head):
             self.contributor.discard_contributions()
+        context, parent = self._create_context(), self.roles.router.parent
+        self._checker.start_round(context, state.header, parent.peer if parent else None, now)
         if self.election.term == self.roles.term:
-            self.roles.start_round(self._create_context(), now)
+            self.roles.start_round(context, now)
         self._follow_term(now)
 
     def _observe_entry(self, header: Header, now: float) -> None:
@@ -516,4 +525,5 @@ class Node:
             peer_state.subtree or is_lost or (is_parent and peer_state.term == state.term)
         ):
             self._replicator.offer_entries(link)
+        self._checker.offer_inputs(link)
         self.roles.offer_messages(link)

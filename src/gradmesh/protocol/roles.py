@@ -11,6 +11,7 @@ from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.overlay.timeouts import Timeouts
 from gradmesh.protocol.overlay.watchdog import Watchdog
 from gradmesh.protocol.reduce.aggregator import Aggregator
+from gradmesh.protocol.reduce.checks import SumChecker
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.cosigner import Cosigner
 from gradmesh.protocol.reduce.deadlines import Subtree
@@ -41,6 +42,7 @@ class TermRoles:
         verifier: Verifier,
         links: LinkTable,
         timeouts: Timeouts,
+        checker: SumChecker,
         emit: ActionSink,
         append_entry: Callable[[ProposedEntry], None] | None,
         now: float,
@@ -51,7 +53,7 @@ class TermRoles:
         self.term, roster, network = context.term, context.roster, context.settings.network
         self.router = Router(index, self.term, roster, context.present_mask, links)
         self.watchdog = Watchdog(index, election, self.router, timeouts, network, now)
-        self.inbox = Inbox(index, verifier.signer, context, emit, now)
+        self.inbox = Inbox(index, verifier.signer, context, checker, emit, now)
         self.aggregator = Aggregator(self.inbox, self.router, emit)
         self.leader: Leader | None = None
         self.cosigner: Cosigner | None = None
@@ -76,6 +78,8 @@ class TermRoles:
 
     def start_round(self, context: RoundContext, now: float) -> None:
         self.inbox.start_round(context, now)
+        if (parent := self.router.parent) and context.clip_state.barred_mask >> parent.peer & 1:
+            self.router.suspect_parent()
         if self.leader:
             self.leader.start_round()
 

@@ -10,6 +10,7 @@ the slots, so the next offer is sent again.
 import math
 from collections import deque
 from collections.abc import Hashable, Iterable, Iterator
+from itertools import chain
 
 from gradmesh.chunks import MIN_CHUNK_BYTES
 from gradmesh.protocol.wire.actions import Send
@@ -57,6 +58,10 @@ class Link:
     def get_key(self, slot: Hashable) -> Hashable:
         """Return the key that has arrived or is on its way, or None."""
         return self._keys.get(slot)
+
+    def has_delivered(self, slot: Hashable, key: Hashable) -> bool:
+        pending = chain(self._outgoing, *self._unacknowledged.values())
+        return self._keys.get(slot) == key and all(item[0] != slot for item in pending)
 
     def offer_message(self, slot: Hashable, key: Hashable, message: Message) -> None:
         if self._keys.get(slot) != key:

@@ -13,6 +13,7 @@ from gradmesh.protocol.progress.job_state import (
     decode_job_state,
     prune_job_states,
 )
+from gradmesh.protocol.reduce.clip_state import read_clip_summary
 from gradmesh.protocol.wire.checkpoints import read_checkpoint
 from gradmesh.protocol.wire.entries import Entry, EntryId
 from gradmesh.protocol.wire.pushes import Contribution, RoundInput
@@ -124,7 +125,8 @@ def _append_item(
     header = item.header
     if header.parent != state.head.entry:
         raise LookupError(f"the commit log lacks the parent of entry {header.index}")
-    needs_vector = header.round_sum is not None and header.round_sum.is_calibration
+    summary = read_clip_summary(header)
+    needs_vector = summary is not None and summary.has_calibration
     entry = read_entry(store, item) if needs_vector else Entry(item.signed)
     owner = state.hard_state.owner
     head, stored, _ = advance_job_state(state.head, entry, settings, membership, owner)

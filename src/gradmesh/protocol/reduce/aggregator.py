@@ -12,6 +12,7 @@ from gradmesh.protocol.reduce.deadlines import (
     scale_time,
 )
 from gradmesh.protocol.reduce.inbox import Inbox
+from gradmesh.protocol.reduce.summaries import Sum
 from gradmesh.protocol.reduce.summing import compute_sum
 from gradmesh.protocol.reduce.validity import select_pushes
 from gradmesh.protocol.wire.actions import ActionSink, Compute
@@ -82,7 +83,11 @@ class Aggregator:
         else:
             self._is_summing = True
             run = partial(compute_sum, selected, context)
-            self._emit(Compute("vectors", run, partial(self._finish_sum, parent)))
+            self._emit(Compute("vectors", run, partial(self._record_sum, parent, selected)))
+
+    def _record_sum(self, parent: int, inputs: list[Push], result: Sum, now: float) -> None:
+        self._inbox.history.add_sum(inputs, result)
+        self._finish_sum(parent, result.push, now)
 
     def _finish_sum(self, parent: int, push: Push, _: float) -> None:
         self._is_summing, self._parent, self._submission = False, parent, Submission(push)

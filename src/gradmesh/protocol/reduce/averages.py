@@ -4,6 +4,7 @@ It only selects the clip factor. Noise cancels in it and a bias does not, so the
 smaller than one push. It is kept of folds, whose size does not grow with the rows of a tensor.
 """
 
+import operator
 from collections.abc import Sequence
 
 import numpy as np
@@ -47,7 +48,7 @@ class AverageUpdate:
 
     def add_pushes(self, factors: Doubles) -> Folds:
         """Return the next averages if each push is multiplied by its factor."""
-        return Folds(*map(np.add, self.decayed, self._increments.scale_rows(factors)))
+        return Folds(*map(operator.add, self.decayed, self._increments.scale_rows(factors)))
 
     def encode_averages(self, factors: Doubles) -> list[Average]:
         values, growths, min_energies = self.add_pushes(factors)

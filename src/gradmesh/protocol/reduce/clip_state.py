@@ -31,15 +31,16 @@ class ClipSummary(Struct, frozen=True, array_like=True):
     calibration_position: Count | None = None
     sums: tuple[SumSummary, ...] = ()
     failed_checks: dict[WorkerIndex, FailedCheck] = {}
+    has_calibration: bool = False
 
 
 class ClipState(Struct, frozen=True, omit_defaults=True):
     """The state after an entry.
 
     Attributes:
-        term: That of the latest round, and of `medians` and `averages_digests`.
+        term: That of the latest round, and of `medians` and `summaries`.
         medians: Those of all workers in that round, for the parents that have few inputs.
-        averages_digests: That of each parent's latest sum.
+        summaries: That of each parent's latest sum.
         calibration_position: That of the latest round which asked for a calibration.
         failed_checks: The first few of each aggregator, each with the worker that has signed it.
         barred: The workers that get no role. A failed check cannot be proved to others, so it bars
@@ -49,7 +50,7 @@ class ClipState(Struct, frozen=True, omit_defaults=True):
 
     term: Count = 0
     medians: WorkerMedians | None = None
-    averages_digests: dict[WorkerIndex, bytes] = {}
+    summaries: dict[WorkerIndex, SumSummary] = {}
     calibration_position: Count | None = None
     calibration: Calibration | None = None
     failed_checks: dict[WorkerIndex, tuple[tuple[WorkerIndex, FailedCheck], ...]] = {}
@@ -62,12 +63,14 @@ class ClipState(Struct, frozen=True, omit_defaults=True):
     def get_medians(self, term: int) -> WorkerMedians | None:
         return self.medians if term == self.term else None
 
-    def get_averages_digest(self, term: int, parent: int) -> bytes:
-        return self.averages_digests.get(parent, b"") if term == self.term else b""
+    def get_summary(self, term: int, parent: int) -> SumSummary | None:
+        return self.summaries.get(parent) if term == self.term else None
 
     def accepts_failed_check(self, signer: int, check: FailedCheck) -> bool:
+        """A worker that is part of a dispute starts no other."""
+        is_in_dispute = any(signer in signers for signers in self.list_disputes().values())
         known = self.failed_checks.get(check.aggregator, ())
-        return not ((signer, check) in known or _is_disputed(known))
+        return not ((signer, check) in known or _is_disputed(known) or is_in_dispute)
 
     def list_disputes(self) -> dict[int, list[int]]:
         """Return each aggregator that has forged sums, unless the workers in its list have lied."""
@@ -96,12 +99,12 @@ def advance_clip_state(
     for signer, check in summary.failed_checks.items():
         if state.accepts_failed_check(signer, check):
             state = _add_failed_check(state, signer, check)
-    digests = state.averages_digests if term == state.term else {}
+    summaries = state.summaries if term == state.term else {}
     return replace(
         state,
         term=term,
         medians=summary.medians,
-        averages_digests=digests | {item.aggregator: item.averages_digest for item in summary.sums},
+        summaries=summaries | {item.aggregator: item for item in summary.sums},
         calibration_position=summary.calibration_position,
     )
 

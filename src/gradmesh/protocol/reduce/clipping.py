@@ -276,7 +276,9 @@ def _measure_inputs(
         [item.average for item in inputs], pushes, weights, settings.tracking.smoothing
     )
     groups = update.add_pushes(np.ones(count)), update.decayed, reference
-    folds = Folds(*map(np.concatenate, zip(*groups, strict=True)))
+    folds = Folds(
+        *(np.concatenate([getattr(group, name) for group in groups]) for name in Folds._fields)
+    )
     reported = [item.medians.energies if item.medians else () for item in inputs]
     job_energies = job_medians.energies if job_medians else ()
     products = compute_products(folds, bases, weights, votes, *layout, reported, job_energies)

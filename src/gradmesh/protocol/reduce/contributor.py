@@ -14,7 +14,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from gradmesh.protocol.reduce.context import RoundContext
-from gradmesh.protocol.reduce.gradients import compute_contribution, is_calibration_due
+from gradmesh.protocol.reduce.gradients import compute_contribution
 from gradmesh.protocol.reduce.validity import is_usable_total
 from gradmesh.protocol.wire.actions import Compute
 from gradmesh.protocol.wire.learning import GradientTask, Learner, ReferenceModel
@@ -138,4 +138,4 @@ class Contributor:
 def _create_task_key(context: RoundContext) -> Hashable:
     plan = context.plan
     validation = plan.needs_validation, plan.reference_index
-    return plan.model_number, plan.position, validation, is_calibration_due(context)
+    return plan.model_number, plan.position, validation

@@ -8,6 +8,7 @@ from gradmesh.protocol.consensus.quorums import count_votes
 from gradmesh.protocol.overlay.links import Link, LinkTable
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.proposals import create_entry
+from gradmesh.protocol.reduce.summaries import has_logged_averages
 from gradmesh.protocol.reduce.validity import list_current_votes, verify_push
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.entries import EntryId, SignedHeader
@@ -97,6 +98,8 @@ class Cosigner:
                 verify_push(push, self._link.peer, context, self._verifier.signer)
         except ValueError as error:
             return str(error)
+        if len(pushes) > 1 and not has_logged_averages(pushes, context):
+            return "its inputs lack the averages after the previous entry"
         entry, _ = create_entry(pushes, context, signed.header.next_term)
         return None if entry.id == signed.id else "its inputs give another result"
 

@@ -22,11 +22,6 @@ from gradmesh.protocol.wire.vectors import Calibration
 _MAX_ATTEMPTS = 20
 
 
-def is_calibration_due(context: RoundContext) -> bool:
-    """No round is reserved for a calibration."""
-    return False
-
-
 def compute_contribution(
     learner: Learner, task: GradientTask, index: int, context: RoundContext
 ) -> Contribution:
@@ -48,6 +43,7 @@ def compute_contribution(
         validation=gradient.validation,
         hyperparameters=gradient.hyperparameters,
         rejected_file_count=gradient.rejected_file_count,
+        has_expired_rows=gradient.has_expired_rows,
     )
     if context.roster.is_defended and gradient.values is not None:
         length = total.weight * math.sqrt(sum_squares(gradient.values))

@@ -6,12 +6,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from gradmesh.protocol.reduce.checks import SumChecker
 from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.summaries import SumHistory, attach_averages
 from gradmesh.protocol.reduce.validity import is_usable_push, list_current_votes, verify_push
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.entries import EntryId
 from gradmesh.protocol.wire.masks import create_mask
-from gradmesh.protocol.wire.pushes import Push, Vote
+from gradmesh.protocol.wire.pushes import FailedCheck, Push, Vote
 from gradmesh.protocol.wire.signatures import Signer, sign_statement
 from gradmesh.protocol.wire.vectors import Vector
 
@@ -32,11 +34,19 @@ class Inbox:
     """
 
     def __init__(
-        self, index: int, signer: Signer, context: RoundContext, emit: ActionSink, now: float
+        self,
+        index: int,
+        signer: Signer,
+        context: RoundContext,
+        checker: SumChecker,
+        emit: ActionSink,
+        now: float,
     ) -> None:
         self._index = index
         self._signer = signer
         self._emit = emit
+        self._checker = checker
+        self.history = SumHistory(index)
         self._unverified: dict[int, Push] = {}
         self._verified: dict[int, Push] = {}
         self._is_verifying = False
@@ -50,6 +60,9 @@ class Inbox:
 
     def start_round(self, context: RoundContext, now: float) -> None:
         self.context, self.started_at = context, now
+        if not self.history.start_round(context):
+            parent = context.clip_state.summaries[self._index].parent
+            self._checker.report_failure(FailedCheck(parent, context.head.index))
         self._verified = {i: p for i, p in self._verified.items() if is_usable_push(context, p)}
         self._own: tuple[Vote, Vector | None] = _NO_VOTE, None
         self._arrivals = [_Arrival(now, 0)]
@@ -83,9 +96,12 @@ class Inbox:
     def list_pushes(self, parent: int, children: Container[int]) -> list[Push]:
         """The first is the own one. A worker that has left may be pushing to another parent."""
         (vote, vector), head = self._own, self.context.head
-        envelope = sign_statement(self._signer, self._index, replace(vote, parent=parent))
+        vote = self._checker.complete_vote(replace(vote, parent=parent))
+        envelope = sign_statement(self._signer, self._index, vote)
         pushes = (p for i, p in self._verified.items() if p.head == head or i in children)
-        return [Push(head, (envelope,), vector), *pushes]
+        inputs = [Push(head, (envelope,), vector), *pushes]
+        is_clipping = self.context.roster.is_defended and len(inputs) > 1
+        return attach_averages(inputs, self.history.averages) if is_clipping else inputs
 
     def list_votes(self) -> dict[int, Vote]:
         votes = list_current_votes(self.context, list(self._verified.values()))
@@ -121,6 +137,7 @@ class Inbox:
                 )
             elif is_usable_push(self.context, push):
                 self._verified[push.sender] = push
+                self._checker.receive_push(push, self.history)
                 self._count_votes(list_current_votes(self.context, [push]), now)
 
     def _count_votes(self, votes: dict[int, Vote], now: float) -> None:

@@ -186,6 +186,8 @@ class Leader:
     def _finish_entry(self, closed: _ClosedRound, result: ProposedEntry, _: float) -> None:
         if closed is self._closed:
             closed.result = result
+            if result.total:
+                self._inbox.history.add_sum((), result.total.result)
             self._links.mark_due(self._cosigner_links)
             signature = sign_header(self._verifier.signer, result.entry.signed)
             self._add_signature(closed, self._index, signature)
@@ -196,6 +198,6 @@ class Leader:
         if len(closed.signatures) < signature_count:
             closed.signatures[index] = signature
             if len(closed.signatures) == signature_count:
-                entry, round_input = closed.result
+                entry, total = closed.result
                 signed = SignedHeader(entry.signed.content, closed.signatures)
-                self._append_entry(ProposedEntry(Entry(signed, entry.vector), round_input))
+                self._append_entry(ProposedEntry(Entry(signed, entry.vector), total))

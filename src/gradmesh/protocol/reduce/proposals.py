@@ -10,7 +10,6 @@ import msgspec
 import numpy as np
 
 from gradmesh.protocol.reduce.context import RoundContext
-from gradmesh.protocol.reduce.gradients import is_calibration_due
 from gradmesh.protocol.reduce.summing import RoundTotal, compute_total
 from gradmesh.protocol.reduce.validity import list_current_votes, select_pushes
 from gradmesh.protocol.wire.entries import (
@@ -22,7 +21,7 @@ from gradmesh.protocol.wire.entries import (
     SignedHeader,
 )
 from gradmesh.protocol.wire.masks import create_mask, encode_mask
-from gradmesh.protocol.wire.pushes import Push, RoundInput, Total, Vote
+from gradmesh.protocol.wire.pushes import Push, Total, Vote
 from gradmesh.protocol.wire.vectors import compute_stripe_digests
 
 # At most the slowest quarter of the workers counts as slow, so most of a sum is always fresh.
@@ -35,7 +34,7 @@ class ProposedEntry(NamedTuple):
     """`entry` has no signature yet."""
 
     entry: Entry
-    round_input: RoundInput | None
+    total: RoundTotal | None
 
 
 class CheckpointVerdicts(NamedTuple):
@@ -50,11 +49,11 @@ def create_entry(
     selected, duplicate_mask = select_pushes(pushes)
     votes = list_current_votes(context, pushes)
     totals = {i: vote.total for push in selected for i, vote in push.votes.items() if vote.total}
-    round_sum = vector = round_input = None
+    round_sum = vector = result = None
     if not duplicate_mask and has_enough_totals(context, totals):
         result = compute_total(selected, context)
         round_sum = _describe_sum(dict(sorted(totals.items())), result, context)
-        vector, round_input = result.vector, result.round_input
+        vector = result.vector
     verdicts = judge_checkpoints(votes, context)
     header = Header(
         term=context.term,
@@ -70,9 +69,7 @@ def create_entry(
         plan=context.plan.create_summary(context.head.index),
         disputed_index=verdicts.disputed_index,
     )
-    return ProposedEntry(
-        Entry(SignedHeader(msgspec.msgpack.encode(header), {}), vector), round_input
-    )
+    return ProposedEntry(Entry(SignedHeader(msgspec.msgpack.encode(header), {}), vector), result)
 
 
 def has_enough_totals(context: RoundContext, totals: Mapping[int, Total]) -> bool:
@@ -124,7 +121,6 @@ def _describe_sum(totals: dict[int, Total], result: RoundTotal, context: RoundCo
         rate=statistics.median_low(total.rate for total in newest),
         hyperparameters=_merge_hyperparameters(newest),
         compute_seconds=seconds[math.ceil(_COMPUTE_TIME_QUANTILE * len(seconds)) - 1],
-        is_calibration=is_calibration_due(context),
         clip_summary=result.clip_summary,
         is_conserved=result.is_conserved,
         has_expired_rows=any(total.has_expired_rows for total in totals.values()),

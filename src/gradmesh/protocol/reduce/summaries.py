@@ -1,17 +1,26 @@
 """The digests by which the log commits each parent to its sum and to its averages."""
 
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec import msgpack
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.wire.entries import EntryId
 from gradmesh.protocol.wire.pushes import Average, Push, SumSummary
 from gradmesh.protocol.wire.signatures import compute_digest
 from gradmesh.protocol.wire.vectors import Vector, compute_stripe_digests
 
 # Every header has two digests for each aggregator.
 _DIGEST_BYTES = 20
+
+
+class Sum(NamedTuple):
+    """`averages` has those that the sum changes, by sender."""
+
+    push: Push
+    averages: dict[int, Average]
 
 
 def compute_short_digest(value: object) -> bytes:
@@ -30,16 +39,23 @@ def summarize_sum(push: Push, averages_digest: bytes) -> SumSummary:
         (content, push.summaries, compute_vector_digest(push.vector), averages_digest)
     )
     parent = push.votes[push.sender].parent
-    return SumSummary(push.sender, parent, len(push.envelopes), digest, averages_digest)
+    return SumSummary(
+        push.head.index + 1, push.sender, parent, len(push.envelopes), digest, averages_digest
+    )
 
 
-def check_summaries(push: Push) -> None:
+def check_summaries(push: Push, context: RoundContext) -> None:
     """Raise ValueError unless a signature or a summary covers each part of `push`."""
-    own, *others = push.votes.values()
-    if sorted(item.aggregator for item in push.summaries) != sorted({v.parent for v in others}):
+    (_, own), *others = push.votes.items()
+    counts = dict.fromkeys(push.votes, 1)
+    for index, vote in reversed(others):
+        counts[vote.parent] += counts[index]
+    entry_index = context.head.index + 1
+    expected = [
+        (entry_index, i, push.votes[i].parent, count) for i, count in counts.items() if count > 1
+    ]
+    if sorted(astuple(item)[:4] for item in push.summaries) != sorted(expected):
         raise ValueError("a push must have one summary for each of its aggregators")
-    if any(item.parent != push.votes[item.aggregator].parent for item in push.summaries):
-        raise ValueError("a summary has another parent than its aggregator's vote")
     if others:
         *lower, last = push.summaries
         if last != summarize_sum(replace(push, summaries=tuple(lower)), last.averages_digest):
@@ -59,11 +75,44 @@ def attach_averages(pushes: Sequence[Push], averages: Mapping[int, Average]) -> 
     return [replace(own, average_digests=digests), *others]
 
 
-def check_averages(pushes: Sequence[Push], context: RoundContext) -> None:
-    """Raise ValueError unless `pushes` have the averages after their parent's latest logged sum."""
-    parent, digests = pushes[0].sender, pushes[0].average_digests
-    expected = context.clip_state.get_averages_digest(context.term, parent)
-    if compute_short_digest(digests) != expected or any(
-        (push.average and push.average.digest) != digests.get(push.sender) for push in pushes
-    ):
-        raise ValueError(f"worker {parent} has not continued the averages of its previous sum")
+def has_logged_averages(pushes: Sequence[Push], context: RoundContext) -> bool:
+    """Return whether `pushes` have the averages after their parent's latest sum in the log."""
+    digests = pushes[0].average_digests
+    summary = context.clip_state.get_summary(context.term, pushes[0].sender)
+    return compute_short_digest(digests) == (summary.averages_digest if summary else b"") and all(
+        (push.average and push.average.digest) == digests.get(push.sender) for push in pushes
+    )
+
+
+class SumHistory:
+    """A parent's state in one term. Of its sums in a round, only the one in the log changes it.
+
+    Attributes:
+        inputs: Those of its sum in entry `head`.
+    """
+
+    def __init__(self, index: int) -> None:
+        self._index = index
+        self._candidates: dict[SumSummary, tuple[Sequence[Push], Mapping[int, Average]]] = {}
+        self.averages: dict[int, Average] = {}
+        self.head = EntryId()
+        self.inputs: Sequence[Push] = ()
+
+    def add_sum(self, inputs: Sequence[Push], result: Sum) -> None:
+        for summary in result.push.summaries[-1:]:
+            self._candidates[summary] = inputs, result.averages
+
+    def start_round(self, context: RoundContext) -> bool:
+        """Return False if an ancestor has replaced this worker's sum."""
+        candidates, self._candidates, self.head, self.inputs = (
+            self._candidates,
+            {},
+            context.head,
+            (),
+        )
+        summary = context.clip_state.get_summary(context.term, self._index)
+        if not (candidates and summary and summary.entry_index == context.head.index):
+            return True
+        self.inputs, averages = candidates.get(summary, ((), {}))
+        self.averages = {**self.averages, **averages}
+        return summary in candidates

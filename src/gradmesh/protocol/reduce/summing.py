@@ -37,20 +37,18 @@ from gradmesh.protocol.reduce.clip_state import ClipSummary
 from gradmesh.protocol.reduce.clipping import compute_clip, create_clip_input
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.metric import count_bands
-from gradmesh.protocol.reduce.summaries import check_summaries, compute_short_digest, summarize_sum
-from gradmesh.protocol.wire.pushes import CLIP_DENOMINATOR, Average, Clip, Push, RoundInput
+from gradmesh.protocol.reduce.summaries import (
+    Sum,
+    check_summaries,
+    compute_short_digest,
+    summarize_sum,
+)
+from gradmesh.protocol.wire.pushes import CLIP_DENOMINATOR, Clip, Push, RoundInput
 from gradmesh.protocol.wire.vectors import Vector
 
 _INVERSE_DENOMINATOR = pow(CLIP_DENOMINATOR, -1, MASK_64 + 1)
 # The encoder saturates above this, so a larger sum is divided by a power of two first.
 _MAX_ENCODED_BITS = MAX_SHARE_BITS - 3
-
-
-class Sum(NamedTuple):
-    """`averages` has those that the sum changes, by sender."""
-
-    push: Push
-    averages: dict[int, Average]
 
 
 class RoundTotal(NamedTuple):
@@ -61,7 +59,7 @@ class RoundTotal(NamedTuple):
     clip_summary: bytes
     is_conserved: bool
     round_input: RoundInput
-    averages: dict[int, Average]
+    result: Sum
 
 
 def check_push(push: Push, context: RoundContext) -> None:
@@ -98,7 +96,7 @@ def check_push(push: Push, context: RoundContext) -> None:
             raise ValueError(f"a push gives worker {index} the weight {weight:g}")
     if not is_conserved(push, checksum):
         raise ValueError("a push is not the sum of the totals that it lists")
-    check_summaries(push)
+    check_summaries(push, context)
 
 
 def compute_sum(pushes: Sequence[Push], context: RoundContext) -> Sum:
@@ -138,7 +136,8 @@ def compute_sum(pushes: Sequence[Push], context: RoundContext) -> Sum:
 
 def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
     """Return the sum of the roots' inputs, with equal bits on every machine."""
-    (push, averages), state = compute_sum(pushes, context), context.clip_state
+    result = compute_sum(pushes, context)
+    push, state = result.push, context.clip_state
     vector, sketch = push.vector, sketch_vector(push.vector, context.parameter_count)
     if vector and vector.calibration:
         weight, calibration = math.fsum(push.weights.values()), None
@@ -153,7 +152,11 @@ def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
         checks = {
             index: vote.failed_check for index, vote in push.votes.items() if vote.failed_check
         }
-        summary = msgpack.encode(ClipSummary(push.medians, position, push.summaries, checks))
+        summary = msgpack.encode(
+            ClipSummary(
+                push.medians, position, push.summaries, checks, bool(vector and vector.calibration)
+            )
+        )
         checksums = [(sum_signed_checksums(p) - p.rounding_checksum) & MASK_64 for p in pushes]
     round_input = RoundInput(
         context.head,
@@ -170,7 +173,7 @@ def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
         summary,
         is_conserved(push, sketch.checksum),
         round_input,
-        averages,
+        result,
     )
 
 

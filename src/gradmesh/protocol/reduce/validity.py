@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from gradmesh.protocol.reduce.context import RoundContext
-from gradmesh.protocol.reduce.gradients import is_calibration_due
 from gradmesh.protocol.reduce.summing import check_push
 from gradmesh.protocol.wire.pushes import Push, Total, Vote
 from gradmesh.protocol.wire.signatures import Signer, decode_statement, verify_envelope
@@ -21,10 +20,9 @@ class Selection(NamedTuple):
 
 
 def is_usable_total(context: RoundContext, index: int, total: Total) -> bool:
-    is_right_kind = not total.weight or total.is_calibration == is_calibration_due(context)
     is_member = index in context.roster.members
     is_current = context.needs_totals and context.plan.accepts_total(index, total)
-    return is_right_kind and is_member and is_current
+    return is_member and is_current
 
 
 def is_usable_push(context: RoundContext, push: Push) -> bool:

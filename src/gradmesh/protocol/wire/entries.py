@@ -73,8 +73,6 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
         rejected_file_counts: `Total.rejected_file_count`, where it is not 0.
         rate: The median of `Total.rate`.
         compute_seconds: The upper quartile of `Total.seconds`.
-        is_calibration: Whether the vector only serves the clip. It is then no step, and advances
-            no cursor.
         clip_summary: What the clip of later rounds needs from this one.
         is_conserved: Whether the sum, plus clipping and rounding, equals the signed totals.
         input_digest: That of the `RoundInput` in the leader's log.
@@ -94,7 +92,6 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
     rate: Quantity = 1.0
     hyperparameters: Hyperparameters | None = None
     compute_seconds: Quantity = 0.0
-    is_calibration: bool = False
     clip_summary: bytes = b""
     is_conserved: bool = True
     input_digest: Digest = b""

@@ -165,6 +165,15 @@ class ProposalInput(Submission, frozen=True, tag=11):
     ordinal: WorkerIndex
 
 
+class CheckInput(Submission, frozen=True, tag=20):
+    """One of the inputs of a sum in `entry`, for the worker `requester`, which repeats it."""
+
+    entry: EntryId
+    requester: WorkerIndex
+    ordinal: WorkerIndex
+    input_count: WorkerIndex
+
+
 class Endorsement(_Message, frozen=True, tag=12):
     """A co-signer's signature on the proposal with `digest`."""
 
@@ -185,6 +194,7 @@ Message = (
     | Submission
     | Proposal
     | ProposalInput
+    | CheckInput
     | Endorsement
 )
 

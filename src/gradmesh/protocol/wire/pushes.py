@@ -34,7 +34,6 @@ class Total(Struct, frozen=True, array_like=True, omit_defaults=True):
         checksum: The linear checksum of the vector.
         length: Its Euclidean norm. Like its `digest`, it is set only in a defended job.
         seconds: The time that the worker needs for `local_steps` minibatches.
-        is_calibration: Whether the vector only serves the clip.
     """
 
     model_number: Count
@@ -45,7 +44,6 @@ class Total(Struct, frozen=True, array_like=True, omit_defaults=True):
     loss: float
     seconds: Quantity = 0.0
     rate: Quantity = 1.0
-    is_calibration: bool = False
     validation: Validation | None = None
     hyperparameters: Hyperparameters | None = None
     rejected_file_count: Count = 0
@@ -78,6 +76,7 @@ class Vote(Struct, frozen=True, array_like=True, omit_defaults=True):
         checkpoints: Its own, at committed entries, for which the log has no digest yet. An empty
             digest is an abstention.
         is_starting: Whether no entry has counted a vote of this process yet.
+        checked_aggregator: The ancestor that it asks for the inputs of its sum in `head`.
         failed_check: Its latest, until the log has it.
     """
 
@@ -89,6 +88,7 @@ class Vote(Struct, frozen=True, array_like=True, omit_defaults=True):
     is_new: bool = False
     checkpoints: Annotated[tuple[CheckpointId, ...], Meta(max_length=MAX_REPORTED_CHECKPOINTS)] = ()
     is_starting: bool = False
+    checked_aggregator: WorkerIndex | None = None
     failed_check: FailedCheck | None = None
 
 
@@ -126,6 +126,7 @@ class SumSummary(Struct, frozen=True, array_like=True):
         averages_digest: That of `Push.average_digests` in the aggregator's next sum.
     """
 
+    entry_index: Count
     aggregator: WorkerIndex
     parent: WorkerIndex
     vote_count: Counter

@@ -2,7 +2,8 @@
 
 import dataclasses
 import math
-from collections import deque
+from collections import Counter, deque
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -16,10 +17,12 @@ from gradmesh.protocol import (
     Node,
     Packet,
     ProtocolSettings,
+    Roster,
     Send,
     Signer,
     Store,
     StoredState,
+    TreePlan,
     create_mask,
 )
 from gradmesh.protocol.consensus.certificates import sign_header
@@ -174,3 +177,11 @@ class AttackerCore(Node):
             entries = (self._entry_forger.serve_entry(entry, peer) for entry in message.entries)
             return replace(message, entries=tuple(entries))
         return forge_statement(self._attacker, message)
+
+
+@lru_cache(maxsize=1)
+def list_aggregators(roster: Roster, term: int) -> list[int]:
+    """Return all members, by the size of their planned subtree, largest first."""
+    plan = TreePlan(roster, term, roster.mask)
+    sizes = Counter(i for index in roster.members for i in (index, *plan.list_ancestors(index)))
+    return [index for index, _ in sizes.most_common()]
