@@ -67,6 +67,9 @@ class Router:
                 self.subtree_mask |= (mask := decode_mask(link.state.subtree))
                 self.lagging_mask |= mask & decode_mask(link.state.lagging)
 
+    def mark_parent_due(self) -> None:
+        self._links.mark_due(filter(None, [self.parent]))
+
     def continue_search(self) -> None:
         """Call it once in each tick."""
         self._reroute_count = 0

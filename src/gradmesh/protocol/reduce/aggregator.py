@@ -92,3 +92,4 @@ class Aggregator:
     def _finish_sum(self, parent: int, push: Push, _: float) -> None:
         self._is_summing, self._parent, self._submission = False, parent, Submission(push)
         self._submission_count += 1
+        self._router.mark_parent_due()
