@@ -36,7 +36,7 @@ ACCOUNT_TYPE = np.dtype(
         ("last_round", "<i8"),  # The round after its latest step, or 0.
         ("absent_count", "<i8"),  # The steps since then.
         ("debt", "<f8"),  # In the unit of `RoundSum.rate`. An extension can make it negative.
-        # The next three omit the absences that `Step.owner_factors` compensate.
+        # The next three omit the part of an absence that `Step.owner_factors` compensate.
         ("missed_factor", "<f8"),  # The sum of the schedule's factors in its absences.
         ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
@@ -117,26 +117,29 @@ def record_step(
     shares, owner_factors = is_contributing.astype(np.float64), {}
     if settings.has_row_owners:
         shares *= _compute_repayment_factors(model, rate, settings)
-        indexes = np.flatnonzero(workers["is_expected"] & (shares != 1))
+        indexes = np.flatnonzero(workers["is_member"] & workers["is_expected"] & (shares != 1))
         shard_indexes = workers["shard_index"][indexes].tolist()
         owner_factors = dict(zip(shard_indexes, shares[indexes].tolist(), strict=True))
     accounts["debt"] += rate * ((workers["is_expected"] & is_scheduled) - shares)
-    is_lacking = ~is_contributing
+    errors = 1.0 - is_contributing
     if is_absent.any():
-        is_outage, weight_ratio = _measure_absence(workers, participation)
+        fractions = _compute_absent_fractions(workers, participation)
+        is_outage = fractions > _OUTAGE_FRACTION
         had_outage = accounts["had_outage"] & (is_contributing | (accounts["absent_count"] > 0))
         accounts["had_outage"] = had_outage | is_outage
         if settings.has_row_owners:
-            is_lacking &= is_outage | ~is_absent
+            # Only the shared parameters shift, and the loss grows with the square of that.
+            errors = np.where(is_absent, 2 * fractions * fractions * is_outage, errors).clip(max=1)
         # An absent worker's relative error is 1, but that of the present ones can be larger.
-        accounts["missed_factor"] += (is_absent & is_lacking) * (factor * max(1.0, weight_ratio))
+        ratios = np.maximum(1, fractions / np.maximum(1 - fractions, 1e-9))
+        accounts["missed_factor"] += factor * is_absent * errors * ratios
     accounts["absent_count"] = (accounts["absent_count"] + 1) * is_absent
     discount = factor / compute_memory(settings)
     accounts["clipped_weight"] = _discount_values(accounts["clipped_weight"], discount)
     for index, clip_factor in round_sum.clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
     for name, weight in ("deficit", discount), ("recent_deficit", max(RECENT_DISCOUNT, discount)):
-        accounts[name] = _discount_values(accounts[name], weight) + weight * is_lacking
+        accounts[name] = _discount_values(accounts[name], weight) + weight * errors
     next_model = ModelProgress(
         accounts.tobytes(),
         position=model.position + 1,
@@ -164,15 +167,15 @@ def _compute_repayment_factors(
     return np.minimum(factors, MAX_OWNER_FACTOR)
 
 
-def _measure_absence(workers: Table, participation: Participation) -> tuple[Flags, float]:
-    """Return the workers in an outage, and the absent members' weight over the present ones'."""
+def _compute_absent_fractions(workers: Table, participation: Participation) -> NDArray[np.float64]:
+    """Return the part of the objective's weight that the step lacks, for each absent worker."""
     weights, is_member = workers["objective_weight"], workers["is_member"]
-    present_weight = math.fsum(weights[participation.is_contributing].tolist())
+    present_weight = math.fsum(weights[participation.is_contributing].tolist()) or 1.0
     absent_weight = math.fsum(weights[participation.is_absent & is_member].tolist())
     # A removed worker's shard counts only for its own successor.
-    lacking_weights = absent_weight + weights * ~is_member
-    is_outage = lacking_weights > _OUTAGE_FRACTION * (lacking_weights + present_weight)
-    return participation.is_absent & is_outage, absent_weight / (present_weight or 1.0)
+    absent_weights = participation.is_absent * (absent_weight + weights * ~is_member)
+    fractions: NDArray[np.float64] = absent_weights / (absent_weights + present_weight)
+    return fractions
 
 
 def _discount_values(values: NDArray[np.float64], discount: float) -> NDArray[np.float64]:

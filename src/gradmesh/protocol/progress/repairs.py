@@ -67,7 +67,7 @@ class Claim(NamedTuple):
         settings = self.settings
         remaining = sum_remaining_factors(settings, self.model.position)
         if not self.is_small_job:
-            return remaining
+            return remaining * (WEIGHT_TOLERANCE / 2 if settings.has_row_owners else 1)
         # With early stopping or an unknown schedule, no later step is certain to count.
         is_certain = bool(settings.rate_factors) and not settings.validation_rounds
         return is_certain * remaining * WEIGHT_TOLERANCE / 2
