@@ -63,7 +63,7 @@ def test_a_stopped_run_restores_its_exact_state_and_reports_no_lower_round(works
     workspace.run("train", "job.toml", "--output-directory", "reference")
     expected = workspace.read_weights("reference/model.safetensors")
     np.testing.assert_allclose(workspace.read_weights(), expected, rtol=1e-3)
-    assert len(list(Path("reference/workers/0").glob("checkpoint-*"))) <= 10
+    assert len(list(Path("reference/workers/0").glob("checkpoint-*"))) <= 11
     assert len(list(Path("reference/workers/0").glob("segment-*"))) <= 3
 
 

@@ -28,7 +28,7 @@ def send_amendments(cluster: Cluster, path: Path) -> list[int]:
             return indexes
         seconds = time.monotonic() - started_at
         is_blocked = all(
-            a.status.term.wait_reason in ("quorum", "start", "recovery") for a in answers
+            a.status.term.wait_reason in ("quorum", "recovery") for a in answers
         )
         if seconds > _CONFIRMATION_TIMEOUT_SECONDS or (is_blocked and seconds > blocked_seconds):
             break
