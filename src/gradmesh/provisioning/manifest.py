@@ -40,6 +40,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
         row_digests: See `compute_row_digest`. Manifests of 0.4.0 and earlier have none.
         loss_scale: The ratio of a custom model's validation loss to the log loss.
+        owned_buckets: The result of `find_owned_buckets`, for a built-in model.
         has_buffers: Whether the model is a PyTorch module with floating-point buffers.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
@@ -59,6 +60,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     shard_fingerprints: tuple[ShardFingerprint, ...] = ()
     row_digests: tuple[str, ...] = ()
     loss_scale: float = 1.0
+    owned_buckets: tuple[bytes, ...] = ()
     has_buffers: bool = False
     gossip_job: dict[str, Any] | None = None
 
@@ -67,6 +69,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
             self.job.create_protocol_settings(),
             runs_all_rounds=self.runs_all_rounds,
             tensors=self.tensors,
+            has_row_owners=bool(self.owned_buckets),
             tracking=self._resolve_tracking(),
             validation_tolerance=self._compute_validation_tolerance(),
             positive_rate=self.encoding.positive_rate,

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gradmesh.config_file import read_toml
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.key_owners import find_owned_buckets
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
 from gradmesh.data.statistics import (
@@ -116,7 +117,9 @@ def check_job(
         has_buffers=getattr(trainer, "has_buffers", False),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),
     )
-    if job.model.factory and job.training.early_stopping:
+    if not job.model.factory:
+        manifest = replace(manifest, owned_buckets=find_owned_buckets(shards, job.data, encoding))
+    elif job.training.early_stopping:
         manifest = replace(manifest, loss_scale=measure_loss_scale(trainer, encoding))
     manifest = add_profiles(manifest, shards, layout)
     if statistics_directory is None and job.data.holdout is not None:

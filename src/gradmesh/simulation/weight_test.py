@@ -4,9 +4,11 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
 from gradmesh.optimizers import Optimizer
+from gradmesh.optimizers.schedule import sample_schedule_factors
 from gradmesh.protocol import Gradient, GradientTask, Member, ProtocolSettings, Site, Validation
 from gradmesh.simulation.scenario import Scenario
 from gradmesh.training.config import TrainingConfig
@@ -81,4 +83,5 @@ def create_weight_test(
         return QuadraticLearner(config, len(centers), center, best_position)
 
     model = np.zeros(len(centers), np.float32)
+    settings = replace(settings, rate_factors=sample_schedule_factors(config))
     return Scenario(settings, sites, members, model, create_learner, **options)

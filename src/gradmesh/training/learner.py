@@ -1,6 +1,7 @@
 """Adapts a `Trainer` and a shard to the protocol's `Learner`."""
 
 import dataclasses
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Protocol, cast, runtime_checkable
 
@@ -17,6 +18,7 @@ from gradmesh.data.validation import (
 )
 from gradmesh.errors import InputError
 from gradmesh.optimizers import Optimizer
+from gradmesh.optimizers.ownership import RowOwnership
 from gradmesh.protocol import (
     Gradient,
     GradientTask,
@@ -27,6 +29,8 @@ from gradmesh.protocol import (
     Validation,
 )
 from gradmesh.training.config import TrainingConfig
+from gradmesh.training.logistic import LogisticTrainer
+from gradmesh.training.mlp import MlpTrainer
 from gradmesh.training.trainer import Trainer
 
 # For a trainer without `table_names`.
@@ -59,6 +63,8 @@ def create_learner(
     state_directory: Path | None = None,
     encoding: FeatureEncoding | None = None,
     sample_row_count: int = DEFAULT_SAMPLE_ROW_COUNT,
+    *,
+    owned_buckets: Sequence[bytes] = (),
 ) -> Learner:
     """Create the learner of a worker whose term of the objective has `objective_weight`.
 
@@ -66,6 +72,7 @@ def create_learner(
         batch_source: Must be a `CountedSource` if the job has a `validation_fraction`.
         state_directory: Stores the validation rows, so that a changed shard keeps them.
         sample_row_count: The most rows of which the validation fraction is taken.
+        owned_buckets: As in `Manifest`.
     """
     split = None
     if fraction := training_config.validation_fraction:
@@ -75,7 +82,9 @@ def create_learner(
     if isinstance(trainer, LearnerProvider):
         learner = trainer.create_learner(source, objective_weight, training_config)
     else:
-        learner = _MinibatchLearner(trainer, source, objective_weight, training_config)
+        learner = _MinibatchLearner(
+            trainer, source, objective_weight, training_config, owned_buckets
+        )
     validator = _Validator(trainer, split, training_config.batch_size) if split else None
     return _ShardLearner(learner, source, validator)
 
@@ -160,12 +169,21 @@ class _ShardLearner:
 
 class _MinibatchLearner(Optimizer):
     def __init__(
-        self, trainer: Trainer, batch_source: BatchSource, weight: float, config: TrainingConfig
+        self,
+        trainer: Trainer,
+        batch_source: BatchSource,
+        weight: float,
+        config: TrainingConfig,
+        owned_buckets: Sequence[bytes],
     ) -> None:
         long_names = [t.name for t in trainer.layout.tensors if t.shape >= (MIN_TABLE_ROW_COUNT,)]
         table_names = getattr(trainer, "table_names", long_names)
         parameters = np.array(trainer.create_parameters(config.seed))
-        super().__init__(trainer.layout, config, parameters, table_names)
+        ownership = None
+        if isinstance(trainer, LogisticTrainer | MlpTrainer):
+            l2 = trainer.penalty.l2
+            ownership = RowOwnership(trainer.layout, trainer.table_names[0], l2, owned_buckets)
+        super().__init__(trainer.layout, config, parameters, table_names, ownership)
         self._trainer = trainer
         self._batch_source = batch_source
         self._weight = weight

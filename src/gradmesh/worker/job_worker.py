@@ -146,7 +146,14 @@ def create_worker_learner(
     sample_row_count = count_sample_rows(manifest.summarize_shards(), training.validation_fraction)
     training = resolve_gradient_floor(training, manifest.row_counts, manifest.job.data.weighting)
     return create_learner(
-        trainer, sampler, weight, training, state_directory, manifest.encoding, sample_row_count
+        trainer,
+        sampler,
+        weight,
+        training,
+        state_directory,
+        manifest.encoding,
+        sample_row_count,
+        owned_buckets=manifest.owned_buckets,
     )
 
 

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from gradmesh.protocol.consensus.members import Amendment
 from gradmesh.protocol.progress.participation import Participation
 from gradmesh.protocol.progress.schedule import compute_factor, sum_remaining_factors
-from gradmesh.protocol.progress.tables import Flags, Table, copy_table
+from gradmesh.protocol.progress.tables import Table, copy_table
 from gradmesh.protocol.wire.entries import RoundSum
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
@@ -32,6 +32,7 @@ _MEMORY_FRACTIONS = 0.01, 0.1
 ACCOUNT_TYPE = np.dtype(
     [
         ("cursor", "<i8"),
+        ("step_count", "<i8"),  # The steps that have a total of its shard.
         ("first_round", "<i8"),  # The round after its first step, or 0.
         ("last_round", "<i8"),  # The round after its latest step, or 0.
         ("absent_count", "<i8"),  # The steps since then.
@@ -112,6 +113,7 @@ def record_step(
     rate, factor = round_sum.rate, compute_factor(settings, model.position)
     is_scheduled = model.position == model.max_position
     accounts["cursor"] += step_counts
+    accounts["step_count"] += is_contributing
     accounts["first_round"][is_contributing & (accounts["last_round"] == 0)] = next_round
     accounts["last_round"][is_contributing] = next_round
     shares, owner_factors = is_contributing.astype(np.float64), {}

@@ -169,6 +169,7 @@ def resume_ledger(
         accounts["debt"][index], workers["missed_count"][index] = debt * factor_sum, debt * position
     has_trained = accounts["cursor"] > 0
     accounts["first_round"], accounts["last_round"] = has_trained, has_trained * round_number
+    accounts["step_count"] = accounts["cursor"] // settings.local_steps
     workers["has_rows"] |= has_trained
     workers["is_empty"] &= ~has_trained
     workers["is_expected"] = (workers["is_member"] | has_trained) & ~workers["is_empty"]

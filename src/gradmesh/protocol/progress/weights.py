@@ -14,13 +14,16 @@ from gradmesh.protocol.progress.participation import WORKER_TYPE, amend_workers
 from gradmesh.protocol.progress.tables import Table, copy_table
 from gradmesh.protocol.wire.status import LIMITED_WEIGHT, MemberStatus
 
+# A worker that reads less than this part of the typical worker's rows is named.
+_MIN_ROW_FRACTION = 1 / 8
+
 
 class WeightSummary(NamedTuple):
     """Every member whose applied weight is below `LIMITED_WEIGHT` is missing, clipped, or both.
 
     Attributes:
         applied_weights: Those of the members with rows, as a fraction of the objective's.
-        missing_workers: Those whose weight is too low through absence.
+        missing_workers: Those whose weight is too low through absence or slowness.
         clipped_workers: The fraction of its weight that each clipped member has retained.
         removed_workers: The last round of each former member whose training is in the model.
     """
@@ -38,7 +41,7 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     averages = 1 - accounts["deficit"]
     presences = (1 - RECENT_DISCOUNT) ** accounts["absent_count"]
     limits = [averages, presences, 1 - accounts["recent_deficit"], 1 - _compute_debts(model)]
-    unclipped = np.min(limits, axis=0).clip(0, 1)
+    unclipped = np.min([*limits, _compute_row_limits(accounts)], axis=0).clip(0, 1)
     retained = (1 - accounts["clipped_weight"] / averages.clip(1e-9)).clip(0, 1)
     indexes = np.flatnonzero(workers["is_member"] & ~workers["is_empty"]).tolist()
     # A clip that applies to all workers alike changes no weight.
@@ -77,6 +80,15 @@ def list_member_statuses(ledger: Ledger, membership: Membership) -> list[MemberS
             )
         )
     return statuses
+
+
+def _compute_row_limits(accounts: Table) -> NDArray[np.float64]:
+    """A slow worker keeps its weight in each sum, but the model lacks the rows that it skips."""
+    has_trained, limits = accounts["step_count"] > 0, np.ones(len(accounts))
+    batch_counts = accounts["cursor"][has_trained] / accounts["step_count"][has_trained]
+    if has_trained.any() and (typical_count := np.median(batch_counts)):
+        limits[has_trained] = batch_counts / (_MIN_ROW_FRACTION * typical_count)
+    return limits
 
 
 def _compute_debts(model: ModelProgress) -> NDArray[np.float64]:
