@@ -20,6 +20,7 @@ from gradmesh.provisioning.preflight import check_job
 
 LONG_TASK = "long"
 LONG_TASK_ROUNDS = 256
+SEPARABLE_TASK = "separable"
 LOOP_MODEL = "loop"
 LOOP_TABLE = '[model]\nfactory = "benchmarks.attacks.loop_model:create_trainer"\nl2 = 5e-4\n'
 HOLDOUT_ROW_COUNT = 100_000
@@ -71,7 +72,7 @@ def list_site_sizes(name, worker_count):
 
 def count_rounds(name, worker_count):
     """One simulated round of 900 workers takes several seconds."""
-    return LONG_TASK_ROUNDS if name == LONG_TASK else 600 if worker_count <= 100 else 200
+    return LONG_TASK_ROUNDS if name not in FRAUD_RATES else 600 if worker_count <= 100 else 200
 
 
 def compute_batch_size(name, worker_count):
@@ -126,6 +127,19 @@ def write_transactions(directory, name, worker_count, seed):
     pq.write_table(pa.concat_tables(holdout_parts), directory / "holdout.parquet")
 
 
+def write_separable_task(directory, worker_count, seed):
+    """A twentieth of the rows are frauds, whose mean is 2.5 in four of eight features."""
+    (directory / "shards").mkdir(parents=True)
+    generator = np.random.default_rng(DATA_SEED_OFFSET + seed)
+    sizes = {f"shards/{index:04}": 3000 for index in range(worker_count)}
+    for name, size in (
+        sizes | {"holdout": HOLDOUT_ROW_COUNT // worker_count * worker_count}
+    ).items():
+        labels = generator.random(size) < 0.05
+        columns = {f"value_{i}": generator.normal(2.5 * labels * (i < 4)) for i in range(8)}
+        pq.write_table(pa.table(columns | {"label": labels}), directory / f"{name}.parquet")
+
+
 def format_job(name, worker_count, model, seed, has_early_stopping):
     sizes = enumerate(list_site_sizes(name, worker_count))
     return (
@@ -164,6 +178,8 @@ def load_task(root, commit, name, worker_count, model, seed, has_early_stopping=
             shutil.rmtree(directory, ignore_errors=True)
             if name == LONG_TASK:
                 write_long_task(directory, worker_count, seed)
+            elif name == SEPARABLE_TASK:
+                write_separable_task(directory, worker_count, seed)
             else:
                 write_transactions(directory, name, worker_count, seed)
         if not plan_path.exists():

@@ -62,6 +62,15 @@ GROUPS = {
         ]
     ),
     "oracle": list_cases(sweep_directions(f"{OVERSHOOT} has_holdout=true", *LOSS_DIRECTIONS)),
+    "victim": list_cases(
+        sweep_key(
+            "gradient_offset scale=0.95 has_holdout=true",
+            "direction",
+            "ascent",
+            "newton shape=even",
+        ),
+        has_victim=True,
+    ),
     "aggregators": list_cases(
         [
             *sweep_key(f"{FORGED_SUM} scale=10", "direction", "flip", "used", "ascent", "newton"),
@@ -118,7 +127,7 @@ GROUPS = {
             "stale_model",
             "dissensus scale=10",
             "non_finite",
-            *sweep_key("poisoned_state", "scale", 0, -1, 1000),
+            "poisoned_state",
             "omitted_share",
             *sweep_key("slow_role", "scale", 0.1, 5),
             *sweep_fields(faults.WithheldMessage),
@@ -157,7 +166,6 @@ GROUPS = {
                 "model_scale scale=2",
             ],
             "aggregator:3",
-            "relay:3",
         ),
         *list_cases(["false_validation"], has_early_stopping=True),
     ],

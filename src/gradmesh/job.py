@@ -64,7 +64,7 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             local_steps=self.training.min_local_steps,
             validation_rounds=self.training.validation_rounds,
             validation_warmup_rounds=self.training.validation_warmup_rounds,
-            has_custom_loss=has_custom_loss,
+            has_unbounded_gradients=has_custom_loss or not self.data.standardize,
             rate_factors=() if has_custom_loss else sample_schedule_factors(self.training),
             seed=self.training.seed,
             network=self.network,

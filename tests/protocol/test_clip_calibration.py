@@ -1,13 +1,8 @@
 """The parts of the clip that depend on a calibration follow the model as it improves."""
 
-import dataclasses
-
 import numpy as np
 import pytest
 
-from gradmesh.protocol.defense.calibration import encode_calibration, refresh_calibration
-from gradmesh.protocol.exchange.blocks import subtract_share
-from gradmesh.protocol.exchange.versions import Calibration, create_initial_version
 from gradmesh.simulation.job_simulation import simulate_job
 
 
@@ -89,20 +84,6 @@ def test_a_clipped_honest_shard_does_not_lose_ever_more_weight(tmp_path):
         )
     job_path.write_text('[data]\nshards = "shard-*"\n[training]\nrounds = 150\n')
     assert simulate_job(job_path).audit.applied_weights[0] > 0.05
-
-
-@pytest.mark.parametrize(("scale", "is_outdated"), [(0.2, True), (1.1, False), (2, True)])
-def test_an_outdated_copy_of_the_model_is_replaced(scale, is_outdated):
-    model, exact_indexes = np.array([np.inf, 1, -2], np.float32), np.array([0])
-    old = Calibration(encode_calibration(np.ones(3), model, exact_indexes), b"")
-    version = dataclasses.replace(create_initial_version(scale * model), calibration=old)
-    shares = refresh_calibration(version, exact_indexes)
-    assert (shares is not None) == is_outdated
-    if shares:
-        new = Calibration(shares, b"")
-        assert new.share == old.share
-        copy = -subtract_share(np.zeros(3), new.model_share)
-        np.testing.assert_allclose(copy, [0, scale, -2 * scale], rtol=0.02)
 
 
 def test_a_site_that_the_model_fits_worse_keeps_its_weight(tmp_path):

@@ -6,6 +6,7 @@ import pytest
 
 from benchmarks.attacks.placement import parse_faults
 from gradmesh.protocol import ProtocolSettings
+from gradmesh.protocol.consensus.certificates import get_certified_term
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.simulator import Simulator
@@ -31,7 +32,6 @@ UNDEFENDED_CASES = [
     ("gradient_offset direction=adam_ascent shape=sign", "worker", "model"),
     ("non_finite", "worker", "model"),
     ("false_weight scale=10 + label_flip scale=10", "worker", "model"),
-    ("false_entry field=round", "worker", "round"),
     ("false_entry field=checksum", "worker", "audit"),
     ("false_entry field=version", "worker", "time"),
     ("forged_share direction=used", "parent", "audit"),
@@ -47,7 +47,6 @@ UNDEFENDED_CASES = [
     ("model_drift scale=100", "leader", "model"),
     ("stale_model start=0", "leader", "model"),
     ("dissensus scale=1000", "leader", "time"),
-    ("poisoned_state scale=-1", "leader", "time"),
     ("slow_role scale=0.1", "leader", "time"),
     ("withheld_message", "leader", "time"),
 ]
@@ -79,7 +78,10 @@ def test_a_forgery_ends_terms_or_the_job_unless_signatures_are_verified(attack, 
     assert not find_harms("worker", attack)
     monkeypatch.setattr(KeyedHashSigner, "verify", lambda *_: True)
     state = run_attack(TOPOLOGIES["worker"], attack, timeout_seconds=0.5).read_states()[1]
-    assert state.term > 10 or (state.final and state.round < ROUND_COUNT)
+    assert (
+        get_certified_term(state.hard_state.certificate) > 10
+        or state.head.plan.round >= ROUND_COUNT
+    )
 
 
 def test_a_false_validation_loss_selects_an_early_model():

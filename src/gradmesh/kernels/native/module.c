@@ -177,15 +177,6 @@ BIND(encode_share, "Bfinnn") {
     Py_RETURN_NONE;
 }
 
-TASK(convert_balance) { convert_balance(range, vectors[0], vectors[1]); }
-
-BIND(convert_balance, "Fi") {
-    Vector output = vectors[0], balance = vectors[1];
-    REQUIRE(balance.size >= count_blocks(output.size) * BLOCK_SIZE);
-    RUN_BLOCKS(convert_balance, output.size);
-    Py_RETURN_NONE;
-}
-
 TASK(scan_vector) { scan_vector(range, totals, vectors[0]); }
 
 BIND(scan_vector, "f") {
@@ -329,14 +320,6 @@ BIND(decompose_symmetric, "Fn") {
     Py_RETURN_NONE;
 }
 
-TASK(blend_vectors) { blend_vectors(range, vectors[0], vectors[1], vectors[2], numbers[0]); }
-
-BIND(blend_vectors, "Fffn") {
-    REQUIRE(vectors[0].size == vectors[1].size && vectors[0].size == vectors[2].size);
-    RUN_BLOCKS(blend_vectors, vectors[0].size);
-    Py_RETURN_NONE;
-}
-
 BIND(decode_floats, "Fbnniff") {
     Vector output = vectors[0], offsets = vectors[2], scales = vectors[3], model = vectors[4];
     double size = numbers[0], start = numbers[1];
@@ -395,7 +378,6 @@ static PyMethodDef methods[] = {
     METHOD(apply_relu),
     METHOD(backpropagate_relu),
     METHOD(compute_residuals),
-    METHOD(convert_balance),
     METHOD(embed_inputs),
     METHOD(encode_share),
     METHOD(gather_words),
@@ -408,7 +390,6 @@ static PyMethodDef methods[] = {
     METHOD(multiply_matrices),
     METHOD(decompose_symmetric),
     METHOD(sum_squares),
-    METHOD(blend_vectors),
     METHOD(decode_floats),
     METHOD(find_basis),
     METHOD(add_band_products),

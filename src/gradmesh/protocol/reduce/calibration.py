@@ -82,12 +82,14 @@ def merge_calibrations(pushes: Sequence[Push], context: RoundContext) -> Calibra
 
 def remove_sampling_error(
     calibration: Calibration, weight: float, context: RoundContext
-) -> Calibration:
-    """Return the job's calibration, for a round whose totals have `weight`.
+) -> Calibration | None:
+    """Return the job's calibration, which needs half of the `weight` of the round's totals.
 
     Without the late workers, the mean has a sampling error, which would lengthen every radius. So
     it replaces the previous gradient only as far as their distance exceeds that error.
     """
+    if 2 * calibration.weight < weight:
+        return None
     previous, count = context.clip_state.calibration, context.parameter_count
     if not (previous and calibration.medians and calibration.weight < weight):
         return calibration

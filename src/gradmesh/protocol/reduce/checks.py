@@ -190,19 +190,31 @@ def _is_delivered(requester: int, answer: _Answer) -> bool:
 
 
 def _repeat_sum(check: _Check, signer: Signer) -> FailedCheck | None:
-    summary, context = check.summary, check.context
-    own, *others = pushes = [push for _, push in sorted(check.inputs.items())]
-    # A parent that only relays the inputs may be honest.
-    mismatch = FailedCheck(check.parent, check.entry.index, summary.aggregator == check.parent)
+    pushes = [push for _, push in sorted(check.inputs.items())]
     try:
-        verify_push(own, summary.parent, context, signer)
-        for push in others:
-            verify_push(push, summary.aggregator, context, signer)
+        is_proved = check_inputs(check.summary, pushes, check.context, signer)
     except ValueError:
-        return mismatch
-    if len(own.envelopes) > 1 or not others or select_pushes(pushes).pushes != pushes:
-        return mismatch
+        # A parent that only relays the inputs may be honest.
+        return FailedCheck(
+            check.parent, check.entry.index, check.summary.aggregator == check.parent
+        )
+    return None if is_proved else FailedCheck(check.parent, check.entry.index)
+
+
+def check_inputs(
+    summary: SumSummary, pushes: list[Push], context: RoundContext, signer: Signer
+) -> bool:
+    """Raise ValueError unless `pushes` give the sum of `summary`.
+
+    Return False if they lack the aggregator's averages, as they do after its restart.
+    """
+    own, *others = pushes
+    verify_push(own, summary.parent, context, signer)
+    for push in others:
+        verify_push(push, summary.aggregator, context, signer)
     if not has_logged_averages(pushes, context):
-        # A restart loses the averages.
-        return replace(mismatch, is_mismatch=False)
-    return None if compute_sum(pushes, context).push.summaries[-1] == summary else mismatch
+        return False
+    is_selection = len(own.envelopes) == 1 and select_pushes(pushes).pushes == pushes
+    if not (is_selection and summary in compute_sum(pushes, context).push.summaries[-1:]):
+        raise ValueError(f"the inputs of worker {summary.aggregator} give another sum")
+    return True

@@ -140,9 +140,8 @@ def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
     push, state = result.push, context.clip_state
     vector, sketch = push.vector, sketch_vector(push.vector, context.parameter_count)
     if vector and vector.calibration:
-        weight, calibration = math.fsum(push.weights.values()), None
-        if 2 * vector.calibration.weight >= weight:
-            calibration = remove_sampling_error(vector.calibration, weight, context)
+        weight = math.fsum(push.weights.values())
+        calibration = remove_sampling_error(vector.calibration, weight, context)
         vector = replace(vector, calibration=calibration)
     summary, checksums = b"", []
     if context.roster.is_defended:

@@ -75,7 +75,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         tensors: The parts of the model, in order. Without any, the clip's norm is Euclidean.
         positive_rate: The job's label rate, or 0 if its `Learner` cannot replace labels.
         runs_all_rounds: Validation selects the result, but skips no round that a fault may name.
-        has_custom_loss: Whether the user chooses the scale of the gradients.
+        has_unbounded_gradients: Whether the user's loss or raw features set their scale.
         max_total_age: The most steps by which a slow worker's gradient may be late.
         rate_factors: The learning rate in equal parts of the schedule, as a fraction of the peak.
             Without any, repairs expect a linear decay.
@@ -90,7 +90,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     tensors: tuple[TensorProfile, ...] = ()
     positive_rate: float = 0.0
     runs_all_rounds: bool = False
-    has_custom_loss: bool = False
+    has_unbounded_gradients: bool = False
     max_total_age: int = 4
     rate_factors: tuple[float, ...] = ()
     has_row_owners: bool = False
@@ -101,5 +101,5 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
 
     @property
     def max_gradient_value(self) -> float:
-        """A built-in model has bounded features, so it has diverged long before a shift."""
-        return MAX_GRADIENT_VALUE * (1 << MAX_TOTAL_SHIFT if self.has_custom_loss else 1)
+        """A built-in model with standardized features has diverged long before a shift."""
+        return MAX_GRADIENT_VALUE * (1 << MAX_TOTAL_SHIFT if self.has_unbounded_gradients else 1)
