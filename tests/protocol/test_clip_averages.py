@@ -22,7 +22,7 @@ def draw_vectors(generator, count, tensor):
 
 
 def measure_bias(tensor, scales, direction=None, *, changes_parent=False):
-    """Worker 0 pushes `direction` times each of `scales` in turn. Return the mean that is applied."""
+    """Worker 0 pushes `direction` times each of `scales` in turn. Return the applied mean."""
     generator, averages, applied = np.random.default_rng(0), [None] * 9, []
     direction = draw_vectors(generator, 1, tensor)[0] if direction is None else direction
     settings = replace(CONTEXT.settings, tensors=(tensor,))

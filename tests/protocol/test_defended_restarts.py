@@ -26,7 +26,9 @@ def create_job(positive_rate=0.0, share_bits=64, **fields):
     settings = replace(
         create_settings(ROUND_COUNT, share_bits), positive_rate=positive_rate, **fields
     )
-    training = TrainingConfig(rounds=ROUND_COUNT, optimizer="sgd", learning_rate=0.05)
+    training = TrainingConfig(
+        rounds=ROUND_COUNT, optimizer="sgd", schedule="constant", learning_rate=1 / ROUND_COUNT
+    )
     return create_simulator(create_topology([WORKER_COUNT]), settings=settings, training=training)
 
 

@@ -7,9 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.simulation.weight_test import QuadraticLearner, create_topology
+from gradmesh.training.config import TrainingConfig
 from tests.protocol.cluster import create_settings, run_simulator
 
 WORKER_COUNT, ROUND_COUNT = 20, 50
+TRAINING = TrainingConfig(
+    rounds=ROUND_COUNT, optimizer="sgd", schedule="constant", learning_rate=1 / ROUND_COUNT
+)
 
 
 @pytest.mark.parametrize("local_steps", [2, 32])

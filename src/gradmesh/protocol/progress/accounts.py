@@ -42,6 +42,7 @@ ACCOUNT_TYPE = np.dtype(
         ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
         ("clipped_weight", "<f8"),  # What the clip has removed, discounted as `deficit` is.
+        ("clipped_factor", "<f8"),  # The same times the schedule's factors, and not discounted.
         ("validation_loss", "<f8"),  # Its latest, and that of the best version on the same rows.
         ("reference_loss", "<f8"),
         ("is_compared", "?"),  # Whether those two count.
@@ -140,6 +141,7 @@ def record_step(
     accounts["clipped_weight"] = _discount_values(accounts["clipped_weight"], discount)
     for index, clip_factor in round_sum.clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
+        accounts["clipped_factor"][index] += factor * (1 - clip_factor)
     for name, weight in ("deficit", discount), ("recent_deficit", max(RECENT_DISCOUNT, discount)):
         accounts[name] = _discount_values(accounts[name], weight) + weight * errors
     next_model = ModelProgress(

@@ -43,6 +43,10 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     limits = [averages, presences, 1 - accounts["recent_deficit"], 1 - _compute_debts(model)]
     unclipped = np.min([*limits, _compute_row_limits(accounts)], axis=0).clip(0, 1)
     retained = (1 - accounts["clipped_weight"] / averages.clip(1e-9)).clip(0, 1)
+    # A model that has not converged still lacks what an ended clip has removed.
+    retained = retained.clip(
+        max=1 - (accounts["clipped_factor"] / (model.scheduled_factor or 1)).clip(max=1)
+    )
     indexes = np.flatnonzero(workers["is_member"] & ~workers["is_empty"]).tolist()
     # A clip that applies to all workers alike changes no weight.
     retained /= retained[indexes].max(initial=0) or 1.0
