@@ -81,5 +81,7 @@ def test_a_removed_worker_that_can_dial_nobody_gives_its_rounds(workspace):
 
     workspace.finish(start_worker(workspace, 0))
 
-    wait_for_status(workspace, lambda later: (later.workers[1].round or 0) > status.workers[1].round + 5)
+    wait_for_status(
+        workspace, lambda later: (later.workers[1].round or 0) > status.workers[1].round + 5
+    )
     stop_workers(workspace, workers[1:3])

@@ -146,7 +146,9 @@ def print_audit(report: "AuditReport") -> None:
         if signers := report.failed_checks.get(index):
             print(f"  altered: the sums of worker {index} failed the checks of workers {signers}")
         else:
-            print(f"  altered: the sum of worker {index} differs from the logs of the workers in it")
+            print(
+                f"  altered: the sum of worker {index} differs from the logs of the workers in it"
+            )
     if report.clipped_workers:
         print(f"  clipped: workers {list(report.clipped_workers)}")
     if report.missing_workers:

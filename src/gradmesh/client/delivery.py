@@ -27,9 +27,7 @@ def send_amendments(cluster: Cluster, path: Path) -> list[int]:
         if indexes := _list_confirmations(cluster, answers):
             return indexes
         seconds = time.monotonic() - started_at
-        is_blocked = all(
-            a.status.term.wait_reason in ("quorum", "recovery") for a in answers
-        )
+        is_blocked = all(a.status.term.wait_reason in ("quorum", "recovery") for a in answers)
         if seconds > _CONFIRMATION_TIMEOUT_SECONDS or (is_blocked and seconds > blocked_seconds):
             break
         time.sleep(_POLL_SECONDS)
