@@ -131,7 +131,7 @@ class Leader:
         count = count_votes(votes, context.term, log, self._verifier.rosters)
         self.required_mask = count.required_mask
         if not count.is_sufficient:
-            self.wait_reason = "recovery" if log.committed_index else "start"
+            self.wait_reason = "recovery"
             return math.inf
         is_restart = all(vote.is_starting for vote in votes.values())
         awaited_mask = context.plan.required_mask | context.present_mask * is_restart
