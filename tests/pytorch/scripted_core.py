@@ -4,7 +4,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import replace
-from functools import partial, update_wrapper
+from functools import partial, wraps
 from queue import SimpleQueue
 
 import msgspec
@@ -56,11 +56,7 @@ class ScriptedCore:
     def start_worker(self, index):
         def wrap_optimizer(module, **options):
             if "mixed" in self.faults and index % 2:
-                optimizer = options["optimizer"]
-                optimizer = optimizer[0] if isinstance(optimizer, list) else optimizer
-                optimizer.step = update_wrapper(
-                    partial(round_step, optimizer.step, module), optimizer.step
-                )
+                add_rounding_error(module, options["optimizer"])
             paths = self.kit_directory / f"worker-{index}", self.state_directory / str(index)
             return MeshOptimizer(module, kit=paths[0], state_directory=paths[1], **options)
 
@@ -141,7 +137,13 @@ class ScriptedCore:
                 self.get_learner(index).load_state(state)
 
 
-def round_step(run_step, module):
+def add_rounding_error(module, optimizers):
     """Imitate a processor that rounds differently."""
-    run_step()
-    module.last.weight.data.nextafter_(torch.zeros(()))
+    optimizer = optimizers[0] if isinstance(optimizers, list) else optimizers
+
+    @wraps(run_step := optimizer.step)
+    def run_rounded_step():
+        run_step()
+        module.last.weight.data.nextafter_(torch.zeros(()))
+
+    optimizer.step = run_rounded_step

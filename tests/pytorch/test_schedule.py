@@ -57,6 +57,17 @@ def test_a_trainer_steps_its_scheduler_once_in_scheduler_rounds():
     assert [rate / rates[0] for rate in rates] == pytest.approx([1, 1, 0.75, 0.25])
 
 
+def test_later_extension_does_not_replay_the_schedule_from_round_0():
+    optimizer, indexes = torch.optim.SGD((module := nn.Linear(1, 1)).parameters(), 1.0), []
+    scheduler = lr_scheduler.LambdaLR(optimizer, lambda index: indexes.append(index) or 1 + index)
+    (loop := SingleLoop(module, optimizer, lambda _: None, [scheduler])).run_round(5000)
+    indexes.clear()
+    for position in (4600, 4601, 4599):
+        loop.run_round(position)
+        assert optimizer.param_groups[0]["lr"] == 2 + position
+    assert min(indexes) > 4000
+
+
 def test_scheduler_that_depends_on_the_loss_is_refused():
     optimizer = torch.optim.Adam((module := nn.Linear(1, 1)).parameters())
     with pytest.raises(InputError, match="ReduceLROnPlateau"):

@@ -85,7 +85,7 @@ def _create_content(position: int) -> dict[str, Any]:
         _RECORD_KEY: [],
         "format_version": 2,
         **dict.fromkeys(["step_count", "position"], position),
-        **dict.fromkeys(["has_written", "has_ever_written"], False),
+        **dict.fromkeys(["has_written", "has_ever_written", "may_edit_after_step"], False),
         **dict.fromkeys(["scheduler_types", "optimizer_types", "initial_settings", "last_edit"]),
         **{name: [] for name in ("stepped_indexes", "edits", "states", "extras")},
         **{name: {} for name in ("settings", "attributes", "medians", "integer_buffers")},

@@ -38,7 +38,7 @@ from gradmesh.protocol.roles import TermRoles
 from gradmesh.protocol.wire import messages
 from gradmesh.protocol.wire.actions import Action, Log
 from gradmesh.protocol.wire.entries import TERMS_PER_VERSION, Header
-from gradmesh.protocol.wire.learning import Learner
+from gradmesh.protocol.wire.learning import Learner, LearnerState
 from gradmesh.protocol.wire.masks import decode_mask, encode_mask
 from gradmesh.protocol.wire.messages import Message, Notice, Packet, PeerState
 from gradmesh.protocol.wire.records import LogCondition, Store
@@ -104,7 +104,7 @@ class Node:
         self._recovered_round = state.head.plan.round
         self._progressed_at = self._tick_at = now
         self._compute_seconds = 0.0
-        self._is_stopping = self._is_waiting = self._is_lagging = False
+        self._is_stopping = self._is_waiting = self._is_lagging = self._has_joined = False
         self._offered_state: object = None
         self._fetch_key: object = None
         # An earlier process may have led this term, so this one does not.
@@ -167,6 +167,12 @@ class Node:
     def wait_reason(self) -> WaitReason | None:
         """Set once no entry has arrived for a liveness timeout."""
         return self.wait_state.wait_reason if self._is_waiting else None
+
+    def read_unapplied_state(self) -> LearnerState | None:
+        """Return the state of a finished job, unless the learner has it. This blocks."""
+        if self.replica.is_current and not self.contributor.is_computing:
+            return None
+        return self.completion.read_final_state()
 
     def request_stop(self) -> None:
         """Sync the log, so that a restart of the whole job loses no round."""
@@ -448,7 +454,11 @@ class Node:
             self._follower.poll(sources, now)
         if not contributor.is_computing:
             replica.poll(now)
-        if replica.is_current and not contributor.is_computing:
+        # A training loop takes the model of its first task for the job's current one.
+        router = self.roles.router
+        is_behind = router.parent and router.parent.head.is_newer_than(self._log.head)
+        self._has_joined |= router.path is not None and not is_behind
+        if self._has_joined and replica.is_current and not contributor.is_computing:
             pace = Pace(self._compute_seconds, timeouts.round_seconds)
             if action := contributor.start_gradient(self.roles.inbox.context, pace, now):
                 self._emit(action)

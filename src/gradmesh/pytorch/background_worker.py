@@ -7,6 +7,7 @@ import signal
 import threading
 from collections.abc import Callable, Generator
 from contextlib import nullcontext, suppress
+from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Any, NoReturn, cast
@@ -69,6 +70,7 @@ class BackgroundWorker:
         self._results: SimpleQueue[object] = SimpleQueue()
         self._is_closed = self._has_pending_call = False
         self._request_stop: Callable[[], object] = lambda: None
+        self._final_state: LearnerState | None = None
         arguments = kit, state_directory, parameter_count
         self._thread = threading.Thread(target=self._run_worker, args=arguments, daemon=True)
         self._thread.start()
@@ -84,6 +86,8 @@ class BackgroundWorker:
         self.close()
         if isinstance(event, Exception):
             raise event
+        if self._final_state:
+            yield from learner.load_state(self._final_state)
         return event or _raise_stop_error()
 
     def close(self) -> None:
@@ -94,7 +98,6 @@ class BackgroundWorker:
                 "model; run the program again to resume, and loop until is_finished is true"
             )
         self._is_closed = True
-        self._results.put(GradmeshError("the training loop ended before the job"))
         # The loop is closed if the worker has already exited.
         with suppress(RuntimeError):
             self._request_stop()
@@ -121,15 +124,21 @@ class BackgroundWorker:
                 state_directory,
                 lambda: np.zeros(parameter_count, np.float32),
                 open_learner,
-                save_result=lambda _: None,
+                save_result=self._read_final_state,
                 create_driver=self._create_driver,
             )
             self._events.put(result)
         except Exception as error:
             self._events.put(error)
 
+    def _read_final_state(self, _: TrainedModel) -> None:
+        """The job can end while the loop pauses."""
+        self._final_state = self._read_unapplied_state()
+
     def _create_driver(self, components: WorkerComponents) -> WorkerDriver:
-        driver, loop = LoopDriver(components), asyncio.get_running_loop()
+        self._read_unapplied_state = components.node.read_unapplied_state
+        release_learner = partial(self._results.put, GradmeshError("the worker has exited"))
+        driver, loop = LoopDriver(components, release_learner), asyncio.get_running_loop()
         self._request_stop = lambda: loop.call_soon_threadsafe(driver.request_stop)
         if self._is_closed:
             self._request_stop()
@@ -141,6 +150,8 @@ def _execute_call(call: _Call, learner: LoopLearner) -> LoopCall[object]:
     try:
         result = call(learner)
         return (yield from result) if isinstance(result, Generator) else result
+    except WorkerStoppedError:
+        raise
     except Exception as error:
         return error
 

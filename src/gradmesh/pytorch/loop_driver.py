@@ -4,6 +4,7 @@ import logging
 import os
 import socket
 import weakref
+from collections.abc import Callable
 from contextlib import suppress
 
 from gradmesh.worker.components import WorkerComponents
@@ -11,8 +12,11 @@ from gradmesh.worker.driver import WorkerDriver
 
 
 class LoopDriver(WorkerDriver):
-    def __init__(self, components: WorkerComponents) -> None:
+    """`release_learner` ends a call that waits for the loop, once the worker has ended."""
+
+    def __init__(self, components: WorkerComponents, release_learner: Callable[[], None]) -> None:
         super().__init__(components)
+        self._outcome.add_done_callback(lambda _: release_learner())
         self._has_reported_mismatch = False
         member = components.membership.members.get(components.index)
         if (

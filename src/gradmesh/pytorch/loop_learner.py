@@ -36,13 +36,18 @@ class Body(NamedTuple):
 
 
 class BodyResult(NamedTuple):
-    """The flags tell whether the program has ever read `round`, and loops until the job ends."""
+    """What the loop has done so far.
+
+    Attributes:
+        reads_round: Whether it has read `round`.
+        may_edit_after_step: Whether it has done so after `step`, and loops until the job ends.
+    """
 
     loss: float
     next_step_index: int
     is_loader_empty: bool = False
     reads_round: bool = True
-    loops_until_finished: bool = True
+    may_edit_after_step: bool = False
 
 
 class _Outcome(NamedTuple):
@@ -94,10 +99,9 @@ class LoopLearner:
             has_effects = self._outcome.edits or self._replica.has_ever_written
             step_count = self._local_steps if has_effects else task.step_count
             yield from self._run_round(Body(task.position, task.step_index, step_count))
-        (loss, next_step_index, *_), edits, _ = self._outcome
-        return self._replica.create_gradient(
-            edits, loss, next_step_index, self._weight, is_first=self._is_first_round
-        )
+        (loss, next_step_index, *_, may_edit), edits, _ = self._outcome
+        flags = {"is_first": self._is_first_round, "may_edit_after_step": may_edit}
+        return self._replica.create_gradient(edits, loss, next_step_index, self._weight, **flags)
 
     def apply_step(self, step: Step) -> LoopCall[None]:
         if self._replica.needs_body(step):
@@ -194,7 +198,7 @@ class LoopLearner:
         """
         snapshot = self._replica.save_state()
         first = yield from self._run_body(body, settings)
-        if not first.has_written and (first.edits or not first.result.loops_until_finished):
+        if not first.has_written and (first.edits or not self._replica.may_edit_after_step):
             return first
         self._replica.load_state(snapshot)
         return (yield from self._run_body(body, settings))

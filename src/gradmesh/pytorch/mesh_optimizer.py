@@ -82,7 +82,7 @@ class MeshOptimizer:
         self._iterator_count = 0
         self._iterator_thread: threading.Thread | None = None
         self._is_finished = self._is_running = False
-        self._reads_round = self._loops_until_finished = False
+        self._reads_round = self._reads_round_after_step = self._loops_until_finished = False
         self.applied_weights: dict[int, float] = {}
         self.missing_workers: tuple[int, ...] = ()
         self.clipped_workers: dict[int, float] = {}
@@ -119,6 +119,7 @@ class MeshOptimizer:
     def round(self) -> int:
         """The steps of the schedule. It can skip, and it goes back when rounds are repeated."""
         self._reads_round = True
+        self._reads_round_after_step |= self._iterator_thread is None
         if self._is_running or self._is_finished:
             return self._round
         # A step hook sees the round of its step.
@@ -239,7 +240,8 @@ class MeshOptimizer:
             self._replica.assign_placeholders()
             return
         mean_loss = float(sum(self._losses)) / max(len(self._losses), 1)
-        flags = is_loader_empty, self._reads_round, self._loops_until_finished
+        may_edit_after_step = self._reads_round_after_step and self._loops_until_finished
+        flags = is_loader_empty, self._reads_round, may_edit_after_step
         self._start_body(BodyResult(mean_loss, self.step_index, *flags))
 
     def _start_body(self, previous: BodyResult | None) -> None:

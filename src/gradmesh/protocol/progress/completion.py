@@ -10,6 +10,7 @@ from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.wire.actions import ActionSink, Compute
 from gradmesh.protocol.wire.checkpoints import read_checkpoint
 from gradmesh.protocol.wire.entries import CheckpointId
+from gradmesh.protocol.wire.learning import LearnerState
 from gradmesh.protocol.wire.records import Store
 from gradmesh.protocol.wire.settings import NetworkConfig
 
@@ -44,6 +45,10 @@ class Completion:
             self._is_reading = True
             read, finish = partial(self._read_model, checkpoint), self._finish_read
             self._emit(Compute("files", read, partial(finish, checkpoint)))
+
+    def read_final_state(self) -> LearnerState:
+        checkpoint = self._job_log.committed_state.plan.list_certified_checkpoints()[-1]
+        return read_checkpoint(self._store, checkpoint).learner_state
 
     def may_exit(self, member_mask: int, links: LinkTable, now: float) -> bool:
         if self.final_model is None:

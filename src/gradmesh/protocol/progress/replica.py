@@ -152,6 +152,8 @@ class Replica:
             if checkpoint.digest in self._files.digests and log.has_entry(checkpoint.entry):
                 own = self._own.get(checkpoint.entry)
                 is_far = entry and checkpoint.entry.index > entry.index + MAX_REPLAYED_COUNT
+                # A restarted program may have created its optimizer with other values.
+                is_far = is_far or (entry == EntryId() and not self._own)
                 return checkpoint if is_lost or is_far or (own and own.id != checkpoint) else None
         return None
 

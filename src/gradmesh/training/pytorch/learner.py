@@ -87,7 +87,7 @@ class ModuleLearner:
         replica.finish_body()
         edits = compute_difference(settings, replica.program.current)
         loss = float(sum(losses)) / max(len(losses), 1) + penalty
-        gradient = replica.create_gradient(edits, loss, end_index, self._weight, is_first=False)
+        gradient = replica.create_gradient(edits, loss, end_index, self._weight)
         if isinstance(replica, BuiltInReplica):
             return replace(gradient, rate=replica.optimizer.get_rate(task.position))
         return gradient

@@ -52,10 +52,12 @@ class ParameterChecks:
     def project_samples(self, samples: Samples) -> list[float]:
         return list(np.add.reduceat(samples * self._weights, self._offsets).tolist())
 
-    def compare_samples(self, samples: Samples, medians: Sequence[float], position: int) -> None:
+    def compare_samples(
+        self, samples: Samples, medians: Sequence[float], position: int, tolerances: Samples | float
+    ) -> None:
         """Raise InputError if rounding cannot explain a difference from the workers' median."""
         errors = np.abs(np.subtract(self.project_samples(samples), medians))
-        limits = self.tolerances + _INITIAL_ERROR * self._compute_norms(samples)
+        limits = tolerances + _INITIAL_ERROR * self._compute_norms(samples)
         for index in np.flatnonzero(errors > limits):
             raise InputError(
                 f"the parameter {self._names[index]!r} differs from the job's in round {position}, "

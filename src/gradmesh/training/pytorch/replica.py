@@ -6,7 +6,8 @@ body changes either travels in a `Report`, or is a write that every worker makes
 `LearnerState.parameters` has the tensors of `FlatModule`. `optimizer_parts` is the result of
 `encode_content` for these keys, with values as `serialization` packs them:
 
-    format_version, step_count, stepped_indexes, tolerances, has_written, has_ever_written
+    format_version, step_count, stepped_indexes, tolerances, has_written, has_ever_written,
+    may_edit_after_step                                                          (`Replica`)
     position, scheduler_types, initial_settings, settings, edits, last_edit      (`Schedule`)
     optimizer_types, states, extras, attributes, medians                         (`OptimizerState`)
     integer_buffers                                                              (`SharedBuffers`)
@@ -60,6 +61,7 @@ class Report(Struct, frozen=True):
         rates: The learning rate of each group, after `edits`.
         has_written: 1 if it changed a parameter or the optimizer's state.
         is_first: 1 if it is the first body of its process, which includes the program's setup.
+        may_edit_after_step: 1 if the code after `step` may depend on the round.
         numbers: The result of `OptimizerState.report_numbers`.
         remainders: Those of `SharedBuffers.encode_changes`.
         frozen_indexes: The result of `GradientSum.list_frozen_indexes`.
@@ -70,6 +72,7 @@ class Report(Struct, frozen=True):
     rates: list[float] = []
     has_written: int = 0
     is_first: int = 0
+    may_edit_after_step: int = 0
     hook_count: int = 0
     numbers: dict[str, tuple[float, int]] = {}
     remainders: dict[str, list[float]] = {}
@@ -82,6 +85,7 @@ class Replica:
     Attributes:
         is_exact: False from a step that lacked a necessary body until the next load.
         has_ever_written: Whether the report of any step had `has_written`.
+        may_edit_after_step: That of the last step's report.
     """
 
     def __init__(
@@ -106,7 +110,8 @@ class Replica:
         self._checks = ParameterChecks(flat_module)
         self._max_gradient_norm = max_gradient_norm
         self.step_count = 0
-        self.is_exact, self.has_ever_written, self._has_written = True, False, False
+        self.is_exact = True
+        self.has_ever_written = self.may_edit_after_step = self._has_written = False
         self._hook_count, self._has_jumped = 0, False
         self._own_report: Report | None = None
         self._record_state({})
@@ -139,7 +144,14 @@ class Replica:
         return has_written
 
     def create_gradient(
-        self, edits: Settings, loss: float, next_step_index: int, weight: float, *, is_first: bool
+        self,
+        edits: Settings,
+        loss: float,
+        next_step_index: int,
+        weight: float,
+        *,
+        is_first: bool = False,
+        may_edit_after_step: bool = False,
     ) -> Gradient:
         """Return the result of the last body, whose settings must include `edits`."""
         if not self._has_run_body:
@@ -155,6 +167,7 @@ class Replica:
             [float(group["lr"]) for group in self._list_rated_groups()],
             int(self._has_written),
             int(is_first),
+            int(may_edit_after_step or self.may_edit_after_step),
             self._hook_count,
             self._optimizer_state.report_numbers(),
             remainders,
@@ -184,7 +197,7 @@ class Replica:
         projections = self._checks.project_samples(self._samples)
         self.load_state(snapshot)
         self._run_step(step)
-        self._checks.compare_samples(self._samples, projections, step.position + 1)
+        self._checks.compare_samples(self._samples, projections, step.position + 1, 0.0)
 
     def _run_step(self, step: Step) -> None:
         self._has_jumped = False
@@ -193,7 +206,9 @@ class Replica:
             self._checks.update_tolerances(
                 self._samples, projections, is_initial=not self.step_count
             )
-            self._checks.compare_samples(self._samples, projections, step.position)
+            self._checks.compare_samples(
+                self._samples, projections, step.position, self._checks.tolerances
+            )
         is_first = bool(report.is_first)
         self.schedule.start_step(step.position, report.edits, is_first_iteration=is_first)
         self._assign_rates(report, step.position)
@@ -212,6 +227,7 @@ class Replica:
         self._buffers.record_values()
         self.step_count += 1
         self.has_ever_written |= bool(report.has_written)
+        self.may_edit_after_step = bool(report.may_edit_after_step)
         self._has_written, previous_samples = False, self._samples
         self._record_state(used)
         self._checks.add_tolerance(previous_samples, self._samples)
@@ -244,6 +260,7 @@ class Replica:
             "tolerances": self._checks.tolerances.tolist(),
             "has_written": self._has_written,
             "has_ever_written": self.has_ever_written,
+            "may_edit_after_step": self.may_edit_after_step,
         }
         for part in (self.schedule, self._optimizer_state, self._buffers):
             content |= part.export_content()
@@ -255,6 +272,7 @@ class Replica:
         self.step_count, self._checks.tolerances[:] = content["step_count"], content["tolerances"]
         self._has_written = content["has_written"]
         self.has_ever_written = content["has_ever_written"]
+        self.may_edit_after_step = content["may_edit_after_step"]
 
     def _record_state(self, used: UsedRows) -> None:
         """Make the current values those against which the next body's writes are detected."""

@@ -23,6 +23,7 @@ from gradmesh.training.pytorch.serialization import ValuePacker, assign_item
 Settings = dict[str, Any]
 
 MAX_EDIT_COUNT = 1024
+_REPLAY_INTERVAL = 4096
 _DELETED = ["deleted"]
 _GRADIENT_FLAGS = "requires_grad"
 _MUTABLE_TYPES = {list, dict, Counter, defaultdict, Tensor}
@@ -182,6 +183,9 @@ class Schedule:
         self.initial = self._settings = program.current
         self.lacks_functions = False
         self._rewound: dict[int, Settings] = {}
+        # Earlier results of `_replay_rounds`, at each `_REPLAY_INTERVAL`, and what they came from.
+        self._replayed: list[Settings] = []
+        self._replay_inputs: dict[int, Settings] = {}
 
     def get_settings(self, position: int) -> Settings:
         """Return those before the edits of a round. What the optimizer changes is not rewound."""
@@ -252,11 +256,18 @@ class Schedule:
             self.edits[later] = self.edits.pop(earlier) | self.edits[later]
 
     def _replay_rounds(self, positions: set[int]) -> Iterator[tuple[int, Settings]]:
-        program = self._program
-        program.write_values(self.initial)
+        program, inputs = self._program, {-1: self.initial, **self.edits}
+        keys = inputs.keys() | self._replay_inputs.keys()
+        changed = [key for key in keys if inputs.get(key) != self._replay_inputs.get(key)]
+        last_valid = min([*changed, *positions])
+        del self._replayed[last_valid // _REPLAY_INTERVAL + 1 :]
+        self._replayed, self._replay_inputs = self._replayed or [self.initial], inputs
+        program.write_values(self._replayed.pop())
         with warnings.catch_warnings():
             warnings.filterwarnings("ignore", ".*`optimizer.step", UserWarning)
-            for position in range(max(positions)):
+            for position in range(len(self._replayed) * _REPLAY_INTERVAL, max(positions)):
+                if position % _REPLAY_INTERVAL == 0:
+                    self._replayed.append(program.read_values())
                 if position in positions:
                     yield position, program.read_values()
                 if edits := self.edits.get(position):
