@@ -4,12 +4,16 @@ import json
 import multiprocessing
 import os
 import signal
+import subprocess
+import sys
 import time
 from dataclasses import replace
 from multiprocessing.connection import wait
+from pathlib import Path
 
 import msgspec
 import torch
+import torch._dynamo
 
 from gradmesh.errors import InputError
 from gradmesh.protocol import decode_mask
@@ -19,9 +23,7 @@ from gradmesh.training.pytorch.replica import Replica
 from tests.pytorch import programs
 from tests.pytorch.scripted_core import add_rounding_error
 
-# A fork of this server imports nothing.
-CONTEXT = multiprocessing.get_context("forkserver")
-CONTEXT.set_forkserver_preload([__name__, "torch._dynamo"])
+CONTEXT = multiprocessing.get_context("fork")
 KILL_POSITION = 21
 LIAR_INDEX, SLOW_INDEX = 1, 2
 
@@ -74,18 +76,33 @@ def run_worker(directory, index, table_name, name, faults, is_killed):
         result = getattr(programs, table_name)[name].run(wrap_optimizer, read_batch)
     except InputError as error:
         result = str(error)
-    torch.save(result, directory / f"result-{index}")
+    torch.save(result, path := directory / f"partial-{index}")
+    path.rename(directory / f"result-{index}")
+    sys.exit(isinstance(result, str))
 
 
 def run_processes(directory, worker_count, name, faults, table_name="PROGRAMS"):
     """Return each worker's result, and each round's contributors. Raise any worker's InputError."""
+    arguments = json.dumps([worker_count, name, list(faults), table_name])
+    command = [sys.executable, "-m", __name__, directory, arguments]
+    subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
+    results = [torch.load(path) for path in directory.glob("result-*")]
+    for message in (result for result in results if isinstance(result, str)):
+        raise InputError(message)
+    assert len(results) == worker_count
+    paths = sorted(directory.glob("steps-*"), key=lambda path: path.stat().st_size)
+    masks = dict(json.loads(line) for path in paths for line in path.read_text().splitlines())
+    indexes = range(worker_count)
+    return results, {key: [i for i in indexes if mask >> i & 1] for key, mask in masks.items()}
 
+
+def fork_workers(directory, worker_count, name, faults, table_name):
     def start_process(index, is_killed):
         arguments = directory, index, table_name, name, faults, is_killed
         (process := CONTEXT.Process(target=run_worker, args=arguments)).start()
         processes[process.sentinel] = index, process
 
-    processes, results = {}, {}
+    processes = {}
     try:
         for index in range(worker_count):
             start_process(index, "restart_all" in faults)
@@ -94,15 +111,13 @@ def run_processes(directory, worker_count, name, faults, table_name="PROGRAMS"):
             process.join()
             if process.exitcode == -signal.SIGKILL:
                 start_process(index, False)
-                continue
-            results[index] = torch.load(directory / f"result-{index}")
-            if isinstance(results[index], str):
-                raise InputError(results[index])
+            elif process.exitcode:
+                break
     finally:
         for _, process in processes.values():
             process.kill()
             process.join()
-    paths = sorted(directory.glob("steps-*"), key=lambda path: path.stat().st_size)
-    masks = dict(json.loads(line) for path in paths for line in path.read_text().splitlines())
-    indexes = range(worker_count)
-    return results, {key: [i for i in indexes if mask >> i & 1] for key, mask in masks.items()}
+
+
+if __name__ == "__main__":
+    fork_workers(Path(sys.argv[1]), *json.loads(sys.argv[2]))

@@ -18,7 +18,7 @@ def select_names(programs, *names):
 
 def assert_plain_result(name, results, contributors):
     expected = PROGRAMS[name].compute_plain_result(contributors)
-    assert all(torch.equal(results[0], result) for result in results.values())
+    assert all(torch.equal(results[0], result) for result in results)
     torch.testing.assert_close(results[0], expected, atol=2e-5, rtol=0)
 
 

@@ -1,7 +1,7 @@
 """Converts the PyTorch optimizer state of releases 0.4.0 and 0.5.0, without importing PyTorch.
 
-training/pytorch/replica.py describes the result. Those releases stored no scheduler, so its
-settings are null, and the learner derives them from the program. They recorded a loop's edits only
+training/pytorch/replica.py describes the result. Those releases stored no scheduler, so the
+learner derives its values from the program. They recorded a loop's edits only
 as numbers, so `complete_edits` takes the rest from the loop, once that has caught up.
 """
 
@@ -36,25 +36,19 @@ def convert_optimizer_state(
     """Return the state of a `MeshOptimizer`, or of a `TorchTrainer` with its own optimizer.
 
     Args:
-        parameters: May end with the block that a loop's model had for its edit flag.
         state: The stored result of `export_state`. Without one, the program's initial state stays.
         summary: The `optimizer_summary` of the stored version.
     """
-    content = _create_content(position) | {_RECORD_KEY: _convert_summary(summary, position)}
+    content: dict[str, Any] = {_RECORD_KEY: _convert_summary(summary, position)}
+    content |= {"format_version": 2, "step_count": position, "position": position}
     if state is not None:
         content |= _convert_content(_decode_content([state]))
     return LearnerState(parameters, _encode_content(content))
 
 
-def wrap_built_in_state(state: LearnerState, position: int) -> LearnerState:
-    """Return the state of a `TorchTrainer` whose `optimizers.Optimizer` has `state`."""
-    data = b"".join(state.optimizer_parts)
-    content = _create_content(position) | {"built_in_state": _Tensor("uint8", [len(data)], data)}
-    return LearnerState(state.parameters, _encode_content(content))
-
-
 def has_incomplete_edits(state: LearnerState) -> bool:
-    return bytes(state.optimizer_parts[0][:32]).startswith(f'{{"{_RECORD_KEY}": [['.encode())
+    prefix = f'{{"{_RECORD_KEY}": [['.encode()
+    return any(part[: len(prefix)] == prefix for part in state.optimizer_parts[:1])
 
 
 def complete_edits(
@@ -78,19 +72,6 @@ def complete_edits(
             edits[position][key] = _pack_like(value, current[key])
     content |= {_RECORD_KEY: [], "edits": list(edits.items())}
     return replace(state, optimizer_parts=_encode_content(content))
-
-
-def _create_content(position: int) -> dict[str, Any]:
-    return {
-        _RECORD_KEY: [],
-        "format_version": 2,
-        **dict.fromkeys(["step_count", "position"], position),
-        **dict.fromkeys(["has_written", "has_ever_written", "may_edit_after_step"], False),
-        **dict.fromkeys(["scheduler_types", "optimizer_types", "initial_settings", "last_edit"]),
-        **{name: [] for name in ("stepped_indexes", "edits", "states", "extras")},
-        **{name: {} for name in ("settings", "attributes", "medians", "integer_buffers")},
-        "tolerances": 0.0,
-    }
 
 
 def _convert_content(stored: dict[str, Any]) -> dict[str, Any]:

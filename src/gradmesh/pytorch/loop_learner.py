@@ -98,14 +98,16 @@ class LoopLearner:
             # Fewer iterations could change what such a loop does.
             has_effects = self._outcome.edits or self._replica.has_ever_written
             step_count = self._local_steps if has_effects else task.step_count
-            yield from self._run_round(Body(task.position, task.step_index, step_count))
+            body = Body(task.position, task.step_index, step_count)
+            yield from self._run_round(body, has_writes=self._replica.has_ever_written)
         (loss, next_step_index, *_, may_edit), edits, _ = self._outcome
         flags = {"is_first": self._is_first_round, "may_edit_after_step": may_edit}
         return self._replica.create_gradient(edits, loss, next_step_index, self._weight, **flags)
 
     def apply_step(self, step: Step) -> LoopCall[None]:
         if self._replica.needs_body(step):
-            yield from self._run_round(Body(step.position, step.step_index, self._local_steps))
+            body = Body(step.position, step.step_index, self._local_steps)
+            yield from self._run_round(body, has_writes=True)
         self._retain_edits(self._schedule.edits, step.position)
         self._replica.apply_step(step)
         self._future_edits.pop(step.position, None)
@@ -144,14 +146,14 @@ class LoopLearner:
         """Otherwise the job may have merged an edit into a later one."""
         return len(self._schedule.edits) + len(self._future_edits) < MAX_EDIT_COUNT // 2
 
-    def _run_round(self, body: Body) -> LoopCall[None]:
+    def _run_round(self, body: Body, *, has_writes: bool) -> LoopCall[None]:
         position, schedule, self._is_first_round = (
             body.position,
             self._schedule,
             not self._positions,
         )
         self._retain_edits(schedule.edits, position)
-        has_history = schedule.edits or self._future_edits or self._replica.has_ever_written
+        has_history = schedule.edits or self._future_edits or has_writes
         is_restart = self._is_first_round and position > 0
         has_jumped = is_restart or position < self._position or self._has_skipped_edit()
         if has_history and has_jumped and not self._outcome.result.is_loader_empty:
@@ -198,7 +200,8 @@ class LoopLearner:
         """
         snapshot = self._replica.save_state()
         first = yield from self._run_body(body, settings)
-        if not first.has_written and (first.edits or not self._replica.may_edit_after_step):
+        may_edit_after_step = self._replica.may_edit_after_step or body.position == 1
+        if not first.has_written and (first.edits or not may_edit_after_step):
             return first
         self._replica.load_state(snapshot)
         return (yield from self._run_body(body, settings))

@@ -4,7 +4,6 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
-import numpy as np
 import torch
 from torch import Tensor
 
@@ -28,6 +27,10 @@ class BuiltInReplica(Replica):
         flat_module.bind_vector(self.optimizer.get_parameters())
         super().__init__(flat_module, (), (), config.rounds)
 
+    def save_state(self) -> LearnerState:
+        state, parts = super().save_state(), self.optimizer.save_state().optimizer_parts
+        return replace(state, optimizer_parts=[*state.optimizer_parts, *parts])
+
     def _run_optimizers(self, step: Step, used: UsedRows) -> None:
         flat_module = self.flat_module
         means = flat_module.split_tensor(torch.from_numpy(step.gradient))
@@ -40,15 +43,9 @@ class BuiltInReplica(Replica):
         flat_module.bind_vector(self.optimizer.get_parameters())
         self._buffers.restore_buffers()
 
-    def _export_content(self) -> dict[str, Any]:
-        data = bytearray().join(self.optimizer.save_state().optimizer_parts)
-        state = torch.from_numpy(np.frombuffer(data, np.uint8))
-        return super()._export_content() | {"built_in_state": state}
-
     def _load_content(self, content: dict[str, Any]) -> None:
         parameters = self.flat_module.store_vector(self.optimizer.get_parameters())
-        data = content["built_in_state"].numpy(force=True).data
-        self.optimizer.load_state(LearnerState(parameters, [data]))
+        self.optimizer.load_state(LearnerState(parameters, [content["remainder"]]))
         super()._load_content(content)
 
 

@@ -11,9 +11,11 @@ body changes either travels in a `Report`, or is a write that every worker makes
     position, scheduler_types, initial_settings, settings, edits, last_edit      (`Schedule`)
     optimizer_types, states, extras, attributes, medians                         (`OptimizerState`)
     integer_buffers                                                              (`SharedBuffers`)
-    built_in_state: the bytes of gradmesh's own optimizer, as a tensor, if the job uses that
 
-If `initial_settings` is null, the program's apply, and `settings` has only what a step has changed.
+If the job uses gradmesh's own optimizer, the state of that follows, and may also stand alone.
+
+A missing key has the program's initial value. Without `initial_settings`, the schedulers are stepped
+up to `position`, and `settings` has only what the optimizers have changed.
 """
 
 import math
@@ -51,6 +53,14 @@ from gradmesh.training.pytorch.serialization import (
 )
 
 FORMAT_VERSION = 2
+_DEFAULT_CONTENT: dict[str, Any] = {
+    "format_version": FORMAT_VERSION,
+    **dict.fromkeys(["step_count", "position", "tolerances"], 0),
+    **dict.fromkeys(["has_written", "has_ever_written", "may_edit_after_step"], False),
+    **dict.fromkeys(["scheduler_types", "optimizer_types", "initial_settings", "last_edit"]),
+    **{name: [] for name in ("stepped_indexes", "edits", "states", "extras")},
+    **{name: {} for name in ("settings", "attributes", "medians", "integer_buffers")},
+}
 
 
 class Report(Struct, frozen=True):
@@ -240,7 +250,7 @@ class Replica:
         return LearnerState(self.flat_module.create_vector(), parts, self.is_exact)
 
     def load_state(self, state: LearnerState) -> None:
-        content = decode_content(state.optimizer_parts, self.flat_module.device)
+        content = _DEFAULT_CONTENT | decode_content(state.optimizer_parts, self.flat_module.device)
         if content["format_version"] != FORMAT_VERSION:
             raise InputError(
                 f"the PyTorch state has the format version {content['format_version']}, expected "

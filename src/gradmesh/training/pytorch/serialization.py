@@ -6,6 +6,7 @@ of a type: ["dict", pairs], [SEQUENCE_TYPE, items, maximum length], ["parameter"
 """
 
 import json
+import re
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
@@ -133,7 +134,9 @@ def encode_content(content: dict[str, Any]) -> list[Buffer]:
 
 
 def decode_content(parts: Sequence[Buffer], device: torch.device) -> dict[str, Any]:
-    data = b"".join(parts)
+    """The key "remainder" has the bytes that follow the content, which may be absent."""
+    if not re.match(rb'{"\w{6}', data := b"".join(parts)):
+        return {"remainder": data}
     offset = data.index(b"\n") + 1
 
     def insert_tensor(value: dict[str, Any]) -> object:
@@ -149,7 +152,8 @@ def decode_content(parts: Sequence[Buffer], device: torch.device) -> dict[str, A
                 return torch.sparse_coo_tensor(indexes, values, shape, check_invariants=True)
         return value
 
-    return dict(json.loads(data[:offset], object_hook=insert_tensor))
+    content = json.loads(data[:offset], object_hook=insert_tensor)
+    return {**content, "remainder": memoryview(data)[offset:]}
 
 
 def extract_numbers(content: object, vector: Sequence[float]) -> Hyperparameters:
