@@ -88,9 +88,7 @@ def test_the_removal_of_finished_workers_gives_no_second_final_model():
     assert_waits_for(simulator, 2, (0, 1))
     simulator.workers[0].kill(is_power_loss=False)
     run_until(simulator, simulator.workers[2].has_final_model)
-    assert simulator.workers[2].get_status().final_digest == (
-        simulator.workers[1].last_status.final_digest
-    )
+    assert simulator.workers[2].final_model.tobytes() == simulator.workers[1].final_model.tobytes()
 
 
 @pytest.mark.parametrize(
@@ -423,4 +421,4 @@ def test_a_waiver_ends_if_its_workers_train_out_of_reach():
         amend_job(simulator, "remove", index, receivers=(2,))
 
     simulator.queue.run_for(WAIT_SECONDS / 5)
-    assert simulator.workers[2].node.relay.version.header.membership_version == 0
+    assert simulator.workers[2].get_status().model_membership_version == 0

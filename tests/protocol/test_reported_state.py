@@ -45,7 +45,7 @@ def get_member_states(simulator):
 @pytest.mark.parametrize("training_count", [0, 2])
 def test_every_waiting_worker_knows_the_recovering_ones(training_count):
     simulator = start_job(10)
-    stop_workers(simulator, range(training_count, 10))
+    stop_workers(simulator, range(training_count, 10), PowerLoss)
     simulator.queue.run_for(4)
     start_workers(simulator, range(training_count, 4))
     simulator.queue.run_for(4)
@@ -63,7 +63,7 @@ def test_a_recovering_worker_lists_the_committed_round_of_its_stored_log():
     worker = simulator.workers[2]
     published_round = worker.node.reported_round
     run_until(simulator, lambda: worker.node.reported_round > published_round)
-    stop_workers(simulator, range(3))
+    stop_workers(simulator, range(3), PowerLoss)
     start_workers(simulator, [2])
     simulator.queue.run_for(4)
 
@@ -97,7 +97,7 @@ def test_workers_behind_a_revoked_relay_wait(dials):
     amend_job(simulator, "revoke", 3)
 
     run_until(simulator, lambda: simulator.workers[5].get_status().term.wait_reason == "quorum")
-    assert len(simulator.read_states()[5].amendments) == 1
+    assert len(simulator.read_states()[5].hard_state.amendments) == 1
 
 
 def list_unreachable_workers(simulator):

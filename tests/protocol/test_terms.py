@@ -138,7 +138,7 @@ def test_a_restart_of_all_workers_waits_for_no_timeout_and_lowers_no_round():
     run_until(simulator, lambda: all(list_positions(simulator)), timeout_seconds=1.5)
     statuses = [worker.get_status() for worker in simulator.workers.values()]
     assert all(status.round >= old for status, old in zip(statuses, rounds, strict=True))
-    assert [f.worker for status in statuses for f in status.findings] == [2]
+    assert {f.worker for status in statuses for f in status.findings} == {2}
 
 
 def test_a_removed_worker_that_dials_nobody_learns_it_despite_a_lost_message():

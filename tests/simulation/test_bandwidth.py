@@ -31,7 +31,7 @@ def measure_transfers(model, *transfers):
         ([(0, 1, 8e6), (1, 0, 8e6)], [1, 1]),
         ([(0, 2, 2e6), (1, 3, 4e6)], [2, 3]),
         ([(2, 0, 2e6)], [2]),
-        ([(0, 2, 2e6), (0, 1, 14e6)], [1, 2]),
+        ([(0, 2, 2e6), (0, 1, 14e6)], [1.25, 2]),
     ],
 )
 def test_connections_share_each_direction_of_a_link(transfers, expected):

@@ -88,7 +88,7 @@ def test_a_power_loss_names_only_the_disk_that_ignores_syncs(monkeypatch):
         simulator.inject_fault(fault := PowerLoss(workers=(1, 2, 3)))
     simulator.remove_fault(fault)
     simulator.run_until_finished()
-    assert {index for index, state in simulator.read_states().items() if state.findings} == {2}
+    assert {finding.worker for finding in simulator.audit().findings} == {2}
     assert_equal_weights(simulator)
 
 
@@ -101,4 +101,4 @@ def test_only_simultaneous_damage_to_a_quorum_exempts_lost_rounds(interval, may_
         ),
         rounds=100,
     )
-    assert check_trial(trial).passed and bool(trial.unsafe_versions) == may_lose_rounds
+    assert check_trial(trial).passed and bool(trial.unsafe_entries) == may_lose_rounds

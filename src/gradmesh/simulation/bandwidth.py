@@ -1,4 +1,4 @@
-"""Links of limited bandwidth, which their connections share equally.
+"""Links of limited bandwidth, which connections share in proportion to their highest rates.
 
 A connection sends one slice at a time, and each link serves slices in the order of their arrival.
 As in `transport.Connection`, an ordinary packet overtakes bulk packets between two slices.
@@ -14,7 +14,7 @@ from gradmesh.chunks import MIN_CHUNK_BYTES
 from gradmesh.simulation.event_queue import EventQueue
 
 # The time that one slice occupies the narrowest link of its connection.
-_SLICE_SECONDS = 0.002
+_SLICE_SECONDS = 0.005
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -11,6 +11,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.protocol import TERMS_PER_VERSION, JobState, Membership
 from gradmesh.simulation.cluster import SimulationError
 from gradmesh.simulation.event_queue import EventLimitError
+from gradmesh.simulation.faults import Stall
 from gradmesh.verification.fuzz.cases import FuzzCase, create_case, create_control_case
 from gradmesh.verification.fuzz.replay import check_replicas
 from gradmesh.verification.fuzz.trial import Trial
@@ -47,13 +48,15 @@ def check_trial(trial: Trial) -> HistoryReport:
     audit = trial.simulator.audit()
     report.violations += [Finding("audit", text) for text in audit.violations]
     report.violations += [Finding("altered_sums", str(item)) for item in audit.altered_sums]
-    for event in ("invalid_message", "refused_version"):
+    for event in ("invalid_message", "refused_version", "failed_check"):
         report.violations += [Finding(event, text) for text in trial.list_log_messages(event)]
     report.counts["faults"] = len(trial.injector.injections) + len(
         trial.case.scenario.faults.faults
     )
     report.counts["simulator events"] = trial.simulator.queue.event_count
-    check_replicas(trial.archive, trial.simulator, report)
+    stalled = {index for _, index in trial.simulator.schedule.iterate_targets(Stall)}
+    stalled.update(*(f.workers for _, f in trial.injector.injections if isinstance(f, Stall)))
+    check_replicas(trial.archive, trial.simulator, stalled, report)
     if result := _find_result(trial):
         _check_weights(trial, result, report)
         _check_repairs(trial, result, report)

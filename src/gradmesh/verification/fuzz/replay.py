@@ -34,6 +34,7 @@ class LogArchive:
         while entry := self.entries.get(lineage[-1][0].parent):
             lineage.append(entry)
         states, model = [learner.save_state()], learner.get_parameters()
+        yield lineage[-1][0].parent, _encode_state(states[0])
         for (header, vector), (child, _) in pairwise(reversed(lineage)):
             if child.plan.restored_index is not None:
                 learner.load_state(states[child.plan.restored_index])
@@ -63,7 +64,9 @@ class ArchivingRecorder(Recorder):
         super().observe_checkpoint(digest, parts)
 
 
-def check_replicas(archive: LogArchive, simulator: Simulator, report: HistoryReport) -> None:
+def check_replicas(
+    archive: LogArchive, simulator: Simulator, stalled_indexes: set[int], report: HistoryReport
+) -> None:
     """A worker that differs loads the certified checkpoint, so its earlier ones count too."""
     replays: dict[EntryId, dict[EntryId, bytes]] = {}
     for index, worker in simulator.workers.items():
@@ -74,8 +77,10 @@ def check_replicas(archive: LogArchive, simulator: Simulator, report: HistoryRep
             replays[head] = dict(archive.replay_log(head, simulator.scenario.create_learner(index)))
         *_, expected = replays[head].values()
         report.counts["replayed workers"] += 1
-        has_model = expected.startswith(worker.final_model.tobytes())
-        if not has_model or _encode_state(worker.learner.save_state()) != expected:
+        # A worker whose learner hangs finishes without it, and leaves it in an earlier state.
+        states = [*replays[head].values()] if index in stalled_indexes else [expected]
+        has_state = _encode_state(worker.learner.save_state()) in states
+        if not (has_state and expected.startswith(worker.final_model.tobytes())):
             report.add_finding("replay", f"worker {index} ends with other bits than the log gives")
     expected_states = {key: state for states in replays.values() for key, state in states.items()}
     for entry_id, expected in expected_states.items():

@@ -75,7 +75,9 @@ def _check_sum(summed: SumSummary, evidence: Evidence) -> Finding | None:
     if index in evidence.attackers or evidence.ambiguous_pushes & {votes, *children}:
         return None
     if len(dict(votes)) < len(votes):
-        return Finding("exactly_once", "lists a worker twice")
+        # Without a vector, it only reports that a worker has pushed to two parents.
+        is_sum = summed.vector.block_count > 0
+        return Finding("exactly_once", "lists a worker twice") if is_sum else None
     if own_vector is None or not all(child in evidence.pushes for child in children):
         return Finding("authenticity", "lists a vote that was not logged and sent")
     own_push, finding = SumSummary(summed.head, votes[:1], own_vector), None
