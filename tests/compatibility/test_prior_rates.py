@@ -4,9 +4,6 @@ import dataclasses
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
-
-from gradmesh.protocol import Amendment, add_prior_rates, create_status
 from gradmesh.protocol.exchange import positions
 from gradmesh.protocol.exchange.prior_rates import estimate_prior_rates
 from gradmesh.protocol.exchange.rounds import ClosedRound
@@ -24,6 +21,9 @@ from gradmesh.protocol.exchange.tally import (
     encode_tally,
 )
 from gradmesh.protocol.exchange.versions import SavepointAction
+from msgspec.structs import replace
+
+from gradmesh.protocol import Amendment, add_prior_rates, create_status
 from gradmesh.simulation.faults import Partition
 from gradmesh.simulation.weight_test import QuadraticSource
 from gradmesh.worker.publication import describe_version
@@ -35,7 +35,7 @@ from tests.protocol.cluster import (
     list_cores,
     run_to_position,
 )
-from tests.protocol.test_rollback import create_kill, create_training, get_model
+from tests.protocol.slow_jobs import create_kill, create_training, get_model
 from tests.verification.test_planted_bugs import wrap_function
 
 ROUNDS = 300

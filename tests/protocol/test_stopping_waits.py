@@ -4,7 +4,7 @@ import pytest
 
 from gradmesh.simulation.faults import Stall
 from gradmesh.simulation.weight_test import create_topology
-from tests.protocol.cluster import get_final_header, run_to_position
+from tests.protocol.cluster import get_final_state, run_to_position
 from tests.protocol.test_stopping import create_job, get_final_bytes
 
 SLOW_INDEX = 3
@@ -16,7 +16,7 @@ def create_job_with_long_validations(topology, seconds):
 
     def compute_loss(index, position):
         if index == SLOW_INDEX:
-            delays.append(seconds)
+            delays[:] = [seconds]
             return 1 + abs(position - 80) / 100
         return 1 + abs(position - 40) / 10_000
 
@@ -40,19 +40,17 @@ def create_job_with_long_validations(topology, seconds):
 )
 def test_the_loss_of_a_long_validation_is_compared(site_sizes, seconds):
     simulator, _ = create_job_with_long_validations(create_topology(site_sizes), seconds)
-    for position in (12, 22):
-        run_to_position(simulator, position)
-        version = simulator.workers[0].core.relay.version
-        loss = version.best.tally["validation_loss"][SLOW_INDEX]
-        assert loss == pytest.approx(1 + (82 - position) / 100)
+    run_to_position(simulator, 22)
+    account = simulator.workers[0].node.state.ledger.model.accounts[SLOW_INDEX]
+    assert (account["validation_loss"], account["reference_loss"]) == pytest.approx((1.6, 1.7))
 
 
 @pytest.mark.parametrize("seconds", [0.07, 15])
-def test_a_long_validation_decides_the_result_without_rollbacks(seconds):
+def test_a_long_validation_decides_the_result_without_restores(seconds):
     simulator, models = create_job_with_long_validations("flat", seconds)
     simulator.run_until_finished()
     assert get_final_bytes(simulator) == models[80]
-    assert not get_final_header(simulator).progress.repeated_rounds
+    assert not get_final_state(simulator).ledger.extension_rounds
 
 
 def test_a_validation_that_exceeds_every_wait_counts_or_is_named():

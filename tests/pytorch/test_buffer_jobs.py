@@ -19,7 +19,7 @@ from gradmesh.training.learner import RestartAdapter
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.gradients import GradientSum
 from tests.protocol.cluster import create_simulator, get_final_header, list_events
-from tests.protocol.test_rollback import create_kill
+from tests.protocol.slow_jobs import create_kill
 from tests.pytorch.test_batch_order import LOADERS
 
 ROUND_COUNT = 40

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import torch
 from gradmesh.training.pytorch.root_optimizer import TorchRootOptimizer
+from tests.pytorch.test_handover_state import Attribute
 from torch import nn
 from torch.optim.lr_scheduler import CosineAnnealingLR
 
@@ -22,9 +23,8 @@ from tests.protocol.cluster import (
     list_events,
     run_to_position,
 )
-from tests.protocol.test_rollback import create_kill
+from tests.protocol.slow_jobs import create_kill
 from tests.pytorch import test_loop_edits as edits
-from tests.pytorch.test_handover_state import Attribute
 
 ROUND_COUNT = 100
 

@@ -17,7 +17,7 @@ _MIN_OWNED_FRACTION = 0.8
 def find_owned_buckets(
     shards: Sequence[ShardStatistics], config: DataConfig, encoding: FeatureEncoding
 ) -> tuple[bytes, ...]:
-    """Return the buckets of each shard, as indexes of `Batch.categorical` in little-endian int32."""
+    """Return each shard's buckets, as indexes of `Batch.categorical` in little-endian int32."""
     owned_buckets: list[list[int]] = [[] for _ in shards]
     offset = 0
     for feature in encoding.categorical_features:
