@@ -17,9 +17,16 @@ from tests.protocol.cluster import (
 from tests.protocol.operations import NETWORK, amend_job, start_job, start_workers, stop_workers
 
 
+def restart_finished_worker(worker_count):
+    simulator = start_job(worker_count, rounds=30)
+    run_until(simulator, lambda: not list_nodes(simulator))
+    simulator.workers[0].kill(is_power_loss=False)
+    run_until(simulator, simulator.workers[0].has_final_model)
+    return simulator
+
+
 def test_a_member_that_was_added_after_the_end_is_missing():
-    simulator = start_job(3, rounds=30)
-    simulator.run_until_finished()
+    simulator = restart_finished_worker(3)
 
     amend_job(simulator, "add", 3)
 
@@ -29,8 +36,7 @@ def test_a_member_that_was_added_after_the_end_is_missing():
 
 @pytest.mark.parametrize("action", ["remove", "revoke"])
 def test_a_member_that_was_removed_after_the_end_is_named(action):
-    simulator = start_job(3, rounds=30)
-    simulator.run_until_finished()
+    simulator = restart_finished_worker(3)
 
     amend_job(simulator, action, 2)
 
@@ -77,11 +83,7 @@ def test_a_recovering_worker_lists_the_committed_round_of_its_stored_log():
 
 
 def test_a_restarted_finished_worker_shows_exited_ones_as_unreachable():
-    simulator = start_job(4, rounds=30)
-    run_until(simulator, lambda: not list_nodes(simulator))
-    simulator.workers[0].kill(is_power_loss=False)
-    start_workers(simulator, [0])
-    run_until(simulator, lambda: list_nodes(simulator))
+    simulator = restart_finished_worker(4)
 
     for _ in range(5):
         simulator.queue.run_for(1)
@@ -141,9 +143,7 @@ def test_a_finding_survives_a_power_loss(fault_type):
 
 
 def test_a_restarted_finished_worker_lingers_for_one_that_has_lost_its_disk():
-    simulator = start_job(3, rounds=30)
-    run_until(simulator, lambda: not list_nodes(simulator))
-    simulator.workers[0].kill(is_power_loss=False)
+    simulator = restart_finished_worker(3)
     stop_workers(simulator, [1], DiskLoss)
     simulator.queue.run_for(10)
 
@@ -157,10 +157,10 @@ def test_the_history_is_written_although_no_round_ends(tmp_path, monkeypatch):
     worker = simulator.workers[0]
     monkeypatch.setattr("gradmesh.monitoring.recorder._WRITE_INTERVAL_SECONDS", 0)
     recorder = HistoryRecorder(tmp_path, "job", worker.get_status)
-    recorder.record_if_due(round_number := worker.get_status().round)
+    recorder.record_if_due(worker.get_status().round)
     stop_workers(simulator, [1, 2])
     simulator.queue.run_for(2)
 
-    recorder.record_if_due(round_number)
+    recorder.write_if_due()
 
     assert read_history(tmp_path, "job").status.audit.missing_workers == (1, 2)
