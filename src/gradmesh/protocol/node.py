@@ -35,12 +35,13 @@ from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.contributor import Contributor, Pace
 from gradmesh.protocol.reduce.proposals import ProposedEntry
 from gradmesh.protocol.roles import TermRoles
+from gradmesh.protocol.waiting import WaitReport
 from gradmesh.protocol.wire import messages
 from gradmesh.protocol.wire.actions import Action, Log
 from gradmesh.protocol.wire.entries import TERMS_PER_VERSION, Header
 from gradmesh.protocol.wire.learning import Learner, LearnerState
 from gradmesh.protocol.wire.masks import decode_mask, encode_mask
-from gradmesh.protocol.wire.messages import Message, Notice, Packet, PeerState
+from gradmesh.protocol.wire.messages import Message, Packet, PeerState
 from gradmesh.protocol.wire.records import LogCondition, Store
 from gradmesh.protocol.wire.settings import ProtocolSettings
 from gradmesh.protocol.wire.signatures import Signer
@@ -91,7 +92,7 @@ class Node:
         self.replica = Replica(job_log, learner, store, files, emit)
         self.contributor = Contributor(settings, index, learner, self.replica.find_reference)
         loss = state.contributions[-1].total.loss if state.contributions else 0.0
-        self.voter = Voter(job_log, condition, incarnation, loss)
+        self.voter = Voter(job_log, condition, incarnation, membership.version, loss)
         self.completion = Completion(job_log, store, files, network, emit)
         self.discovery = Discovery(index, membership, links)
         self.notices = NoticeBoard(index, signer)
@@ -100,20 +101,18 @@ class Node:
         self.election = Election(
             index, incarnation, verifier, state.hard_state.certificate, network.link_timeout_seconds
         )
-        self.start_membership_version = membership.version
+        self.waits = WaitReport(network.liveness_timeout_seconds)
         self._recovered_round = state.head.plan.round
         self._progressed_at = self._tick_at = now
         self._compute_seconds = 0.0
-        self._is_stopping = self._is_waiting = self._is_lagging = self._has_joined = False
+        self._is_stopping = self._is_lagging = self._has_joined = False
         self._offered_state: object = None
         self._fetch_key: object = None
         # An earlier process may have led this term, so this one does not.
         self._start_term(now, may_lead=False)
         self.handle_amendments((), now)
         for finding in state.hard_state.findings[-1:]:
-            self.notices.announce_notice(
-                Notice("lost_commits", self._log.head.index, finding[:1000])
-            )
+            self.notices.announce_finding(self._log.head.index, finding)
 
     @property
     def deadline(self) -> float:
@@ -166,7 +165,7 @@ class Node:
     @property
     def wait_reason(self) -> WaitReason | None:
         """Set once no entry has arrived for a liveness timeout."""
-        return self.wait_state.wait_reason if self._is_waiting else None
+        return self.waits.state.wait_reason if self.waits.is_waiting else None
 
     def read_unapplied_state(self) -> LearnerState | None:
         """Return the state of a finished job, unless the learner has it. This blocks."""
@@ -179,8 +178,7 @@ class Node:
         self._is_stopping = True
 
     def announce_failure(self, is_divergence: bool) -> None:
-        notice = Notice("diverged" if is_divergence else "failed", self._log.head.index)
-        self.notices.announce_notice(notice)
+        self.notices.announce_failure("diverged" if is_divergence else "failed")
 
     def handle_amendments(self, signed_amendments: Iterable[bytes], now: float) -> None:
         """Apply an operator's amendments. Raise ValueError as `apply_amendments` does."""
@@ -324,7 +322,6 @@ class Node:
             self._append_own_entry if is_leader else None,
             now,
         )
-        self.wait_state = self.roles.describe_wait(is_waiting=self._is_waiting, is_lagging=False)
         self._needs_routes, self._term_started_at = True, now
 
     def _append_own_entry(self, proposed: ProposedEntry) -> None:
@@ -335,7 +332,7 @@ class Node:
 
     def _handle_head(self, now: float) -> None:
         state, inbox = self.state, self.roles.inbox
-        self._progressed_at, self._is_waiting = now, False
+        self._progressed_at, self.waits.is_waiting = now, False
         self.discovery.clear_masks()
         if self.voter.handle_head():
             self._check_lost_commits()
@@ -362,7 +359,6 @@ class Node:
             )
         roles, has_pushed = self.roles, self.voter.pushed_head == header.parent
         present_mask = decode_mask(header.voters) & ~self.state.clip_state.barred_mask
-        self.notices.expire_failures(header)
         if header.round_sum:
             self._compute_seconds = header.round_sum.compute_seconds
         if header.term == roles.term:
@@ -384,7 +380,7 @@ class Node:
                 )
                 findings = (*self._committer.hard_state.findings, message)
                 self._committer.update_state(findings=findings[-_MAX_FINDING_COUNT:])
-                self.notices.announce_notice(Notice("lost_commits", self._log.head.index, message))
+                self.notices.announce_finding(self._log.head.index, message)
                 self._emit(Log("lost_commits", message, is_warning=True))
 
     def _handle_tick(self, now: float) -> None:
@@ -398,10 +394,8 @@ class Node:
             needed = [checkpoint.digest for checkpoint in self._follower.list_needed_checkpoints()]
             self._files.delete_checkpoints(needed + own_digests, now)
         is_silent = now >= self._progressed_at + network.liveness_timeout_seconds
-        self._is_waiting = is_silent and not self._is_final
-        self.wait_state = roles.describe_wait(
-            is_waiting=self._is_waiting, is_lagging=self._is_lagging
-        )
+        self.waits.is_waiting = is_silent and not self._is_final
+        self.waits.update_state(roles, roles.get_subtree(is_lagging=self._is_lagging), now)
         if is_silent:
             discovery.update_masks(self._log.head, is_recovering=self.reported_round is None)
         present_mask = discovery.reachable_mask if is_silent else self.state.voter_mask
@@ -423,8 +417,8 @@ class Node:
                 roles.resign_leadership()
         elif arrival := inbox.find_arrival(1 << self.index, 1):
             roles.watchdog.check_progress(arrival.time, inbox.context.present_mask, now)
-        if self._is_waiting:
-            required_mask = decode_mask(self.wait_state.required)
+        if self.waits.is_waiting:
+            required_mask = decode_mask(self.waits.state.required)
             self.notices.check_remaining_members(
                 roster, self.discovery.reachable_mask, required_mask
             )
@@ -500,17 +494,27 @@ class Node:
         subtree = self.roles.get_subtree(is_lagging=self._is_lagging)
         masks = self.completion.finished_mask, discovery.recovering_mask, discovery.reachable_masks
         revisions = self.election.request_mask, self.notices.revision, len(self._files.digests)
-        key = self.wait_state, router.path, subtree, masks, revisions, log.public_head
+        key = (
+            self.waits.state,
+            self.roles.term,
+            router.path,
+            subtree,
+            masks,
+            revisions,
+            log.public_head,
+        )
         if key != self._offered_state:
             self._offered_state = key
             self._own_state = replace(
-                self.wait_state,
+                self.waits.state,
+                term=self.roles.term,
                 path=router.path,
                 finished=encode_mask(masks[0]),
                 recovering=encode_mask(masks[1]),
                 reachable=masks[2],
             )
             links.mark_due(links.live_links)
+        self._replicator.select_source(router.parent, now, is_waiting=self.waits.is_waiting)
         links.probe_unacknowledged_links(now)
         for link in list(links.due_links):
             self._offer_messages(link, subtree.connected_mask, subtree.lagging_mask, now)
@@ -518,7 +522,7 @@ class Node:
         self._actions += links.flush_links(log.public_head, log.committed_index, retry_seconds, now)
 
     def _offer_messages(self, link: Link, subtree_mask: int, lagging_mask: int, now: float) -> None:
-        state, peer_state = self._own_state, link.state
+        state = self._own_state
         is_live, is_parent = link in self.links.live_links, link is self.roles.router.parent
         is_dialing = link.is_dialed and self.links.is_responsive(link.peer, now)
         if not (is_live or is_dialing):
@@ -527,13 +531,12 @@ class Node:
             state = replace(
                 state, subtree=encode_mask(subtree_mask), lagging=encode_mask(lagging_mask)
             )
+        if is_parent or link is self._replicator.source:
+            state = replace(state, is_pulling=True)
         offer_term(link, self.membership, self.election)
         link.offer_message("state", state, state)
         self.notices.offer_notices(link)
-        is_lost = peer_state.term >= 0 and (peer_state.path is None or self._is_final)
-        if is_live and (
-            peer_state.subtree or is_lost or (is_parent and peer_state.term == state.term)
-        ):
+        if is_live and link.state.is_pulling:
             self._replicator.offer_entries(link)
         self._checker.offer_inputs(link)
         self.roles.offer_messages(link)

@@ -9,6 +9,7 @@ from gradmesh.protocol.node import Node
 from gradmesh.protocol.progress.job_state import JobState
 from gradmesh.protocol.progress.weights import list_member_statuses, summarize_weights
 from gradmesh.protocol.wire.masks import decode_mask, list_indexes
+from gradmesh.protocol.wire.messages import MAX_HOP_COUNT
 from gradmesh.protocol.wire.status import (
     AuditVerdict,
     CheckpointStatus,
@@ -52,7 +53,7 @@ def create_status(node: Node) -> WorkerStatus:
         findings=tuple(dict.fromkeys(findings + node.notices.list_findings())),
         term=term,
         model_membership_version=node.committed_version,
-        start_membership_version=node.start_membership_version * (node.reported_round is None),
+        start_membership_version=node.voter.start_version * (node.reported_round is None),
         final_digest=checkpoints[-1].digest if node.is_finished else b"",
         extension_rounds=state.ledger.extension_rounds,
         remaining_rounds=state.ledger.remaining_rounds,
@@ -62,11 +63,13 @@ def create_status(node: Node) -> WorkerStatus:
 
 
 def _describe_term(node: Node) -> TermStatus:
-    election, wait = node.election, node.wait_state
-    masks = (wait.required * bool(node.wait_reason), wait.slow, wait.lagging)
-    required, slow, lagging = (
-        () if node.is_finished else tuple(list_indexes(decode_mask(mask))) for mask in masks
+    election, wait = node.election, node.waits.state
+    masks = (
+        decode_mask(wait.required) * bool(node.wait_reason),
+        node.waits.slow_mask,
+        decode_mask(wait.lagging),
     )
+    required, slow, lagging = (() if node.is_finished else tuple(list_indexes(m)) for m in masks)
     name = format_term(election.term)
     return TermStatus(name, election.leader, node.wait_reason, required, slow, lagging)
 
@@ -93,8 +96,9 @@ def _get_own_state(node: Node) -> WorkerStateName:
 
 def _list_members(node: Node) -> tuple[MemberStatus, ...]:
     committed_round, statuses = node.committed_state.plan.round, []
-    connected_mask = node.roles.router.subtree_mask | decode_mask(node.wait_state.slow)
-    connected_mask |= node.discovery.reachable_mask or node.state.voter_mask
+    connected_mask = node.roles.router.subtree_mask | node.discovery.reachable_mask
+    if len(node.discovery.reachable_masks) < MAX_HOP_COUNT:
+        connected_mask |= node.state.voter_mask | node.waits.slow_mask
     for status in list_member_statuses(node.state.ledger, node.membership):
         index, round_number = status.index, min(status.round, committed_round)
         state: WorkerStateName = "training" if connected_mask >> index & 1 else "unreachable"

@@ -18,11 +18,11 @@ from gradmesh.protocol.reduce.deadlines import Subtree
 from gradmesh.protocol.reduce.inbox import Inbox
 from gradmesh.protocol.reduce.leader import Leader
 from gradmesh.protocol.reduce.proposals import ProposedEntry
+from gradmesh.protocol.reduce.relay import ProposalRelay
 from gradmesh.protocol.wire.actions import ActionSink
-from gradmesh.protocol.wire.masks import create_mask, encode_mask
+from gradmesh.protocol.wire.masks import create_mask
 from gradmesh.protocol.wire.messages import (
     Endorsement,
-    PeerState,
     PrematureMessageError,
     Proposal,
     ProposalInput,
@@ -55,13 +55,15 @@ class TermRoles:
         self.watchdog = Watchdog(index, election, self.router, timeouts, network, now)
         self.inbox = Inbox(index, verifier.signer, context, checker, emit, now)
         self.aggregator = Aggregator(self.inbox, self.router, emit)
+        cosigners = roster.list_cosigners(self.term)
+        self._relay = ProposalRelay(cosigners, self.router, links)
         self.leader: Leader | None = None
         self.cosigner: Cosigner | None = None
         if append_entry:
-            self.leader = Leader(self.inbox, log, verifier, links, emit, append_entry)
+            self.leader = Leader(self.inbox, log, verifier, links, self.router, emit, append_entry)
             self.router.is_leading = True
-        elif self.term and index in roster.list_cosigners(self.term):
-            self.cosigner = Cosigner(context, log, verifier, links, emit)
+        elif self.term and index in cosigners:
+            self.cosigner = Cosigner(index, context, log, verifier, links, emit)
         # The workers that started the term count as connected while they dial their new parents.
         requests = election.certificate.view_changes if election.certified_term == self.term else ()
         self._dialing_mask = create_mask(item.index for item in requests) or context.present_mask
@@ -91,11 +93,17 @@ class TermRoles:
     def receive_message(self, link: Link, message: Submission | Proposal | Endorsement) -> None:
         if isinstance(message, Endorsement):
             if self.leader:
-                self.leader.receive_endorsement(link, message)
+                self.leader.receive_endorsement(message)
+            else:
+                self._relay.receive_message(link, message)
         elif isinstance(message, Proposal | ProposalInput):
             term = message.header.header.term if isinstance(message, Proposal) else message.term
-            if self._is_current(term) and self.cosigner:
-                self.cosigner.receive_message(link, message)
+            if not self._is_current(term):
+                return
+            if message.cosigner != self._index:
+                self._relay.receive_message(link, message)
+            elif self.cosigner:
+                self.cosigner.receive_message(link, message, self.router.parent)
         elif (push := message.push).sender != link.peer:
             raise ValueError(f"its push begins with the vote of worker {push.sender}")
         elif self._is_current(max(vote.term for vote in push.votes.values())):
@@ -124,33 +132,7 @@ class TermRoles:
             self.aggregator.offer_push(link)
         if self.cosigner:
             self.cosigner.offer_endorsement(link)
-
-    def describe_wait(self, *, is_waiting: bool, is_lagging: bool) -> PeerState:
-        """Return the fields that the leader decides, and that travel down the tree."""
-        leader, parent = self.leader, self.router.parent
-        if leader:
-            subtree = self.get_subtree(is_lagging=is_lagging)
-            has_quorum = self.inbox.context.roster.is_quorum(subtree.connected_mask)
-            is_announced = is_waiting or leader.wait_reason not in ("gradients", "stragglers")
-            return PeerState(
-                self.term,
-                lagging=encode_mask(subtree.lagging_mask),
-                wait_reason=(leader.wait_reason if has_quorum else "quorum")
-                if is_announced
-                else None,
-                required=encode_mask(leader.required_mask),
-                slow=encode_mask(leader.find_slow_workers(subtree, is_waiting=is_waiting)),
-            )
-        if parent is None or parent.state.term != self.term:
-            return PeerState(self.term, wait_reason="quorum" if is_waiting else None)
-        state = parent.state
-        return PeerState(
-            self.term,
-            lagging=state.lagging,
-            wait_reason=state.wait_reason,
-            required=state.required,
-            slow=state.slow,
-        )
+        self._relay.offer_messages(link)
 
     def _is_current(self, term: int) -> bool:
         if term > self.term:

@@ -146,21 +146,36 @@ class Membership:
     def list_workers_without_rows(self) -> list[int]:
         return [index for index, has_rows in self.has_rows.items() if not has_rows]
 
-    def list_waived_workers(self, version: int, reporters: Collection[int] = ()) -> list[int]:
+    def list_waived_workers(
+        self, version: int, reporters: Collection[int] = (), start_version: int = 0
+    ) -> list[int]:
         """Return the workers that the amendments after the first `version` have waived.
 
         A waiver of one of `reporters` voids earlier ones, since the job may have left it behind.
+        A member may have trained on after its waiver, so that also must follow `start_version`.
         """
         for number, amendment in enumerate(self.amendments):
             if any(index in reporters for index in amendment.waived_indexes):
                 version = max(version, number)
-        return [index for item in self.amendments[version:] for index in item.waived_indexes]
+        return [
+            index
+            for item in self.amendments[version:]
+            for index in item.waived_indexes
+            if item.version > start_version
+            or all(member.index != index for member in self._history[item.version][0])
+        ]
 
     def copy_version(self, version: int) -> "Membership":
         """Return the members and the dial rules after the first `version` amendments."""
         members, allowances = self._history[version]
         copy = Membership(self.sites.values(), members, self._verify_amendment)
         copy.allowances = dict(allowances)
+        named = (item.member.index for item in self.amendments[:version])
+        copy.former_members = {
+            i: self.former_members[i]
+            for i in named
+            if i in self.former_members.keys() - copy.members
+        }
         copy.signed_amendments = self.signed_amendments[:version]
         copy.amendments, copy._history = self.amendments[:version], self._history[: version + 1]
         copy.objective_weights, copy.has_rows = self.objective_weights, self.has_rows

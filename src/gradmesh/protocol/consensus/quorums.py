@@ -32,13 +32,21 @@ def count_votes(
 ) -> VoteCount:
     """`votes` are those for the head of `log` in `term`."""
     voter_mask, roster = create_mask(votes), rosters.get_roster(term)
-    # A copy of a kit looks like a first start, so that proves nothing once the job has begun.
-    is_first = not log.committed_index
-    trusted_mask = create_mask(
-        index for index, vote in votes.items() if not vote.incarnation or (vote.is_new and is_first)
+    committed_term = log.get_id(log.committed_index).term
+    # A copy of a kit looks like a first start, so that proves nothing of a long-standing member.
+    old_mask = rosters.get_roster(committed_term).mask if log.committed_index else 0
+    untrusted = {
+        index: vote.start_version
+        for index, vote in votes.items()
+        if vote.incarnation and (old_mask >> index & 1 or not vote.is_new)
+    }
+    trusted_mask = voter_mask & ~create_mask(untrusted)
+    start_version = max(untrusted.values(), default=0)
+    waived_mask = create_mask(
+        roster.membership.list_waived_workers(
+            committed_term // TERMS_PER_VERSION, votes, start_version
+        )
     )
-    committed_version = log.get_id(log.committed_index).term // TERMS_PER_VERSION
-    waived_mask = create_mask(roster.membership.list_waived_workers(committed_version, votes))
     required_mask = 0
     for member_mask in rosters.list_member_masks(log.head.term // TERMS_PER_VERSION, term):
         if _may_contain_quorum(member_mask & ~trusted_mask, member_mask):

@@ -48,7 +48,7 @@ class CheckpointFiles:
         self.served_at: dict[bytes, float] = {}
         self._download: _Download | None = None
         self._retry_times: dict[tuple[Link, bytes], float] = {}
-        self._request_count = self._attempt_count = 0
+        self._attempt_count = 0
         self._is_writing = False
 
     def fetch_checkpoints(
@@ -90,9 +90,8 @@ class CheckpointFiles:
                 return None
 
         def send_stripe(data: Buffer | None, _: float) -> None:
-            self._request_count += 1
             stripe = Stripe(request.digest, request.offset, data)
-            self._links.send_message(link, "stripe", self._request_count, stripe)
+            self._links.send_message(link, "stripe", self._links.create_key(), stripe)
 
         if request.digest in self.digests:
             self.served_at[request.digest] = now

@@ -10,7 +10,7 @@ the slots, so the next offer is sent again.
 import math
 from collections import deque
 from collections.abc import Hashable, Iterable, Iterator
-from itertools import chain
+from itertools import chain, count
 
 from gradmesh.chunks import MIN_CHUNK_BYTES
 from gradmesh.protocol.wire.actions import Send
@@ -161,6 +161,7 @@ class LinkTable:
         timeout_seconds: The silence after which a link counts as broken.
         live_links: Those on which a packet has arrived within the timeout.
         due_links: Those for which the roles must repeat their offers.
+        create_key: Returns a key that no offer has had.
     """
 
     def __init__(self, incarnation: int, timeout_seconds: float) -> None:
@@ -170,6 +171,7 @@ class LinkTable:
         self.live_links: dict[Link, None] = {}
         self.due_links: dict[Link, None] = {}
         self.deadline = math.inf
+        self.create_key = count().__next__
 
     def get_link(self, peer: int, *, is_dialed: bool = True) -> Link:
         if (link := self._links.get((peer, is_dialed))) is None:

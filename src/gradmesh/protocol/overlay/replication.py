@@ -1,5 +1,6 @@
 """The pull: entries go to a neighbor whose log is older, one batch for each head it reports."""
 
+import math
 from collections.abc import Callable, Collection
 from functools import partial
 
@@ -31,7 +32,11 @@ def check_discarded(log: ReplicatedLog, item: LogItem) -> None:
 
 
 class Replicator:
-    """`get_base` returns the checkpoint at the base of `log`, and `digests` has all stored ones."""
+    """`get_base` returns the checkpoint at the base of `log`, and `digests` has all stored ones.
+
+    Attributes:
+        source: The neighbor from which this worker pulls beside its parent.
+    """
 
     def __init__(
         self,
@@ -50,6 +55,33 @@ class Replicator:
         self._emit = emit
         self._reading_links: set[Link] = set()
         self._announced_indexes: dict[Link, int] = {}
+        self._selected_times: dict[Link, float] = {}
+        self._source_head = log.head
+        self.source: Link | None = None
+
+    def select_source(self, parent: Link | None, now: float, *, is_waiting: bool) -> None:
+        """Pull from one neighbor at a time, so that no entry arrives many times.
+
+        A parent will soon have what the others have, unless they are children or the job waits.
+        """
+        links, head, previous = self._links, self._log.head, self.source
+        candidates = [link for link in links.live_links if link.head.is_newer_than(head)]
+        if parent in candidates:
+            candidates = []
+        elif parent and not is_waiting:
+            candidates = [link for link in candidates if link.state.subtree]
+        if previous and previous in candidates:
+            if head != self._source_head:
+                self._selected_times[previous], self._source_head = now, head
+            progressed_at = max(self._selected_times[previous], previous.receiving_at)
+            if now < progressed_at + links.timeout_seconds:
+                return
+        times = self._selected_times
+        self.source = min(candidates, key=lambda link: times.get(link, -math.inf), default=None)
+        if self.source:
+            times[self.source], self._source_head = now, head
+        if self.source is not previous:
+            links.mark_due(filter(None, [previous, self.source]))
 
     def offer_entries(self, link: Link) -> None:
         log, peer_head = self._log, link.head

@@ -70,6 +70,11 @@ class Router:
     def mark_parent_due(self) -> None:
         self._links.mark_due(filter(None, [self.parent]))
 
+    def find_child(self, index: int) -> Link | None:
+        """Return the link through which worker `index` pushes."""
+        links = self.children.values()
+        return next((k for k in links if decode_mask(k.state.subtree) >> index & 1), None)
+
     def continue_search(self) -> None:
         """Call it once in each tick."""
         self._reroute_count = 0

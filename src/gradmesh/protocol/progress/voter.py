@@ -25,11 +25,17 @@ class Voter:
     """`loss` is that of the latest total, and `pushed_head` the entry for which it was pushed."""
 
     def __init__(
-        self, job_log: JobLog, condition: LogCondition, incarnation: int, loss: float
+        self,
+        job_log: JobLog,
+        condition: LogCondition,
+        incarnation: int,
+        start_version: int,
+        loss: float,
     ) -> None:
         self._job_log = job_log
         self._committer = committer = job_log.committer
         self._incarnation = incarnation
+        self.start_version = start_version
         if condition != "intact":
             committer.update_state(is_trusted=False, is_new=condition == "new")
         self._was_trusted = committer.hard_state.is_trusted
@@ -75,7 +81,17 @@ class Voter:
         committer, state = self._committer, self._committer.hard_state
         total, vector = (contribution.total, contribution.vector) if contribution else (None, None)
         incarnation = 0 if state.is_trusted else self._incarnation
-        vote = Vote(term, head, 0, total, incarnation, state.is_new, reports, self._is_starting)
+        vote = Vote(
+            term,
+            head,
+            0,
+            total,
+            incarnation,
+            state.is_new,
+            reports,
+            self._is_starting,
+            start_version=self.start_version,
+        )
         # A report alone is not worth a second transfer of the vector.
         previous = self._vote
         is_same_round = previous and (previous.term, previous.head) == (term, head)

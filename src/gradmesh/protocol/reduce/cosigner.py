@@ -21,17 +21,19 @@ class Cosigner:
 
     def __init__(
         self,
+        index: int,
         context: RoundContext,
         log: ReplicatedLog,
         verifier: Verifier,
         links: LinkTable,
         emit: ActionSink,
     ) -> None:
+        self._index = index
         self._log = log
         self._verifier = verifier
         self._links = links
         self._emit = emit
-        self._link = links.get_link(context.roster.get_leader(context.term))
+        self._link = self._reply_link = links.get_link(context.roster.get_leader(context.term))
         self._inherited_mask = context.present_mask
         self._proposal: Proposal | None = None
         self._inputs: dict[int, Push] = {}
@@ -40,11 +42,16 @@ class Cosigner:
         self._signed_index: int | None = None
         self._is_reviewing = False
 
-    def receive_message(self, link: Link, message: Proposal | ProposalInput) -> None:
-        if link is not self._link:
+    def receive_message(
+        self, link: Link, message: Proposal | ProposalInput, parent: Link | None
+    ) -> None:
+        """Only the leader's own connection shows that a proposal is the leader's."""
+        if link is not (self._link if self._link in self._links.live_links else parent):
             return
+        self._reply_link = link
         if isinstance(message, Proposal):
-            self._proposal = message
+            is_repeated = self._endorsement and self._endorsement.digest == message.header.id.digest
+            self._proposal = self._proposal if is_repeated else message
             return
         if message.head.is_newer_than(self._input_head):
             self._input_head, self._inputs = message.head, {}
@@ -52,7 +59,7 @@ class Cosigner:
             self._inputs[message.ordinal] = message.push
 
     def offer_endorsement(self, link: Link) -> None:
-        if self._endorsement and link is self._link:
+        if self._endorsement and link is self._reply_link:
             link.offer_message("endorsement", self._endorsement.digest, self._endorsement)
 
     def poll(self, context: RoundContext) -> None:
@@ -110,8 +117,8 @@ class Cosigner:
             return
         signature = sign_header(self._verifier.signer, signed)
         self._signed_index = signed.id.index
-        self._endorsement = Endorsement(signed.id.digest, signature)
-        self._links.mark_due([self._link])
+        self._endorsement = Endorsement(signed.id.digest, signature, self._index)
+        self._links.mark_due([self._reply_link])
 
     def _refuse_entry(self, signed: SignedHeader, reason: str) -> None:
         message = f"entry {signed.id.index} of leader {self._link.peer}: {reason}"

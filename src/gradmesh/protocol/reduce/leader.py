@@ -11,6 +11,7 @@ from gradmesh.protocol.consensus.certificates import Verifier, sign_header
 from gradmesh.protocol.consensus.log import ReplicatedLog
 from gradmesh.protocol.consensus.quorums import count_votes
 from gradmesh.protocol.overlay.links import Link, LinkTable
+from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.deadlines import RoundDeadline, Subtree, find_median_deadline
 from gradmesh.protocol.reduce.inbox import Inbox
@@ -54,6 +55,7 @@ class Leader:
         log: ReplicatedLog,
         verifier: Verifier,
         links: LinkTable,
+        router: Router,
         emit: ActionSink,
         append_entry: Callable[[ProposedEntry], None],
     ) -> None:
@@ -65,8 +67,8 @@ class Leader:
         self._append_entry = append_entry
         context = self._first_context = inbox.context
         self._index = context.roster.get_leader(context.term)
-        cosigners = context.roster.list_cosigners(context.term)
-        self._cosigner_links = [links.get_link(peer, is_dialed=False) for peer in cosigners]
+        self._router = router
+        self._cosigners = context.roster.list_cosigners(context.term)
         self._round_deadline = RoundDeadline(inbox)
         self._late_masks = deque([0], maxlen=_LATE_ROUND_COUNT)
         self.start_round()
@@ -84,7 +86,7 @@ class Leader:
     def can_certify(self, connected_mask: int) -> bool:
         """Return whether a quorum and enough co-signers are connected."""
         roster = self._inbox.context.roster
-        count = 1 + sum(link in self._links.live_links for link in self._cosigner_links)
+        count = 1 + len(self._find_cosigner_links())
         return roster.is_quorum(connected_mask) and count >= roster.signature_count
 
     def find_slow_workers(self, subtree: Subtree, *, is_waiting: bool) -> int:
@@ -107,22 +109,37 @@ class Leader:
 
     def offer_proposal(self, link: Link) -> None:
         """The leader's signature comes last, so a proposal that it drops is never certified."""
-        closed = self._closed
-        if closed and link in self._cosigner_links and link in self._links.live_links:
-            key = closed.context.term, closed.context.head
+        if (closed := self._closed) is None:
+            return
+        key = closed.context.term, closed.context.head
+        for peer in (peer for peer, k in self._find_cosigner_links().items() if k is link):
             for ordinal, push in enumerate(closed.pushes):
-                link.offer_message(("input", ordinal), key, ProposalInput(push, *key, ordinal))
+                message = ProposalInput(push, *key, ordinal, peer)
+                link.offer_message(("input", peer, ordinal), key, message)
             if closed.result:
-                proposal = Proposal(closed.result.entry.signed, len(closed.pushes))
-                link.offer_message("proposal", key, proposal)
+                proposal = Proposal(closed.result.entry.signed, len(closed.pushes), peer)
+                link.offer_message(("proposal", peer), key, proposal)
 
-    def receive_endorsement(self, link: Link, endorsement: Endorsement) -> None:
-        closed = self._closed
-        if closed and closed.result and link in self._cosigner_links:
+    def receive_endorsement(self, endorsement: Endorsement) -> None:
+        closed, peer = self._closed, endorsement.cosigner
+        if closed and closed.result and peer in self._cosigners:
             signed = closed.result.entry.signed
             if endorsement.digest == signed.id.digest:
-                self._verifier.verify_signature(signed, link.peer, endorsement.signature)
-                self._add_signature(closed, link.peer, endorsement.signature)
+                self._verifier.verify_signature(signed, peer, endorsement.signature)
+                self._add_signature(closed, peer, endorsement.signature)
+
+    def _find_cosigner_links(self) -> dict[int, Link]:
+        """A co-signer without a connection of its own is reached through the tree."""
+        links = {}
+        for peer in self._cosigners:
+            direct = self._links.get_link(peer, is_dialed=False)
+            if (
+                link := direct
+                if direct in self._links.live_links
+                else self._router.find_child(peer)
+            ):
+                links[peer] = link
+        return links
 
     def _find_deadline(
         self, votes: dict[int, Vote], subtree: Subtree, start_deadline: float, now: float
@@ -157,7 +174,7 @@ class Leader:
 
     def _close_round(self, votes: dict[int, Vote], subtree: Subtree, now: float) -> None:
         inbox, context = self._inbox, self._inbox.context
-        children = [link.peer for link in self._links.live_links if link.state.subtree]
+        children = self._router.children
         closed = self._closed = _ClosedRound(context, inbox.list_pushes(self._index, children))
         self.closed_at, self.deadline, self.wait_reason = now, math.inf, "gradients"
         self._round_deadline.close_round(now)
@@ -168,7 +185,7 @@ class Leader:
             self._emit(Log("start_timeout", message, is_warning=True))
         run = partial(create_entry, closed.pushes, context, self._select_next_term(votes))
         self._emit(Compute("vectors", run, partial(self._finish_entry, closed)))
-        self._links.mark_due(self._cosigner_links)
+        self._links.mark_due(self._find_cosigner_links().values())
 
     def _select_next_term(self, votes: dict[int, Vote]) -> int | None:
         context, first = self._inbox.context, self._first_context
@@ -188,7 +205,7 @@ class Leader:
             closed.result = result
             if result.total:
                 self._inbox.history.add_sum((), result.total.result)
-            self._links.mark_due(self._cosigner_links)
+            self._links.mark_due(self._find_cosigner_links().values())
             signature = sign_header(self._verifier.signer, result.entry.signed)
             self._add_signature(closed, self._index, signature)
 

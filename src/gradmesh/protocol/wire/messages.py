@@ -16,12 +16,13 @@ from gradmesh.protocol.wire.signatures import Digest, Envelope, Signature
 from gradmesh.protocol.wire.status import WaitReason
 
 MAX_HOP_COUNT = 16
+MAX_NOTICE_LENGTH = 1000
 # A vector of 64 bits with its exponents, its usage bits and a calibration.
 _MAX_BYTES_PER_PARAMETER = 11
 _MAX_CONTROL_BYTES = 2**25
 
 Path = Annotated[tuple[WorkerIndex, ...], PER_WORKER] | None
-NoticeKind = Literal["diverged", "failed", "lost_commits"]
+NoticeKind = Literal["diverged", "failed", "restarted", "lost_commits"]
 
 
 class PrematureMessageError(Exception):
@@ -37,11 +38,11 @@ class ViewChange(Struct, frozen=True, array_like=True):
 
 
 class Notice(Struct, frozen=True, array_like=True):
-    """The signer had a failure when its log ended at `entry_index`."""
+    """Reports a failure of its signer, or its end. A higher `sequence` replaces a lower one."""
 
     kind: NoticeKind
-    entry_index: Count
-    message: Annotated[str, Meta(max_length=1000)] = ""
+    sequence: Count
+    message: Annotated[str, Meta(max_length=MAX_NOTICE_LENGTH)] = ""
 
 
 class _Message(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -64,6 +65,7 @@ class PeerState(_Message, frozen=True, tag=0):
         slow: The workers that keep rounds open or miss them, although they are connected.
         recovering: The workers that have not caught up, while the job waits.
         reachable: The workers within 1, 2, ... hops, while the job waits.
+        is_pulling: Whether it asks for the receiver's entries.
     """
 
     term: Count
@@ -76,6 +78,7 @@ class PeerState(_Message, frozen=True, tag=0):
     slow: EncodedMask = b""
     recovering: EncodedMask = b""
     reachable: Annotated[tuple[EncodedMask, ...], Meta(max_length=MAX_HOP_COUNT)] = ()
+    is_pulling: bool = False
 
 
 class Amendments(_Message, frozen=True, tag=1):
@@ -155,6 +158,7 @@ class Proposal(_Message, frozen=True, tag=10):
 
     header: SignedHeader
     input_count: Count
+    cosigner: WorkerIndex
 
 
 class ProposalInput(Submission, frozen=True, tag=11):
@@ -163,6 +167,7 @@ class ProposalInput(Submission, frozen=True, tag=11):
     term: Count
     head: EntryId
     ordinal: WorkerIndex
+    cosigner: WorkerIndex
 
 
 class CheckInput(Submission, frozen=True, tag=20):
@@ -179,6 +184,7 @@ class Endorsement(_Message, frozen=True, tag=12):
 
     digest: Digest
     signature: Signature
+    cosigner: WorkerIndex
 
 
 Message = (

@@ -76,6 +76,7 @@ class Vote(Struct, frozen=True, array_like=True, omit_defaults=True):
         checkpoints: Its own, at committed entries, for which the log has no digest yet. An empty
             digest is an abstention.
         is_starting: Whether no entry has counted a vote of this process yet.
+        start_version: The number of amendments that the process had at its start.
         checked_aggregator: The ancestor that it asks for the inputs of its sum in `head`.
         failed_check: Its latest, until the log has it.
     """
@@ -90,6 +91,7 @@ class Vote(Struct, frozen=True, array_like=True, omit_defaults=True):
     is_starting: bool = False
     checked_aggregator: WorkerIndex | None = None
     failed_check: FailedCheck | None = None
+    start_version: Count = 0
 
 
 class Clip(Struct, frozen=True, array_like=True):
