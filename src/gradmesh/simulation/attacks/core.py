@@ -118,7 +118,10 @@ class AttackerCore(Node):
                 sign_header(attacker.signer, message.header),
             )
             self.links.send_message(
-                self.links.get_link(peer), "blind", digest, Endorsement(digest, signature)
+                self.links.get_link(peer),
+                "blind",
+                digest,
+                Endorsement(digest, signature, self.index),
             )
             return True
         return False
