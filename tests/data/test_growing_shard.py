@@ -295,10 +295,44 @@ def test_an_empty_shard_grows(open_shard, write_file, tmp_path):
     assert find_used_files(shard, 1) == {1}
 
 
-def test_a_corrupt_file_at_the_first_start_is_refused(open_shard, write_file):
+def test_invalid_files_at_the_first_start_are_rejected(open_shard, write_file, events, tmp_path):
     write_file("shard/1.parquet", b"PAR1")
-    with pytest.raises(InputError, match=r"1\.parquet: the file is corrupt"):
+    write_file("shard/2.csv", "row,label\n5,maybe\n")
+    write_file("shard/3.parquet", create_columns(3))
+    shard = open_shard()
+    assert find_used_files(shard, 0) == {0, 3}
+    assert [event[0] for event in events] == ["file_rejected"] * 2
+    assert "1.parquet: the file is corrupt" in shard.rejected_files[0]
+
+    shard = open_shard(120)
+    shard.scan_directory()
+    assert len(shard.rejected_files) == 2
+    write_file("shard/1.parquet", create_columns(1))
+    (tmp_path / "shard/2.csv").unlink()
+    scan_twice(shard)
+    assert shard.rejected_files == ()
+    assert find_used_files(shard, 120) == {0, 1, 3}
+
+
+def test_an_invalid_file_in_a_later_segment_is_rejected(open_shard, write_file):
+    for index in range(1, 5):
+        write_file(f"shard/{index}.parquet", {"row": ["unknown"], "label": [0]})
+    shard = open_shard()
+    assert find_used_files(shard, 0) == {0}
+    assert len(shard.rejected_files) == 4
+
+
+def test_a_first_start_without_a_valid_file_is_refused(open_shard, write_file):
+    write_file("shard/0.parquet", b"PAR1")
+    with pytest.raises(InputError, match=r"0\.parquet: the file is corrupt"):
         open_shard()
+
+
+def test_a_lasting_scan_failure_counts_as_a_rejected_file(open_shard, tmp_path):
+    shard = open_shard()
+    shutil.rmtree(tmp_path / "shard")
+    scan_twice(shard)
+    assert "no such file or directory" in shard.rejected_files[0]
 
 
 def test_file_found_before_the_first_step_of_a_restart_changes_no_earlier_batch(

@@ -30,7 +30,7 @@ def test_metrics_show_each_alert_condition():
     members = [
         create_member(0, effective_weight=0.5),
         create_member(1, "west", state="unreachable"),
-        create_member(2, "west", state="unreachable"),
+        create_member(2, "west", state="unreachable", rejected_file_count=3),
     ]
     expected = {
         ("gradmesh_audit_verdict", "failed"): 1,
@@ -39,6 +39,8 @@ def test_metrics_show_each_alert_condition():
         ("gradmesh_limited_members", "west"): 0,
         ("gradmesh_members", "west", "unreachable"): 2,
         ("gradmesh_members", "east", "unreachable"): 0,
+        ("gradmesh_rejecting_members", "east"): 0,
+        ("gradmesh_rejecting_members", "west"): 1,
         ("gradmesh_clock_round",): 98,
         ("gradmesh_effective_weight",): 0.5,
         ("gradmesh_certificate_expiry_timestamp_seconds",): 1e9,

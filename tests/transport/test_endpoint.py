@@ -376,3 +376,19 @@ async def test_occupied_port_and_wrong_kit_are_explained(mesh):
         await mesh.start_worker(0)
     with pytest.raises(InputError, match="Worker 1 was given the certificate of worker 2"):
         await mesh.start_worker(1, credentials=issue_certificate(mesh.authority, 2))
+
+
+@pytest.mark.parametrize(("liveness_seconds", "expected_milliseconds"), [(2, 10_000), (90, 90_000)])
+def test_the_tcp_timeout_is_at_least_the_liveness_timeout(liveness_seconds, expected_milliseconds):
+    @run_with_mesh
+    async def check_sockets(mesh):
+        transports, limits = [], Limits().extend_timeouts(liveness_seconds)
+        options = {"limits": limits, "endpoint_type": create_observable_endpoint_type(transports)}
+        dialer = await mesh.start_worker(0, **options)
+        await mesh.start_worker(1, **options)
+        await dialer.check_echo(1)
+        sockets = [transport.get_extra_info("socket") for transport in transports]
+        timeouts = [s.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) for s in sockets]
+        assert timeouts == [expected_milliseconds] * 2
+
+    check_sockets()

@@ -8,6 +8,7 @@ from typer import Argument, Option
 
 from gradmesh.cli import output
 from gradmesh.cli.parameters import JobPath, StatisticsDirectory
+from gradmesh.cli.streams import install_lossy_streams
 from gradmesh.errors import GradmeshError
 
 app = typer.Typer()
@@ -110,6 +111,7 @@ def run_worker_command(
     exit_on_stop_signals()
     from gradmesh.worker.kit_worker import run_kit_worker
 
+    install_lossy_streams()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     paths = (kit_directory, data_path, state_directory)
     model_path = run_kit_worker(

@@ -35,7 +35,7 @@ def run_status_command(
         output.print_json(status)
     else:
         output.print_status(status)
-    if status.outdated_workers:
+    if status.outdated_workers or status.rejected_files:
         raise typer.Exit(1)
 
 
@@ -82,6 +82,7 @@ def run_audit_command(
         output.print_json(report)
     else:
         output.print_audit(report)
+        output.print_rejected_files(report.rejected_files, indent="  ")
         if report.mode == "online" and report.verdict == "incomplete" and not report.snapshot_index:
             print(_NO_VERSION_NOTE)
     output.exit_with_verdict(report)

@@ -9,6 +9,7 @@ from gradmesh.client.descriptions import describe_wait, format_indexes, list_mem
 
 if TYPE_CHECKING:
     from gradmesh.audit.offline import AuditReport
+    from gradmesh.client.rejected_files import WorkerRejections
     from gradmesh.client.report import JobReport
     from gradmesh.client.speedup import AppliedWeights
     from gradmesh.client.status import JobStatus
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
     from gradmesh.training.metrics import Metrics
 
 _AUDIT_EXIT_CODES = {"passed": 0, "failed": 1, "incomplete": 3}
+_MAX_LISTED_FILES = 3
 _CALIBRATION_FIELDS = ("row_count", "predicted_rate", "positive_rate")
 _GROUP_FIELDS = (
     *_CALIBRATION_FIELDS,
@@ -114,11 +116,22 @@ def print_status(status: "JobStatus") -> None:
         if worker.effective_weight < LIMITED_WEIGHT:
             print_limit(worker.index, worker.effective_weight)
     print_underweighted({worker.index: worker.applied_weight for worker in status.workers})
+    print_rejected_files(status.rejected_files)
     print(describe_job(status))
     if wait := describe_wait(status):
         print(wait)
     for warning in list_membership_warnings(status):
         print(warning)
+
+
+def print_rejected_files(rejections: "Sequence[WorkerRejections]", indent: str = "") -> None:
+    for item in rejections:
+        print(
+            f"{indent}rejected: worker {item.worker} does not train on {item.file_count} of its "
+            "files; its events.jsonl has the causes"
+        )
+        for message in item.messages[:_MAX_LISTED_FILES]:
+            print(f"{indent}  {message if message.isprintable() else ascii(message)}")
 
 
 def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -> None:

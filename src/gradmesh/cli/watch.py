@@ -11,7 +11,7 @@ from pathlib import Path
 
 from gradmesh.audit.weights import is_underweighted
 from gradmesh.cli import output
-from gradmesh.client.descriptions import describe_wait, list_membership_warnings
+from gradmesh.client.descriptions import describe_wait, format_indexes, list_membership_warnings
 from gradmesh.client.status import JobStatus, WorkerSummary, get_job_status
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.protocol import LIMITED_WEIGHT
@@ -33,6 +33,8 @@ def print_overview(status: JobStatus, line_count: int) -> None:
     print(f"{time.strftime('%X')} {output.describe_job(status)}")
     width = shutil.get_terminal_size().columns
     warnings = [describe_wait(status), *list_membership_warnings(status)]
+    if indexes := format_indexes(item.worker for item in status.rejected_files):
+        warnings.append(f"workers {indexes} have rejected files; `gradmesh status` lists them")
     warning_lines = [line for warning in warnings for line in textwrap.wrap(warning, width)]
     print(*warning_lines, "", sep="\n")
     sites = defaultdict(list)

@@ -14,6 +14,7 @@ from gradmesh.client.amendments import list_outdated_workers, update_membership
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.descriptions import describe_outdated_workers, format_indexes
 from gradmesh.client.queries import query_all_workers
+from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_files
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_states, read_findings
 from gradmesh.client.status import select_corroborated, select_view
@@ -38,6 +39,7 @@ class JobAudit(AuditReport, frozen=True, kw_only=True):
 
     mode: Literal["online", "offline"]
     snapshot_index: int = 0
+    rejected_files: tuple[WorkerRejections, ...] = ()
 
 
 def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudit:
@@ -46,7 +48,8 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
     deadline = time.monotonic() + wait_seconds
     while True:
         if cluster.run and (report := _audit_disks(cluster, cluster.run)):
-            return JobAudit(**asdict(report), mode="offline")
+            report = JobAudit(**asdict(report), mode="offline")
+            return _add_rejected_files(report, collect_rejected_files(cluster))
         answers = _collect_answers(cluster)
         view = _select_audited_view(cluster, answers)
         no_verdict = AuditVerdict(missing_workers=tuple(cluster.membership.members))
@@ -64,8 +67,16 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
             if violations := _list_disagreements(cluster, answers):
                 violations = (*report.violations, *violations)
                 report = replace(report, passed=False, verdict="failed", violations=violations)
-            return add_applied_weights(report, view)
+            rejections = collect_rejected_files(cluster, view, [a.status for a in answers])
+            return _add_rejected_files(add_applied_weights(report, view), rejections)
         time.sleep(_POLL_SECONDS)
+
+
+def _add_rejected_files(report: JobAudit, rejections: tuple[WorkerRejections, ...]) -> JobAudit:
+    """The objective lacks their rows, as it lacks those of a missing worker."""
+    if rejections and report.passed:
+        report = replace(report, passed=False, verdict="incomplete")
+    return replace(report, rejected_files=rejections)
 
 
 def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:

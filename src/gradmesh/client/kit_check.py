@@ -13,7 +13,16 @@ from gradmesh.transport.certificates import (
     get_expiry_time,
     get_identity,
 )
+from gradmesh.transport.errors import describe_failure
 from gradmesh.worker.query_handler import Answer, Query
+
+# Larger than any IP packet.
+_PADDING_BYTES = 1 << 16
+_MTU_PROBLEM = (
+    f"It answers a short query, but not one of {_PADDING_BYTES} bytes, so the path probably drops "
+    "packets above its MTU. Lower the MTU of both machines' interfaces, clamp the TCP MSS at the "
+    "tunnel, or set net.ipv4.tcp_mtu_probing=1 on both machines."
+)
 
 
 @dataclass(frozen=True)
@@ -42,10 +51,14 @@ def check_kit(path: Path) -> KitReport:
         if kit.index is None or membership.can_dial(kit.index, index)
     }
     result = query_all_workers(kit, addresses, Query())
+    reached = {answer.status.index: addresses[answer.status.index] for answer in result.answers}
+    answers = query_all_workers(kit, reached, Query(padding=bytes(_PADDING_BYTES))).answers
+    for index in reached.keys() - {answer.status.index for answer in answers}:
+        result.failures.append(describe_failure(index, reached[index], _MTU_PROBLEM))
     return KitReport(
         identity=get_identity(kit.credentials.certificate_pem),
         expiry_time=get_expiry_time(kit.credentials),
-        answers=sorted(result.answers, key=lambda answer: answer.status.index),
+        answers=sorted(answers, key=lambda answer: answer.status.index),
         failures=sorted(result.failures),
         outdated_workers=list_outdated_workers(cluster, result.answers),
     )

@@ -22,6 +22,7 @@ from gradmesh.audit.weights import get_weight_summary
 from gradmesh.client.amendments import list_outdated_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.process_table import compute_local_timeout
+from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_files
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state, read_progress
 from gradmesh.protocol import (
@@ -77,6 +78,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     outdated_workers: list[int] = []
     repeat_position: int | None = None
     has_lost_defense: bool = False
+    rejected_files: tuple[WorkerRejections, ...] = ()
 
 
 class _ReportedRounds(Struct, kw_only=True):
@@ -115,6 +117,7 @@ def get_job_status(path: Path) -> JobStatus:
         outdated_workers=list_outdated_workers(cluster, result.answers),
         repeat_position=get_repeat_position(view) if view else None,
         has_lost_defense=cluster.has_lost_defense(len(workers)),
+        rejected_files=collect_rejected_files(cluster, view, statuses),
     )
 
 

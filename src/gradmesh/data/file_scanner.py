@@ -1,6 +1,7 @@
 """Decides which files of a directory shard are complete and valid."""
 
 import copy
+import math
 import os
 import re
 from collections import defaultdict
@@ -108,7 +109,7 @@ class FileScanner:
         identities = defaultdict(lambda: _Identity(0, 0), self._identities)
         was_delayed, self._is_delayed = self._is_delayed, False
         previous_files, self._previous_files = self._previous_files, frozenset(files)
-        self._verdicts = {key: value for key, value in self._verdicts.items() if key in files}
+        self._verdicts = {v: error for v, error in self._verdicts.copy().items() if v in files}
         accepted = {version.name: version for version in accepted_files}
         new_files = files.keys() - accepted_files
         # A rotation has moved the rows of a shorter file, so that file may be empty.
@@ -252,6 +253,36 @@ class FileScanner:
                 valid_files[version] = file
         return valid_files
 
+    def drop_invalid_files(self, files: FileListing, error: InputError) -> FileListing:
+        """Return `files` without the invalid ones, after reading them has raised `error`.
+
+        A start takes files without validation, because a shard can have terabytes. So only the file
+        that `error` names is validated, with the newer ones, which may have the same fault.
+
+        Raises:
+            InputError: `error`, if no file or every file is invalid.
+        """
+        message = str(error)
+        named_times = (v.modified_ns for v, file in files.items() if str(file) in message)
+        min_modified_ns, valid_files = min(named_times, default=-math.inf), dict(files)
+        for version, file in files.items():
+            if version.modified_ns < min_modified_ns:
+                continue
+            try:
+                self._check_rows(file)
+            except InputError as rejection:
+                if is_io_error(rejection):
+                    raise
+                self._reject_file(version, file, rejection)
+                del valid_files[version]
+        if len(valid_files) in (0, len(files)):
+            raise error
+        return valid_files
+
+    def list_rejections(self) -> list[str]:
+        """Return the message for each invalid file of the latest listing."""
+        return sorted(str(error) for error in self._verdicts.copy().values() if error)
+
     def _match_files(
         self, files: FileListing, accepted_files: FileSet, tail_digests: TailDigests
     ) -> FileListing:
@@ -328,11 +359,14 @@ class FileScanner:
                 self._check_file(file, accepted)
                 self._verdicts[version] = None
             except InputError as error:
-                if str(error) != str(self._verdicts.get(version)):
-                    self._report_rejection(f"{error}. {_describe_consequence(file, error)}.")
-                # The traceback would retain the file's rows.
-                self._verdicts[version] = copy.copy(error)
+                self._reject_file(version, file, error)
         return self._verdicts[version] is None and version == read_file_version(file)
+
+    def _reject_file(self, version: FileVersion, file: DataFile, error: InputError) -> None:
+        if str(error) != str(self._verdicts.get(version)):
+            self._report_rejection(f"{error}. {_describe_consequence(file, error)}.")
+        # The traceback would retain the file's rows.
+        self._verdicts[version] = copy.copy(error)
 
     def _check_file(self, file: DataFile, accepted: FileVersion | None) -> None:
         """A file with the size of its `accepted` version is not truncated, however it ends."""

@@ -30,9 +30,10 @@ from gradmesh.data.file_history import (
     FileSet,
 )
 from gradmesh.data.file_scanner import FileScanner
+from gradmesh.data.rejected_files import read_rejected_files, write_rejected_files
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.shards import compute_sort_key
-from gradmesh.errors import GradmeshError
+from gradmesh.errors import GradmeshError, InputError, is_io_error
 
 _HISTORY_FILE_NAME = "shard-files.json"
 _MAX_LISTED_NAMES = 5
@@ -62,6 +63,7 @@ class GrowingShard:
             latest change by more than this number indicates a rollback.
 
     Attributes:
+        rejected_files: The files that are not trained on, or the lasting failure of the scans.
         prepare_files: A scan calls it with a changed file set, before training uses its sampler.
     """
 
@@ -93,6 +95,9 @@ class GrowingShard:
         self._selected_steps = range(0)
         self._step_index = 0
         self._scan_problem = ""
+        self._scan_count = 0
+        self._state_directory = state_directory
+        self.rejected_files = read_rejected_files(state_directory)
         self._scan_resume_time = -math.inf
         self._cancellation = self._subset_cancellation = Event()
         self.prepare_files: Callable[[FileSet, ShardSampler], None] = lambda *_: None
@@ -135,14 +140,14 @@ class GrowingShard:
         assert self._selection is not None
         try:
             return self._selection.sampler.read_batch(step_index)
-        except GradmeshError:
+        except GradmeshError as error:
             with self._lock:
                 selection = self._latest_selection
                 if selection is None or selection is self._selection:
                     files = self._restore_latest_files()
                     if files.keys() == self._selection.files:
-                        raise
-                    selection = self._load_files(files)
+                        files = self._drop_invalid_files(files, error)
+                    selection = self._load_valid_files(files)
                 self._select_latest_files(selection)
         return self.read_batch(step_index)
 
@@ -188,6 +193,7 @@ class GrowingShard:
         if self._next_selection is not None:
             return
         accepted_files = self._history.get_files()
+        self._scan_count += 1
         try:
             files = self._scanner.scan_files(accepted_files)
             if files == {}:
@@ -196,12 +202,17 @@ class GrowingShard:
                 if files and accepted_files == self._history.get_files():
                     self._next_selection = self._load_files(files, is_scan=True)
             self._scan_problem = ""
+            # The first scan validates no file, so the record of the previous process still holds.
+            if self._scan_count > 1:
+                self._update_rejected_files()
         except CancelledError:
             pass
         except GradmeshError as error:
             if self._scan_problem != str(error):
                 message = f"{error}. Training continues on the previous files."
                 self._write_event("shard_scan_failed", message, logging.WARNING)
+            else:
+                self._update_rejected_files()
             self._scan_problem = str(error)
 
     def close(self) -> None:
@@ -238,11 +249,33 @@ class GrowingShard:
 
     def _load_initial_files(self) -> _Selection:
         """A worker without rows exits before its first scan, so it takes new files at once."""
-        selection = self._load_files(self._restore_latest_files())
+        selection = self._load_valid_files(self._restore_latest_files())
         if selection.sampler.row_count or not (files := self._scanner.list_valid_files()):
             return selection
         selection.sampler.close()
         return self._load_files(files)
+
+    def _load_valid_files(self, files: FileListing) -> _Selection:
+        while True:
+            try:
+                return self._load_files(files)
+            except InputError as error:
+                files = self._drop_invalid_files(files, error)
+
+    def _drop_invalid_files(self, files: FileListing, error: GradmeshError) -> FileListing:
+        if not isinstance(error, InputError) or is_io_error(error):
+            raise error
+        valid_files = self._scanner.drop_invalid_files(files, error)
+        self._update_rejected_files()
+        return valid_files
+
+    def _update_rejected_files(self) -> None:
+        problems = self._scanner.list_rejections() or filter(None, [self._scan_problem])
+        # A file name need not be valid UTF-8.
+        messages = tuple(text.encode(errors="backslashreplace").decode() for text in problems)
+        if messages != self.rejected_files:
+            self.rejected_files = messages
+            write_rejected_files(self._state_directory, messages)
 
     def _restore_latest_files(self) -> FileListing:
         history = self._history

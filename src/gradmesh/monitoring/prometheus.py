@@ -98,6 +98,7 @@ def _create_worker_metrics(source: MetricSource) -> Iterator[Metric]:
         ("effective_weight", "Below 1 if this worker's gradient is limited.", weight),
         ("applied_weight", "Below 1 if the model lacks some of this worker's data.", applied),
         ("neighbors", "The parents of this worker.", len(status.neighbors)),
+        ("rejected_files", "The files that this worker has rejected.", status.rejected_file_count),
         (
             "certificate_expiry_timestamp_seconds",
             "The earlier expiry of this worker's certificate and of the authority's.",
@@ -114,9 +115,12 @@ def _create_cluster_metrics(status: WorkerStatus) -> Iterator[Metric]:
     counts.update((member.site, member.state) for member in members)
     yield _create_gauge("members", "The members in each state.", ["site", "state"], counts)
     weights = get_applied_weights(status)
+    rejected_counts = {member.index: member.rejected_file_count for member in members}
+    rejected_counts[status.index] = status.rejected_file_count
     for name, selected in (
         ("underweighted", [m for m in members if is_underweighted(weights.get(m.index))]),
         ("limited", [member for member in members if member.is_limited]),
+        ("rejecting", [member for member in members if rejected_counts[member.index]]),
     ):
         site_counts = Counter({(site,): 0 for site in sites})
         site_counts.update((member.site,) for member in selected)

@@ -52,6 +52,7 @@ class Gradient:
         weight: The worker's weight in the objective. It is not part of `values`.
         validation_loss: The mean loss on the validation rows, without the regularizer.
         validation_revision: Rises whenever the source selects other validation rows.
+        rejected_file_count: The files of the worker's shard that it does not train on.
     """
 
     values: FloatVector | None
@@ -60,6 +61,7 @@ class Gradient:
     weight: float = 1.0
     validation_loss: float | None = None
     validation_revision: int = field(default=0, kw_only=True)
+    rejected_file_count: int = field(default=0, kw_only=True)
 
 
 class GradientSource(Protocol):

@@ -26,6 +26,7 @@ class MemberStatus(Struct, frozen=True):
         commit_index: The number of its totals that versions have applied.
         applied_weight: Its weight in the model, as a fraction of what the objective gives it. None
             for a member without rows.
+        rejected_file_count: As in its latest `Gradient`.
     """
 
     index: int
@@ -36,6 +37,7 @@ class MemberStatus(Struct, frozen=True):
     effective_weight: float = 1.0
     commit_index: int = 0
     applied_weight: float | None = None
+    rejected_file_count: int = 0
 
     @property
     def is_limited(self) -> bool:
@@ -99,6 +101,8 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         model_membership_version: The number of amendments that precede its latest version.
         start_membership_version: The amendments that it had at its start, until it has caught up.
         final_digest: That of its certified final model, once it has finished.
+        rejected_file_count: The files of its shard that it does not train on. The driver sets it.
+        rejected_files: The path and the cause for the first few of them.
     """
 
     index: int
@@ -117,3 +121,5 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     model_membership_version: int = 0
     start_membership_version: int = 0
     final_digest: bytes = b""
+    rejected_file_count: int = 0
+    rejected_files: tuple[str, ...] = ()

@@ -18,15 +18,15 @@ from gradmesh.transport.errors import LinkError
 from gradmesh.transport.framing import SLICE_BYTES, FrameParser, encode_length, split_bulk_frame
 from gradmesh.transport.tls import MAX_BYTES_PER_KEY, TlsStream
 
+DEFAULT_USER_TIMEOUT_SECONDS = 10.0
 _MIN_QUEUE_BYTES = 1024 * 1024
 _FRAME_OVERHEAD_BYTES = 64
 _LINGER_SECONDS = 1.0
 _SOCKET_OPTIONS = (
-    # A peer that dies silently or stops reading is detected in 10 s, with or without traffic.
+    # With these probes, `user_timeout_seconds` also applies to a connection without traffic.
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 5),
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
-    (socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 10_000),
     # Unsent bytes wait in the process, where an ordinary frame can overtake a bulk frame.
     (socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, SLICE_BYTES),
     # The local port of a dialed connection must not prevent a restarted worker from listening.
@@ -38,10 +38,15 @@ class Connection(asyncio.Protocol):
     """Frames passed to `send_frame` wait in the queue until `serve` is called.
 
     `Chunks` are sent as bulk frames, which ordinary frames overtake. Each kind keeps its order.
+
+    Attributes:
+        user_timeout_seconds: The socket's TCP_USER_TIMEOUT, after which a peer that has died
+            silently or stopped reading is disconnected. Set it before the socket connects.
     """
 
     def __init__(self, context: ssl.SSLContext, max_frame_bytes: int) -> None:
         self.max_frame_bytes = max_frame_bytes
+        self.user_timeout_seconds = DEFAULT_USER_TIMEOUT_SECONDS
         self.last_active_time = time.monotonic()
         self._tls = TlsStream(context)
         self._parser = FrameParser()
@@ -135,7 +140,9 @@ class Connection(asyncio.Protocol):
         if self._error is not None:
             self._transport.abort()
             return
-        for option in _SOCKET_OPTIONS:
+        timeout_milliseconds = round(1000 * self.user_timeout_seconds)
+        timeout_option = socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_milliseconds
+        for option in (*_SOCKET_OPTIONS, timeout_option):
             transport.get_extra_info("socket").setsockopt(*option)
         # A client's first TLS step produces its opening message.
         self.data_received(b"")

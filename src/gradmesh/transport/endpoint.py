@@ -12,7 +12,7 @@ import ssl
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Protocol
 
@@ -20,7 +20,7 @@ from gradmesh.arrays import Buffer
 from gradmesh.chunks import Chunks
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.transport.certificates import Credentials, Identity, create_ssl_context, get_identity
-from gradmesh.transport.connection import Connection
+from gradmesh.transport.connection import DEFAULT_USER_TIMEOUT_SECONDS, Connection
 from gradmesh.transport.control import MAX_CONTROL_FRAME_BYTES
 from gradmesh.transport.errors import LinkError, RefusedError, UnexpectedPeerError, describe_failure
 from gradmesh.transport.framing import FrameTooLargeError
@@ -97,6 +97,16 @@ class Limits:
     idle_seconds: float = 100.0
     redial_seconds: float = 0.1
     redial_after_refusal_seconds: float = 2.0
+    user_timeout_seconds: float = DEFAULT_USER_TIMEOUT_SECONDS
+
+    def extend_timeouts(self, liveness_timeout_seconds: float) -> "Limits":
+        """Return limits that fail no link to a peer which the protocol still counts as live."""
+        return replace(
+            self,
+            connect_seconds=max(self.connect_seconds, liveness_timeout_seconds),
+            handshake_seconds=max(self.handshake_seconds, liveness_timeout_seconds),
+            user_timeout_seconds=max(self.user_timeout_seconds, liveness_timeout_seconds),
+        )
 
 
 class Endpoint:
@@ -159,7 +169,7 @@ class Endpoint:
             return
         connection = self._outbound.get_connection(peer)
         if connection is None:
-            connection = self.create_connection(self._client_context, self._max_frame_bytes)
+            connection = self._prepare_connection(self._client_context)
             task = asyncio.create_task(self._run_outbound(peer, connection))
             self._reserve_descriptor()
             self._outbound.add(connection, task, peer)
@@ -192,6 +202,11 @@ class Endpoint:
     def create_connection(self, context: ssl.SSLContext, max_frame_bytes: int) -> Connection:
         """Override this to use a subclass of `Connection`."""
         return Connection(context, max_frame_bytes)
+
+    def _prepare_connection(self, context: ssl.SSLContext) -> Connection:
+        connection = self.create_connection(context, self._max_frame_bytes)
+        connection.user_timeout_seconds = self._limits.user_timeout_seconds
+        return connection
 
     def _reserve_descriptor(self) -> None:
         """Close a connection if a further one would exceed `Limits.total_count`."""
@@ -241,7 +256,7 @@ class Endpoint:
 
     def _accept_connection(self) -> Connection:
         context = create_ssl_context(self._credentials, is_server=True)
-        connection = self.create_connection(context, self._max_frame_bytes)
+        connection = self._prepare_connection(context)
         self._reserve_descriptor()
         self._transient.add(connection, asyncio.create_task(self._run_inbound(connection)))
         return connection

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from gradmesh.monitoring.recorder import HistoryRecorder
-from gradmesh.protocol import DurableState, Membership, WorkerCore
+from gradmesh.protocol import DurableState, GradientSource, Membership, WorkerCore
 from gradmesh.provisioning.kit import Kit
 from gradmesh.storage.log import CommitLog
 from gradmesh.worker.event_log import EventLog
@@ -35,6 +35,7 @@ class WorkerComponents:
     clock: Clock
     max_message_bytes: int
     history_recorder: HistoryRecorder
+    gradient_source: GradientSource
     core: WorkerCore
     create_core: Callable[[Callable[..., WorkerCore], DurableState], WorkerCore]
     save_result: Callable[[TrainedModel], None]

@@ -30,6 +30,7 @@ from gradmesh.worker.kit_amendments import KitAmendmentWriter
 from gradmesh.worker.persistence import persist_record, report_disk_errors
 from gradmesh.worker.publication import TrainedModel, WorkerProgress, describe_version
 from gradmesh.worker.query_handler import answer_query
+from gradmesh.worker.rejected_files import add_rejected_files
 from gradmesh.worker.successors import SuccessorClient
 
 # journal/worker-process.md has the measurements behind this limit.
@@ -68,7 +69,7 @@ class WorkerDriver(EndpointDriver):
         self._advance_core()
 
     def get_status(self) -> WorkerStatus:
-        status = create_status(self._core)
+        status = add_rejected_files(create_status(self._core), self.components.gradient_source)
         self.components.observer.observe_status(status.round)
         return status
 

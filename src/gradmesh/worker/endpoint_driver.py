@@ -10,7 +10,7 @@ from typing import Any
 from gradmesh.errors import InputError
 from gradmesh.protocol import WorkerStatus
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, read_amendments
-from gradmesh.transport.endpoint import Endpoint, raise_descriptor_limit
+from gradmesh.transport.endpoint import Endpoint, Limits, raise_descriptor_limit
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.certificate_watcher import CertificateWatcher
 from gradmesh.worker.components import WorkerComponents
@@ -45,7 +45,8 @@ class EndpointDriver(ABC):
     def create_endpoint(self, create: Callable[..., Endpoint] = Endpoint) -> Endpoint:
         kit, max_bytes = self.components.kit, self.components.max_message_bytes
         hello = kit.manifest.create_hello()
-        return create(self.components.index, kit.credentials, hello, max_bytes, self)
+        limits = Limits().extend_timeouts(kit.manifest.job.network.liveness_timeout_seconds)
+        return create(self.components.index, kit.credentials, hello, max_bytes, self, limits)
 
     async def run(self) -> None:
         """Return once the core is done."""

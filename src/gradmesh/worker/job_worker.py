@@ -34,6 +34,7 @@ from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer, get
 from gradmesh.worker.model_output import MODEL_FILE_NAME, save_trained_model
 from gradmesh.worker.process import Learner, run_learner
 from gradmesh.worker.publication import TrainedModel
+from gradmesh.worker.rejected_files import RejectionReportingSource
 
 # A process reads at most this many rounds beyond the data position of its stored version.
 _MAX_UNAPPLIED_ROUNDS = 3
@@ -96,6 +97,7 @@ def run_worker(
             learner = create_worker_learner(manifest, trainer, shard, row_count, state_directory)
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
+                learner = RejectionReportingSource(learner[0], shard), learner[1]
             yield learner
 
     return run_learner(

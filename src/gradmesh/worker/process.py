@@ -113,6 +113,7 @@ def run_learner(
                 history_recorder=HistoryRecorder(
                     state_directory, job_id, partial(create_status, core)
                 ),
+                gradient_source=learner[0],
                 core=core,
                 create_core=create_core,
                 save_result=save_result,

@@ -22,12 +22,14 @@ class Query(Struct, frozen=True):
     """Asks for the status, after applying the amendments that are new to the worker.
 
     A worker obeys `is_stop_request` only from the operator's kit and from its own. With an
-    `attachment`, the status omits the members, because many workers are asked.
+    `attachment`, the status omits the members, because many workers are asked. The answer repeats
+    `padding`, which tests a link with full-sized packets.
     """
 
     signed_amendments: tuple[bytes, ...] = ()
     is_stop_request: bool = False
     attachment: Literal["history", "amendments", "findings"] | None = None
+    padding: bytes = b""
 
 
 class Answer(Struct, frozen=True):
@@ -40,6 +42,7 @@ class Answer(Struct, frozen=True):
     history: History | None = None
     neighbor_findings: tuple[SignedFinding, ...] = ()
     signed_amendments: tuple[bytes, ...] = ()
+    padding: bytes = b""
 
 
 decode_query = create_checked_decoder(msgspec.msgpack.Decoder(Query))
@@ -65,6 +68,7 @@ def answer_query(driver: EndpointDriver, identity: Identity, payload: bytes) -> 
         history=recorder.create_history() if query.attachment == "history" else None,
         neighbor_findings=tuple(findings.values()) if query.attachment == "findings" else (),
         signed_amendments=amendments if query.attachment == "amendments" else (),
+        padding=query.padding,
     )
     return msgspec.msgpack.encode(answer)
 
