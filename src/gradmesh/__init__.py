@@ -35,6 +35,7 @@ __all__ = [
     "simulate_job",
     "stop_job",
     "train_job",
+    "update_member",
     "waive_workers",
     "write_report",
     "write_statistics",

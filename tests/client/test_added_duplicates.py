@@ -103,7 +103,6 @@ def test_half_of_a_members_files_may_move_to_an_added_worker(workspace):
     assert add_member(run.path, data_path=workspace.path / "added")[0] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="train refuses any removed file")
 def test_a_run_resumes_after_a_shard_was_split(workspace):
     test_half_of_a_members_files_may_move_to_an_added_worker(workspace)
 
@@ -111,7 +110,6 @@ def test_a_run_resumes_after_a_shard_was_split(workspace):
         assert run.find_shard(1) == workspace.path / "added"
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="signed digests outlast a move")
 @pytest.mark.parametrize("name", ["run", "kits"])
 def test_most_signed_files_may_move_to_an_added_worker(workspace, name):
     job_path = workspace.create_weight_job([])

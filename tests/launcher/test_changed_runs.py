@@ -254,7 +254,6 @@ def test_an_addition_whose_weighted_gradients_can_overflow_is_refused(workspace)
         gradmesh.add_member("run", data_path="added.csv")
 
 
-@pytest.mark.xfail(strict=True, reason="the run does not record a table's identifier")
 @pytest.mark.usefixtures("table_run")
 def test_an_added_table_may_not_be_replaced_by_another():
     write_table("added", "shards/1.csv")

@@ -35,7 +35,7 @@ def write_days(directory, seed, days):
 def check_shard(index, path, fingerprints=None, **options):
     """Return the events of a start of worker `index`."""
     if fingerprints is None:
-        fingerprints = load_kit(KITS_DIRECTORY / f"worker-{index}").get_shard_fingerprints()
+        fingerprints = load_kit(KITS_DIRECTORY / f"worker-{index}").get_signed_shards()
     events = []
     arguments = (Path(path), index, fingerprints, Path(f"state/{index}"))
     record = check_own_shard(*arguments, lambda event, *_: events.append(event), **options)

@@ -13,6 +13,7 @@ _KitsPath = Annotated[
     Path, Argument(metavar="KITS", help="The output directory of `provision` or `train`.")
 ]
 _Index = Annotated[int, Argument(min=0, help="The worker's index.")]
+_DataPath = Annotated[Path | None, Option("--data", help="Its shard. A run needs it.")]
 
 
 @app.command("add")
@@ -22,7 +23,7 @@ def run_add_command(
     address: Annotated[
         str | None, Option(help="HOST:PORT. Without it, a deployed worker is outbound-only.")
     ] = None,
-    data_path: Annotated[Path | None, Option("--data", help="Its shard. A run needs it.")] = None,
+    data_path: _DataPath = None,
     statistics_path: Annotated[
         Path | None, Option("--statistics", help="Its `statistics` file, for row weighting.")
     ] = None,
@@ -34,6 +35,22 @@ def run_add_command(
         path, site=site, address=address, data_path=data_path, statistics_path=statistics_path
     )
     print(f"added worker {index} with the kit {kit_directory}")
+    run_deliver_command(path)
+
+
+@app.command("update")
+def run_update_command(
+    path: _KitsPath,
+    index: _Index,
+    data_path: _DataPath = None,
+    statistics_path: Annotated[
+        Path | None, Option("--statistics", help="The shard's new `statistics` file.")
+    ] = None,
+) -> None:
+    """Sign a worker's shard again, after it was split or replaced."""
+    from gradmesh.client.members import update_member
+
+    update_member(path, index, data_path=data_path, statistics_path=statistics_path)
     run_deliver_command(path)
 
 

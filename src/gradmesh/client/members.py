@@ -49,7 +49,8 @@ from gradmesh.provisioning.kit import (
 )
 from gradmesh.provisioning.manifest import AmendmentRecord, sign_document
 from gradmesh.provisioning.profiles import describe_added_member
-from gradmesh.provisioning.shard_identity import check_new_shard, compute_row_digest
+from gradmesh.provisioning.shard_identity import compute_row_digest
+from gradmesh.provisioning.shard_splits import find_split_shards
 from gradmesh.provisioning.statistics_file import read_statistics
 from gradmesh.provisioning.topology import check_connectivity, parse_address
 from gradmesh.storage.files import write_atomically
@@ -86,9 +87,9 @@ def add_member(
     """
     with _open_authority(path) as (cluster, authority):
         member = _create_member(cluster, site, address)
-        shard = _describe_shard(cluster, data_path, statistics_path)
-        check_new_shard(shard.fingerprint, cluster.kit.get_shard_fingerprints())
-        _check_rows_are_new(cluster, shard)
+        shard = _describe_shard(cluster, member.index, data_path, statistics_path)
+        cluster = _update_split_shards(cluster, authority, member.index, shard, data_path)
+        _check_rows_are_new(cluster, member.index, shard)
         _check_objective_weight(cluster, shard)
         member = describe_added_member(cluster.kit.manifest, member, shard)
         credentials = issue_certificate(authority, member.index)
@@ -100,6 +101,44 @@ def add_member(
             cluster.run.link_shard(member.index, data_path)
         _store_amendments(cluster, kit.signed_amendments)
     return member.index, directory
+
+
+def update_member(
+    path: Path, index: int, *, data_path: Path | None = None, statistics_path: Path | None = None
+) -> None:
+    """Sign a member's shard again, after it was split or replaced. Its weight does not change."""
+    with _open_authority(path) as (cluster, authority):
+        if (member := cluster.membership.members.get(index)) is None:
+            raise InputError(f"worker {index} is not a member; `gradmesh status` lists the members")
+        shard = _describe_shard(cluster, index, data_path, statistics_path)
+        if not shard.row_count:
+            raise InputError("pass the --statistics or the --data of a shard that has rows")
+        cluster = _update_split_shards(cluster, authority, index, shard, data_path)
+        _check_rows_are_new(cluster, index, shard)
+        kit = _amend_kit(cluster, authority, "update", member, shard)
+        if cluster.run is not None and data_path is not None:
+            cluster.run.replace_shard(index, data_path)
+        _store_amendments(cluster, kit.signed_amendments)
+
+
+def _update_split_shards(
+    cluster: Cluster,
+    authority: Authority,
+    index: int,
+    shard: ShardStatistics,
+    data_path: Path | None,
+) -> Cluster:
+    """Sign the remainder of each member whose files have moved to `shard`, of worker `index`."""
+    others = {i: other for i, other in cluster.kit.get_signed_shards().items() if i != index}
+    paths = {i: p for i in others if cluster.run and path_exists(p := cluster.run.find_shard(i))}
+    for other_index, path in find_split_shards(shard.fingerprint, data_path, others, paths).items():
+        member = cluster.membership.members[other_index]
+        remainder = _compute_shard_statistics(cluster, path)
+        if not remainder.row_count:
+            raise InputError(f"{path} has no rows left; remove worker {other_index} first")
+        kit = _amend_kit(cluster, authority, "update", member, remainder)
+        cluster = dataclasses.replace(cluster, kit=kit, membership=kit.create_membership())
+    return cluster
 
 
 def remove_member(path: Path, index: int, action: Literal["remove", "revoke"] = "remove") -> None:
@@ -301,12 +340,15 @@ def _amend_kit(
     waived_indexes: tuple[int, ...] = (),
 ) -> Kit:
     _check_job_is_unfinished(cluster, action)
+    if action == "update":
+        _warn_of_unchanged_weight(cluster.kit, member.index, shard.row_count)
     version, digest = cluster.membership.version + 1, cluster.membership.compute_latest_digest()
     amendment = Amendment(version, action, member, allowance, waived_indexes, digest)
     record = AmendmentRecord(
         amendment=amendment,
         row_count=shard.row_count,
         shard_fingerprint=shard.fingerprint,
+        shard_location=shard.location,
         row_digest=compute_row_digest(shard) if shard.row_count else "",
     )
     signed = sign_document(authority, record)
@@ -320,6 +362,17 @@ def _amend_kit(
         with prefix_errors(f"cannot {action} worker {member.index}"):
             check_connectivity(membership)
     return kit
+
+
+def _warn_of_unchanged_weight(kit: Kit, index: int, row_count: int) -> None:
+    if kit.manifest.job.data.weighting == "rows" and row_count != kit.get_row_count(index):
+        _logger.warning(
+            "worker %d has %d rows, but keeps the weight of %d; to change its weight, remove it, "
+            "and add its shard again",
+            index,
+            row_count,
+            kit.get_row_count(index),
+        )
 
 
 def _check_job_is_unfinished(cluster: Cluster, action: AmendmentAction) -> None:
@@ -362,13 +415,13 @@ def _create_member(cluster: Cluster, site: str | None, address: str | None) -> M
 
 
 def _describe_shard(
-    cluster: Cluster, data_path: Path | None, statistics_path: Path | None
+    cluster: Cluster, index: int, data_path: Path | None, statistics_path: Path | None
 ) -> ShardStatistics:
     """Return the statistics of an added worker's shard. They have no rows if it is unknown."""
     manifest = cluster.kit.manifest
     if data_path is not None:
         if cluster.run is not None:
-            _check_shard_is_new(cluster, cluster.run, data_path)
+            _check_shard_is_new(cluster, cluster.run, index, data_path)
         if sum(len(batch.labels) for batch in iterate_batches(data_path, manifest.encoding)):
             return _compute_shard_statistics(cluster, data_path)
     elif cluster.run is not None:
@@ -402,9 +455,11 @@ def _compute_shard_statistics(cluster: Cluster, path: Path) -> ShardStatistics:
     return compute_statistics(path, config, allows_merged_keys=True, column_names=names)
 
 
-def _check_shard_is_new(cluster: Cluster, run: RunDirectory, data_path: Path) -> None:
+def _check_shard_is_new(
+    cluster: Cluster, run: RunDirectory, own_index: int, data_path: Path
+) -> None:
     label = cluster.kit.manifest.job.data.label
-    for index in cluster.membership.members:
+    for index in cluster.membership.members.keys() - {own_index}:
         if run.find_shard(index).resolve() == data_path.resolve():
             raise InputError(f"--data: {data_path} is the shard of worker {index}; name a new one")
         if shared_path := find_shared_path([run.find_shard(index), data_path], label):
@@ -420,15 +475,15 @@ def _check_shard_is_new(cluster: Cluster, run: RunDirectory, data_path: Path) ->
             raise InputError(f"--data: {data_path} has rows of data.holdout; name another shard")
 
 
-def _check_rows_are_new(cluster: Cluster, shard: ShardStatistics) -> None:
+def _check_rows_are_new(cluster: Cluster, own_index: int, shard: ShardStatistics) -> None:
     """A run of an earlier release has no signed row digests, but it has the members' shards."""
     new_digest = compute_row_digest(shard)
-    for index, digest in cluster.kit.get_row_digests().items() if shard.row_count else ():
+    for index, (*_, digest) in cluster.kit.get_signed_shards().items() if shard.row_count else ():
         if not digest and cluster.run and cluster.kit.get_row_count(index) == shard.row_count:
             path = cluster.run.find_shard(index)
             if path_exists(path):
                 digest = compute_row_digest(_compute_shard_statistics(cluster, path))
-        if digest == new_digest:
+        if digest == new_digest and index != own_index:
             raise InputError(
                 f"{shard.path} has the same rows as the shard of worker {index}; name another "
                 f"shard, or remove worker {index} first"

@@ -1,5 +1,7 @@
 """The files of a local run. docs/cli.md lists them."""
 
+import hashlib
+import os
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -9,13 +11,14 @@ import msgspec
 from msgspec import Struct
 
 from gradmesh.client.process_table import ProcessTable
+from gradmesh.data.shards import list_files
 from gradmesh.errors import InputError, translate_os_errors
 from gradmesh.paths import (
     path_exists,
     resolve_directories,
 )
 from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
-from gradmesh.storage.files import create_directory, sync_directory
+from gradmesh.storage.files import create_directory, sync_directory, write_atomically
 from gradmesh.worker.model_output import MODEL_FILE_NAME
 
 
@@ -23,6 +26,15 @@ class FileFingerprint(Struct, frozen=True):
     size: int
     modified_ns: int
     digest: str
+
+
+def fingerprint_file(path: Path, known: FileFingerprint | None = None) -> FileFingerprint:
+    with translate_os_errors(path), path.open("rb") as file:
+        status = os.fstat(file.fileno())
+        if known and (known.size, known.modified_ns) == (status.st_size, status.st_mtime_ns):
+            return known
+        digest = hashlib.file_digest(file, "sha256").hexdigest()
+    return FileFingerprint(status.st_size, status.st_mtime_ns, digest)
 
 
 class RunRecord(Struct, frozen=True, kw_only=True):
@@ -100,3 +112,18 @@ class RunDirectory:
         link.unlink(missing_ok=True)
         link.symlink_to(resolve_directories(data_path))
         sync_directory(link.parent)
+
+    def replace_shard(self, index: int, data_path: Path) -> None:
+        """Record `data_path`, with its current files, as the shard of any worker."""
+        record = self.read_record()
+        if index >= len(record.shards):
+            return self.link_shard(index, data_path)
+        shards, root, old_name = list(record.shards), record.job_directory, record.shards[index]
+        if (path := resolve_directories(data_path)) != resolve_directories(Path(root, old_name)):
+            shards[index] = str(path).removeprefix(f"{root}/")
+        files = {n: f for n, f in record.files.items() if not Path(n).is_relative_to(old_name)}
+        for file in list_files(shard := Path(root, shards[index])):
+            name = str(shards[index] / file.relative_to(shard))
+            files[name] = fingerprint_file(file, record.files.get(name))
+        record = msgspec.structs.replace(record, shards=shards, files=files)
+        return write_atomically(self.record_path, msgspec.json.encode(record))

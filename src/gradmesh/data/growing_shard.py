@@ -28,12 +28,14 @@ from gradmesh.data.file_history import (
     FileHistory,
     FileListing,
     FileSet,
+    list_file_versions,
 )
 from gradmesh.data.file_scanner import FileScanner
 from gradmesh.data.rejected_files import read_rejected_files, write_rejected_files
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.shards import compute_sort_key
 from gradmesh.errors import GradmeshError, InputError, is_io_error
+from gradmesh.paths import is_directory
 
 _HISTORY_FILE_NAME = "shard-files.json"
 _MAX_LISTED_NAMES = 5
@@ -42,6 +44,12 @@ _PAUSE_EXTENSION_FACTOR = 3
 
 # Takes the name of an event, its message and its level.
 EventWriter = Callable[[str, str, int], None]
+
+
+def has_trained_file(path: Path, state_directory: Path) -> bool:
+    """Return whether `path` has an unchanged file of the latest set in `state_directory`."""
+    files = FileHistory(state_directory / _HISTORY_FILE_NAME).get_files()
+    return is_directory(path) and not files.isdisjoint(list_file_versions(path))
 
 
 class _Selection(NamedTuple):

@@ -51,6 +51,11 @@ def find_digests(files: Sequence[DataFile], digests: Collection[FileDigest]) -> 
     return set(digests).intersection(_compute_digest(file, size) for file, size in candidates)
 
 
+def compute_overlap(fingerprint: ShardFingerprint, digests: set[FileDigest]) -> float:
+    """Return the fraction of `fingerprint` that is among `digests`."""
+    return len(digests.intersection(fingerprint)) / max(len(fingerprint), 1)
+
+
 def _get_size(file: DataFile) -> int:
     with translate_os_errors(file.path), suppress_absence():
         return file.path.stat().st_size

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile, parse_partition_values
-from gradmesh.data.tables.snapshot import TableEntry, detect_format, find_table, load_entries
+from gradmesh.data.tables.snapshot import TableEntry, detect_format, find_table, load_snapshot
 from gradmesh.errors import InputError, translate_os_errors
 from gradmesh.paths import (
     expand_glob,
@@ -104,7 +104,7 @@ def _list_table_entries(path: Path) -> _Entries | None:
     if (table := find_table(path)) is None:
         return None
     root, table_format = table
-    entries, real_path = load_entries(resolve_path(root), table_format), resolve_path(path)
+    entries, real_path = load_snapshot(root, table_format).entries, resolve_path(path)
     inner_path = real_path if real_path.is_relative_to(root) else path
     if (prefix := os.path.relpath(inner_path, root)) in entries:
         return [("", entries[prefix])]

@@ -38,6 +38,7 @@ from gradmesh.data.files import read_chunks
 from gradmesh.data.frequencies import estimate_frequencies
 from gradmesh.data.profiling import ColumnKind, ColumnProfiler, ColumnStatistics
 from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fingerprint
+from gradmesh.data.shard_id import ShardLocation, locate_shard
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.values import parse_labels
 from gradmesh.errors import InputError
@@ -63,6 +64,7 @@ class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
     positive_count: int
     columns: dict[str, ColumnStatistics]
     fingerprint: ShardFingerprint = ()
+    location: ShardLocation = ShardLocation()
 
 
 def compute_statistics(
@@ -118,6 +120,7 @@ def compute_statistics(
         positive_count=positive_count,
         columns=columns,
         fingerprint=compute_shard_fingerprint(list(files_with_rows.values())),
+        location=locate_shard(path),
     )
 
 

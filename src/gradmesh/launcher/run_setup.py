@@ -4,7 +4,6 @@ The record is written first and marks the directory as a run. The operator's man
 last and marks the set-up as complete. A set-up that was killed in between is done again.
 """
 
-import hashlib
 import os
 import shutil
 from collections.abc import Collection, Iterator
@@ -15,26 +14,26 @@ from typing import Any
 
 import msgspec
 
-from gradmesh.client.run_directory import FileFingerprint, RunDirectory, RunRecord
+from gradmesh.client.run_directory import FileFingerprint, RunDirectory, RunRecord, fingerprint_file
 from gradmesh.config_file import read_toml
-from gradmesh.data.files import translate_read_errors
-from gradmesh.data.shard_fingerprint import FileDigest, ShardFingerprint, find_digests
+from gradmesh.data.shard_fingerprint import FileDigest, find_digests
 from gradmesh.data.shards import find_shards, list_data_files, list_files
 from gradmesh.data.tables.snapshot import find_table
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, drop_removed_keys, parse_job
 from gradmesh.launcher.job_changes import describe_job_changes
 from gradmesh.paths import (
+    is_directory,
     is_regular_file,
     list_children,
     path_exists,
     resolve_directories,
     resolve_path,
 )
-from gradmesh.provisioning.kit import load_kit, read_manifest
+from gradmesh.provisioning.kit import SignedShard, load_kit, read_manifest
 from gradmesh.provisioning.preflight import JobPlan, check_job
 from gradmesh.provisioning.provision import write_kits
-from gradmesh.provisioning.shard_identity import matches_latest_start
+from gradmesh.provisioning.shard_identity import is_same_shard, matches_latest_start
 from gradmesh.storage.files import create_directory, write_atomically
 from gradmesh.storage.lock import DirectoryLock, DirectoryLockedError
 
@@ -87,7 +86,7 @@ def _create_run(
     if run.kits_directory.exists():
         shutil.rmtree(run.kits_directory)
     manifest = msgspec.structs.replace(plan.manifest, runs_all_rounds=has_faults)
-    write_kits(manifest, run.kits_directory)
+    write_kits(manifest, run.kits_directory, plan.initial_parameters)
 
 
 def _check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirectory) -> None:
@@ -101,25 +100,30 @@ def _check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirec
             f"{job_path}: data.holdout is the shard of an added worker; name other rows"
         )
     shards = [shard for shard in shards if shard.resolve() not in added_targets]
-    manifest = read_manifest(run.kits_directory)
-    fingerprints = dict(enumerate(manifest.shard_fingerprints))
-    membership = load_kit(run.kits_directory).create_membership()
-    former = {index: fingerprints.get(index, ()) for index in membership.former_members}
-    names = _assign_shards(previous, job_path, shards, former)
+    kit = load_kit(run.kits_directory)
+    manifest, signed_shards = kit.manifest, kit.get_signed_shards(with_former_members=True)
+    former = {i: signed_shards.pop(i) for i in kit.create_membership().former_members}
+    names = _assign_shards(run, previous, job_path, shards, former)
     expected = previous if names is None else _rename_shards(previous, names)
     shards = shards if names is None else [job_path.parent / name for name in names.values()]
     record = _create_record(job_path, previous.job_document, shards, expected.files)
     differences = [
         *describe_job_changes(manifest, previous.job_document, job, document),
-        *_compare_shards(expected, record),
-        *_compare_added_shards(run, added_shards),
+        *_compare_shards(_drop_moved_files(expected, record, added_shards.values()), record),
+        *_compare_added_shards(signed_shards, added_shards),
     ]
-    differences = differences or list(_compare_moved_tables(run, previous, record, names or {}))
+    paths = {i: job_path.parent / name for i, name in (names or {}).items()} | added_shards
+    without_id = {i: name for i, name in (names or {}).items() if not signed_shards[i].location.id}
+    differences = differences or [
+        *_compare_directories(run, signed_shards, paths),
+        *_compare_moved_tables(run, previous, record, without_id),
+    ]
     if differences:
         raise InputError(
             f"{job_path} differs from the job that {run.path} was started with: "
-            f"{'; '.join(differences[:_MAX_LISTED_DIFFERENCES])}. Undo the change to resume, or "
-            "choose another output directory."
+            f"{'; '.join(differences[:_MAX_LISTED_DIFFERENCES])}. Undo the change to resume, "
+            "accept a changed shard with `gradmesh members update`, or choose another output "
+            "directory."
         )
     all_names = dict(enumerate(previous.shards)) | (names or {})
     # Releases up to 0.4.0 also compare the files of former members, as after a downgrade.
@@ -164,12 +168,16 @@ def _match_longest_suffix(path: Path, others: list[Path]) -> list[Path]:
 
 
 def _assign_shards(
-    previous: RunRecord, job_path: Path, shards: list[Path], former: dict[int, ShardFingerprint]
+    run: RunDirectory,
+    previous: RunRecord,
+    job_path: Path,
+    shards: list[Path],
+    former: dict[int, SignedShard],
 ) -> dict[int, str] | None:
     """Return the shards to compare by worker index, or None if they do not fit the members.
 
     Args:
-        former: The signed fingerprint of each former member. An unknown one is empty.
+        former: The shard of each former member.
     """
     names = [_get_name(job_path, shard) for shard in shards]
     members = {i: name for i, name in enumerate(previous.shards) if i not in former}
@@ -183,7 +191,7 @@ def _assign_shards(
             for i, name in enumerate(previous.shards)
             if name in former_names
             for path in _match_longest_suffix(Path(name), paths)
-            if not former[i] or _may_have_digests(job_path.parent / path, former[i])
+            if _may_be_shard(job_path.parent / path, former[i], run.get_state_directory(i))
         }
         names = [name for name in names if name not in moved]
     assigned = dict(zip(members, names, strict=False))
@@ -227,7 +235,7 @@ def _create_record(
     """
     directory, get_name = job_path.parent, partial(_get_name, job_path)
     files = {
-        get_name(file): _fingerprint_file(file, known_files.get(get_name(file)))
+        get_name(file): fingerprint_file(file, known_files.get(get_name(file)))
         for shard in shards
         for file in list_files(shard)
         if not known_files or file == shard or get_name(file) in known_files
@@ -236,7 +244,7 @@ def _create_record(
     files |= {name: known_files[name] for name in removed_names if find_table(directory / name)}
     # A listing has only one name of a linked file, which need not be the known one.
     files |= {
-        name: _fingerprint_file(path, known_files[name])
+        name: fingerprint_file(path, known_files[name])
         for name in known_files.keys() - files.keys()
         if is_regular_file(path := directory / name) and not set(path.parents).isdisjoint(shards)
     }
@@ -244,15 +252,6 @@ def _create_record(
     return RunRecord(
         job_directory=os.path.realpath(directory), job_document=document, shards=names, files=files
     )
-
-
-def _fingerprint_file(path: Path, known: FileFingerprint | None) -> FileFingerprint:
-    with translate_read_errors(path), path.open("rb") as file:
-        status = os.fstat(file.fileno())
-        if known and (known.size, known.modified_ns) == (status.st_size, status.st_mtime_ns):
-            return known
-        digest = hashlib.file_digest(file, "sha256").hexdigest()
-    return FileFingerprint(status.st_size, status.st_mtime_ns, digest)
 
 
 def _compare_shards(previous: RunRecord, record: RunRecord) -> list[str]:
@@ -267,9 +266,38 @@ def _compare_shards(previous: RunRecord, record: RunRecord) -> list[str]:
     return differences
 
 
-def _compare_added_shards(run: RunDirectory, paths: dict[int, Path]) -> Iterator[str]:
-    """Signed digests decide for a file. A directory may have replaced all signed files."""
-    fingerprints = load_kit(run.kits_directory).get_shard_fingerprints()
+def _drop_moved_files(
+    expected: RunRecord, record: RunRecord, added_shards: Collection[Path]
+) -> RunRecord:
+    """Return `expected` without the files that a split has moved to one of `added_shards`."""
+    missing = {name: known for name, known in expected.files.items() if name not in record.files}
+    sizes = {known.size for known in missing.values()}
+    paths = (path for shard in filter(path_exists, added_shards) for path in list_files(shard))
+    digests = {fingerprint_file(p).digest for p in paths if sizes and p.stat().st_size in sizes}
+    moved_names = {name for name, known in missing.items() if known.digest in digests}
+    files = {name: known for name, known in expected.files.items() if name not in moved_names}
+    return msgspec.structs.replace(expected, files=files)
+
+
+def _compare_directories(
+    run: RunDirectory, shards: dict[int, SignedShard], paths: dict[int, Path]
+) -> Iterator[str]:
+    for index in sorted(shards.keys() & paths.keys()):
+        shard, path = shards[index], paths[index]
+        is_identified = shard.location.id and shard.fingerprint and is_directory(path)
+        if is_identified and not is_same_shard(path, shard, run.get_state_directory(index)):
+            yield f"{path} has none of the known files of worker {index}, and another ID"
+
+
+def _may_be_shard(path: Path, shard: SignedShard, state_directory: Path) -> bool:
+    if shard.fingerprint and shard.location.id:
+        return is_same_shard(path, shard, state_directory)
+    return not shard.fingerprint or _may_have_digests(path, shard.fingerprint)
+
+
+def _compare_added_shards(shards: dict[int, SignedShard], paths: dict[int, Path]) -> Iterator[str]:
+    """Signed digests decide for a file."""
+    fingerprints = {index: shard.fingerprint for index, shard in shards.items()}
     # A worker itself refuses the files of another member, and names that member.
     digests = frozenset().union(*fingerprints.values())
     for index, path in paths.items():
@@ -296,7 +324,7 @@ def _compare_moved_tables(
     def has_recorded_file(shard_name: str) -> bool:
         return any(
             is_regular_file(path := Path(record.job_directory, name))
-            and _fingerprint_file(path, known).digest == known.digest
+            and fingerprint_file(path, known).digest == known.digest
             for name, known in _select_files(record, shard_name)
         )
 

@@ -8,15 +8,19 @@ import logging
 import stat
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import zip_longest
 from pathlib import Path
+from typing import NamedTuple
 
 from gradmesh.data.shard_fingerprint import ShardFingerprint
+from gradmesh.data.shard_id import ShardLocation
 from gradmesh.errors import InputError, ReadError
 from gradmesh.paths import (
     path_exists,
     read_file,
 )
 from gradmesh.protocol import Amendment, Membership
+from gradmesh.provisioning.initial_model import link_initial_parameters
 from gradmesh.provisioning.manifest import AmendmentRecord, Manifest, verify_document
 from gradmesh.storage.files import write_atomically
 from gradmesh.transport.certificates import Credentials, get_identity, load_private_key
@@ -30,6 +34,14 @@ PRIVATE_KEY_FILE_NAME = "private-key.pem"
 PRIVATE_MODE = 0o600
 
 _logger = logging.getLogger(__name__)
+
+
+class SignedShard(NamedTuple):
+    """What identifies a worker's shard. A field that was not signed is empty."""
+
+    fingerprint: ShardFingerprint
+    location: ShardLocation
+    row_digest: str
 
 
 @dataclass(frozen=True)
@@ -52,21 +64,22 @@ class Kit:
         authority_pem = self.credentials.authority_pem
         return _collect_row_counts(self.manifest, authority_pem, self.signed_amendments)[index]
 
-    def get_shard_fingerprints(self) -> dict[int, ShardFingerprint]:
-        """Return the signed fingerprints of the current members' shards, by worker index."""
-        fingerprints = dict(enumerate(self.manifest.shard_fingerprints))
+    def get_signed_shards(self, *, with_former_members: bool = False) -> dict[int, SignedShard]:
+        """Return the latest description of each member's shard, by worker index."""
+        manifest = self.manifest
+        fields = manifest.shard_fingerprints, manifest.shard_locations, manifest.row_digests
+        shards = {
+            member.index: SignedShard(fingerprint or (), location or ShardLocation(), digest or "")
+            for member, fingerprint, location, digest in zip_longest(manifest.members, *fields)
+        }
         for signed in self.signed_amendments:
             record = verify_document(self.credentials.authority_pem, signed, AmendmentRecord)
-            fingerprints.setdefault(record.amendment.member.index, record.shard_fingerprint)
-        return {index: fingerprints.get(index, ()) for index in self.create_membership().members}
-
-    def get_row_digests(self) -> dict[int, str]:
-        """Return the signed row digests of the current members' shards. An unknown one is empty."""
-        digests = dict(enumerate(self.manifest.row_digests))
-        for signed in self.signed_amendments:
-            record = verify_document(self.credentials.authority_pem, signed, AmendmentRecord)
-            digests.setdefault(record.amendment.member.index, record.row_digest)
-        return {index: digests.get(index, "") for index in self.create_membership().members}
+            if record.amendment.action in ("add", "update"):
+                shards[record.amendment.member.index] = SignedShard(
+                    record.shard_fingerprint, record.shard_location, record.row_digest
+                )
+        indexes = shards if with_former_members else self.create_membership().members
+        return {index: shards[index] for index in indexes}
 
 
 def get_worker_kit_directory(kits_directory: Path, index: int) -> Path:
@@ -80,6 +93,8 @@ def write_kit(directory: Path, kit: Kit) -> None:
     write_atomically(directory / CERTIFICATE_FILE_NAME, credentials.certificate_pem)
     if kit.signed_amendments:
         write_amendments(directory, kit.signed_amendments)
+    if kit.manifest.initial_digest and kit.directory and kit.directory != directory:
+        link_initial_parameters(kit.directory, directory)
     write_manifest(directory, kit)
 
 

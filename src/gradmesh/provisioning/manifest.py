@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.shard_fingerprint import ShardFingerprint
+from gradmesh.data.shard_id import ShardLocation
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.job import Job
 from gradmesh.migration.jobs import convert_manifest
@@ -28,6 +29,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
         runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
+        initial_digest: That of the parameters from `model.initial`, which each kit has.
         row_digests: See `compute_row_digest`. Manifests of 0.4.0 and earlier have none.
         loss_scale: The ratio of a custom model's validation loss to the log loss.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
@@ -46,6 +48,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     bucket_frequencies: dict[int, float] = {}
     runs_all_rounds: bool = False
     shard_fingerprints: tuple[ShardFingerprint, ...] = ()
+    shard_locations: tuple[ShardLocation, ...] = ()
+    initial_digest: bytes = b""
     row_digests: tuple[str, ...] = ()
     loss_scale: float = 1.0
     gossip_job: dict[str, Any] | None = None
@@ -103,13 +107,14 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
 
 class AmendmentRecord(Struct, frozen=True, kw_only=True):
-    """What the authority signs for a membership change, with the shard of an added member."""
+    """What the authority signs for a membership change. "add" and "update" describe a shard."""
 
     format_version: Literal[1] = 1
     amendment: Amendment
     row_count: int = 0
     shard_fingerprint: ShardFingerprint = ()
     row_digest: str = ""
+    shard_location: ShardLocation = ShardLocation()
 
 
 class _SignedDocument(Struct):

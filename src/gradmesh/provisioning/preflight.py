@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from gradmesh.arrays import FloatVector
 from gradmesh.config_file import read_toml
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.reader import iterate_batches
@@ -47,11 +48,13 @@ class JobPlan:
 
     Attributes:
         shards: The statistics of each worker's shard, with its path.
+        initial_parameters: Those from `model.initial`, in the layout of this job.
     """
 
     manifest: Manifest
     shards: list[ShardStatistics]
     parameter_count: int
+    initial_parameters: FloatVector | None = None
 
 
 def check_job(
@@ -111,6 +114,7 @@ def check_job(
         members=members,
         row_counts=row_counts,
         shard_fingerprints=tuple(shard.fingerprint for shard in shards),
+        shard_locations=tuple(shard.location for shard in shards),
         row_digests=tuple(map(compute_row_digest, shards)),
         encoding=encoding,
         model_layout=layout.compute_fingerprint(),

@@ -5,11 +5,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
 from gradmesh.paths import (
     is_regular_file,
     list_children,
 )
+from gradmesh.provisioning.initial_model import write_initial_parameters
 from gradmesh.provisioning.kit import (
     AUTHORITY_KEY_FILE_NAME,
     PRIVATE_MODE,
@@ -36,11 +38,13 @@ def provision_job(
             "existing ones; choose a new or empty directory"
         )
     plan = check_job(job_path, statistics_directory, needs_addresses=True)
-    write_kits(plan.manifest, output_directory)
+    write_kits(plan.manifest, output_directory, plan.initial_parameters)
     return plan
 
 
-def write_kits(manifest: Manifest, kits_directory: Path) -> None:
+def write_kits(
+    manifest: Manifest, kits_directory: Path, initial_parameters: FloatVector | None = None
+) -> None:
     """Write the operator's kit last, so that all kits are complete if that one is."""
     authority = create_authority()
     indexes = [member.index for member in manifest.members]
@@ -52,10 +56,14 @@ def write_kits(manifest: Manifest, kits_directory: Path) -> None:
     signed_manifest = sign_document(authority, manifest)
 
     def issue_kit(index: int | None, directory: Path) -> None:
-        write_kit(directory, Kit(index, credentials[index], manifest, signed_manifest))
+        write_kit(
+            directory, Kit(index, credentials[index], manifest, signed_manifest, (), kits_directory)
+        )
 
     key_path = kits_directory / AUTHORITY_KEY_FILE_NAME
     write_atomically(key_path, authority.private_key_pem, PRIVATE_MODE)
+    if initial_parameters is not None:
+        write_initial_parameters(kits_directory, initial_parameters)
     directories = [get_worker_kit_directory(kits_directory, index) for index in indexes]
     with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
         list(executor.map(issue_kit, indexes, directories))

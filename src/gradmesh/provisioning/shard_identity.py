@@ -13,18 +13,21 @@ import xxhash
 from msgspec import Struct
 
 from gradmesh.data.files import translate_read_errors
-from gradmesh.data.growing_shard import EventWriter
+from gradmesh.data.growing_shard import EventWriter, has_trained_file
 from gradmesh.data.profiling import ColumnStatistics
 from gradmesh.data.shard_fingerprint import (
     FileDigest,
     ShardFingerprint,
+    compute_overlap,
     compute_shard_fingerprint,
     find_digests,
 )
+from gradmesh.data.shard_id import TABLE_ID_PREFIX, read_shard_id
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.statistics import ShardStatistics
 from gradmesh.errors import InputError
 from gradmesh.paths import read_file
+from gradmesh.provisioning.kit import SignedShard
 from gradmesh.storage.files import write_atomically
 
 _RECORD_FILE_NAME = "shard-identity.json"
@@ -36,11 +39,13 @@ class ShardRecord(Struct, frozen=True):
     Attributes:
         path: Without symbolic links.
         accepted_digests: The signed digests that it matched, also those of other workers.
+        shard_id: See `read_shard_id`.
     """
 
     path: bytes = b""
     fingerprint: ShardFingerprint = ()
     accepted_digests: frozenset[FileDigest] = frozenset()
+    shard_id: str = ""
 
 
 def describe_duplicate_shards(shards: Sequence[ShardStatistics]) -> Iterator[str]:
@@ -56,23 +61,10 @@ def describe_duplicate_shards(shards: Sequence[ShardStatistics]) -> Iterator[str
             )
 
 
-def check_new_shard(
-    fingerprint: ShardFingerprint, fingerprints: Mapping[int, ShardFingerprint]
-) -> None:
-    """Reject the shard of an added worker if it has most files of a member in `fingerprints`."""
-    for index, other in fingerprints.items():
-        # Fewer files may have moved out of that shard, as when it is split.
-        if _compute_overlap(other, set(fingerprint)) > 0.5:
-            raise InputError(
-                f"the new worker has the shard of worker {index}, or most of it; name another "
-                f"shard, or remove worker {index} first"
-            )
-
-
 def check_own_shard(
     path: Path,
     index: int,
-    fingerprints: Mapping[int, ShardFingerprint],
+    shards: Mapping[int, SignedShard],
     state_directory: Path,
     write_event: EventWriter,
     *,
@@ -81,31 +73,42 @@ def check_own_shard(
     """Reject `path` unless it is the shard of worker `index`.
 
     Args:
-        fingerprints: The signed fingerprint of each member's shard. An unknown one is empty.
         accept_new_data: Accept a shard that would be rejected, with a warning.
     """
     previous, files = _read_record(state_directory), list_data_files(path)
+    fingerprints = {i: shard.fingerprint for i, shard in shards.items()}
     signed_digests = frozenset().union(*fingerprints.values())
     found_digests = find_digests(files, signed_digests.union(previous.fingerprint))
     record = ShardRecord(
         os.fsencode(path.resolve()),
         compute_shard_fingerprint(files),
         signed_digests & found_digests,
+        shard_id := read_shard_id(path),
     )
+    # Machines from one disk image can have directories with equal IDs.
+    owners = [i for i, shard in shards.items() if shard_id and shard.location.id == shard_id]
+    own_id = previous.shard_id or (shards[index].location.id if index in shards else "")
+    has_own_id = index in owners or "" != shard_id == own_id
     own_fingerprints = (fingerprints.get(index, ()), previous.fingerprint)
-    own_overlap = max(_compute_overlap(own, found_digests) for own in own_fingerprints)
+    own_overlap = max(compute_overlap(own, found_digests) for own in own_fingerprints)
     new_digests = found_digests - previous.accepted_digests
     other_overlap, other_index = max(
-        ((_compute_overlap(fingerprints[i], new_digests), i) for i in fingerprints if i != index),
+        ((compute_overlap(fingerprints[i], new_digests), i) for i in fingerprints if i != index),
         default=(0.0, index),
     )
     problem, is_accepted = "", accept_new_data
     # Shards may have a file in common. Their parent directory has all files of each.
     if other_overlap > own_overlap or other_overlap == 1:
         problem = f"{path} has files of worker {other_index}, but the kit is for worker {index}"
-    elif any(own_fingerprints) and not own_overlap:
+    elif owners and not has_own_id and not own_overlap:
+        problem = f"{path} is the shard of worker {owners[0]}, but the kit is for worker {index}"
+    elif any(own_fingerprints) and not own_overlap and not has_own_id:
         problem = f"{path} has none of the files that identify the shard of worker {index}"
-        is_accepted |= record.path == previous.path
+        is_other_table = own_id.startswith(TABLE_ID_PREFIX)
+        is_accepted |= record.path == previous.path and not is_other_table
+        is_accepted |= has_trained_file(path, state_directory)
+    elif any(own_fingerprints) and not own_overlap:
+        problem, is_accepted = f"{path} has none of its earlier files", True
     if problem and not is_accepted:
         # An unreadable file matches no digest, although it may be this worker's.
         for file in files:
@@ -120,6 +123,16 @@ def check_own_shard(
     return record
 
 
+def is_same_shard(path: Path, shard: SignedShard, state_directory: Path) -> bool:
+    """Return whether `path` has the ID of `shard`, or a file that its worker is known to have."""
+    return (
+        read_shard_id(path) in {shard.location.id, _read_record(state_directory).shard_id} - {""}
+        or bool(find_digests(list_data_files(path), shard.fingerprint))
+        or matches_latest_start(path, state_directory)
+        or has_trained_file(path, state_directory)
+    )
+
+
 def matches_latest_start(path: Path, state_directory: Path) -> bool:
     """Return whether `path` has a file that identified the shard of that worker's latest start."""
     return bool(find_digests(list_data_files(path), _read_record(state_directory).fingerprint))
@@ -129,10 +142,6 @@ def save_shard_record(state_directory: Path, record: ShardRecord) -> None:
     """Call this once the shard has been read, so that an invalid one is not recorded."""
     if record != _read_record(state_directory):
         write_atomically(state_directory / _RECORD_FILE_NAME, msgspec.json.encode(record))
-
-
-def _compute_overlap(fingerprint: ShardFingerprint, digests: set[FileDigest]) -> float:
-    return len(digests.intersection(fingerprint)) / max(len(fingerprint), 1)
 
 
 def _read_record(state_directory: Path) -> ShardRecord:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from gradmesh.arrays import FloatVector
 from gradmesh.client.report import JobReport, create_report, evaluate_holdout
 from gradmesh.protocol import Finding
 from gradmesh.provisioning.preflight import check_job
@@ -30,10 +31,16 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
         create_sampler(manifest, i, Path(shard.path)) for i, shard in enumerate(plan.shards)
     ]
 
-    def create_learner(index: int) -> Learner:
-        return create_worker_learner(manifest, trainer, samplers[index], manifest.row_counts[index])
+    def create_model() -> FloatVector:
+        initial = plan.initial_parameters
+        return trainer.create_parameters(job.training.seed) if initial is None else initial.copy()
 
-    model = trainer.create_parameters(job.training.seed)
+    def create_learner(index: int) -> Learner:
+        return create_worker_learner(
+            manifest, trainer, samplers[index], manifest.row_counts[index], None, create_model
+        )
+
+    model = create_model()
     inputs = (manifest.create_protocol_settings(), manifest.sites, manifest.members, model)
     create_source = partial(
         create_job_source, manifest, job_path.parent, lambda i: Path(plan.shards[i].path)

@@ -80,10 +80,15 @@ def create_gradient_source(
     return _ValidatingSource(source, trainer, split, training_config.batch_size)
 
 
-def create_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootOptimizer:
+def create_optimizer(
+    trainer: Trainer,
+    training_config: TrainingConfig,
+    create_model: Callable[[], FloatVector] | None = None,
+) -> RootOptimizer:
     """Create the root optimizer. `trainer.table_names` is optional."""
     optimizer = _create_step_optimizer(trainer, training_config)
-    return RestartAdapter(optimizer, partial(trainer.create_parameters, training_config.seed))
+    create_model = create_model or partial(trainer.create_parameters, training_config.seed)
+    return RestartAdapter(optimizer, create_model)
 
 
 def check_optimizer_state(trainer: Trainer, training_config: TrainingConfig) -> None:

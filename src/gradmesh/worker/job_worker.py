@@ -10,6 +10,7 @@ from typing import Any
 
 from threadpoolctl import ThreadpoolController
 
+from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import BatchSource
 from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.sampler import ShardSampler
@@ -17,6 +18,7 @@ from gradmesh.errors import InputError
 from gradmesh.paths import (
     is_directory,
 )
+from gradmesh.provisioning.initial_model import read_initial_parameters
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_partial_profiles
@@ -72,13 +74,14 @@ def run_worker(
         manifest = add_partial_profiles(manifest, trainer.layout)
         kit = dataclasses.replace(kit, manifest=manifest)
     limit_threads(thread_count)
+    create_model = partial(create_initial_model, kit, trainer)
 
     @contextmanager
     def open_learner(step_index: int, event_log: EventLog) -> Iterator[Learner]:
         shard_record = check_own_shard(
             data_path,
             index,
-            kit.get_shard_fingerprints(),
+            kit.get_signed_shards(),
             state_directory,
             event_log.write_event,
             accept_new_data=accept_new_data,
@@ -94,7 +97,9 @@ def run_worker(
                     f"{row_count:,}; mount or restore its shard, and start it again"
                 )
             save_shard_record(state_directory, shard_record)
-            learner = create_worker_learner(manifest, trainer, shard, row_count, state_directory)
+            learner = create_worker_learner(
+                manifest, trainer, shard, row_count, state_directory, create_model
+            )
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
                 learner = RejectionReportingSource(learner[0], shard), learner[1]
@@ -103,13 +108,20 @@ def run_worker(
     return run_learner(
         kit,
         state_directory,
-        partial(trainer.create_parameters, manifest.job.training.seed),
+        create_model,
         open_learner,
         partial(save_trained_model, state_directory / MODEL_FILE_NAME, manifest),
         host=host,
         create_observer=create_observer,
         create_driver=create_driver,
     )
+
+
+def create_initial_model(kit: Kit, trainer: Trainer) -> FloatVector:
+    if not kit.manifest.initial_digest:
+        return trainer.create_parameters(kit.manifest.job.training.seed)
+    assert kit.directory is not None
+    return read_initial_parameters(kit.directory, kit.manifest.initial_digest)
 
 
 def create_checked_trainer(manifest: Manifest) -> Trainer:
@@ -142,6 +154,7 @@ def create_worker_learner(
     sampler: BatchSource,
     row_count: int,
     state_directory: Path | None = None,
+    create_model: Callable[[], FloatVector] | None = None,
 ) -> Learner:
     weight, training = manifest.compute_objective_weight(row_count), manifest.job.training
     sample_row_count = count_sample_rows(manifest.summarize_shards(), training.validation_fraction)
@@ -149,7 +162,7 @@ def create_worker_learner(
         trainer, sampler, weight, training, state_directory, manifest.encoding, sample_row_count
     )
     training = resolve_gradient_floor(training, manifest.row_counts, manifest.job.data.weighting)
-    return source, create_optimizer(trainer, training)
+    return source, create_optimizer(trainer, training, create_model)
 
 
 def limit_threads(thread_count: int) -> None:

@@ -49,4 +49,4 @@ def read_snapshot(root: Path) -> Snapshot:
         columns.append(records.TableColumn(field.name, (stored_name,), field_id))
     enabled_formats = metadata.configuration.get("delta.universalFormat.enabledFormats", "")
     derived_formats = tuple(name.strip() for name in enabled_formats.lower().split(","))
-    return Snapshot(entries, records.encode_schema(columns), derived_formats)
+    return Snapshot(entries, records.encode_schema(columns), derived_formats, str(metadata.id))

@@ -83,7 +83,7 @@ def read_snapshot(root: Path) -> Snapshot:
         )
         for field in metadata.schema().fields
     )
-    return Snapshot(entries, records.encode_schema(columns))
+    return Snapshot(entries, records.encode_schema(columns), uuid=str(metadata.table_uuid))
 
 
 def _read_current_metadata(root: Path) -> TableMetadata:

@@ -69,17 +69,19 @@ class Snapshot(Struct):
 
     Attributes:
         derived_formats: The module names of the formats whose logs are generated from this one.
+        uuid: The ID that the table got at its creation, if its format has one.
     """
 
     entries: dict[str, TableEntry]
     schema: bytes = b""
     derived_formats: tuple[str, ...] = ()
+    uuid: str = ""
 
 
 # A message for an invalid table, or the errno of an I/O error.
 SnapshotResult = Snapshot | str | int
 
-_cached_entries: dict[Path, tuple[int, dict[str, TableEntry]]] = {}
+_cached_snapshots: dict[Path, tuple[int, Snapshot]] = {}
 
 
 def detect_format(directory: Path) -> TableFormat | None:
@@ -109,18 +111,18 @@ def find_table(path: Path) -> tuple[Path, TableFormat] | None:
     return None
 
 
-def load_entries(root: Path, table_format: TableFormat) -> dict[str, TableEntry]:
-    """Return the current files by name. The library runs again only after the log has changed."""
-    log_hash = _hash_logs(root)
-    if root not in _cached_entries or _cached_entries[root][0] != log_hash:
+def load_snapshot(root: Path, table_format: TableFormat) -> Snapshot:
+    """Return the current version. The library runs again only after the log has changed."""
+    log_hash = _hash_logs(root := resolve_path(root))
+    if root not in _cached_snapshots or _cached_snapshots[root][0] != log_hash:
         snapshot = _read_snapshot(root, table_format)
         _check_logs_agree(root, table_format, snapshot)
-        entries = {
+        snapshot.entries = {
             name: msgspec.structs.replace(entry, name=name, schema=snapshot.schema)
             for name, entry in snapshot.entries.items()
         }
-        _cached_entries[root] = log_hash, entries
-    return _cached_entries[root][1]
+        _cached_snapshots[root] = log_hash, snapshot
+    return _cached_snapshots[root][1]
 
 
 def _check_logs_agree(root: Path, table_format: TableFormat, snapshot: Snapshot) -> None:

@@ -11,7 +11,7 @@ MAX_WORKER_COUNT = 4096
 
 WorkerIndex = Annotated[int, Meta(ge=0, lt=MAX_WORKER_COUNT)]
 Mask = Annotated[bytes, Meta(max_length=MAX_WORKER_COUNT // 8)]
-AmendmentAction = Literal["add", "remove", "revoke", "allow", "waive"]
+AmendmentAction = Literal["add", "remove", "revoke", "allow", "waive", "update"]
 
 
 class Site(Struct, frozen=True):
@@ -45,7 +45,7 @@ class Amendment(Struct, frozen=True):
 
     A removed worker is told to exit. A revoked worker's connections are refused as well.
     "allow" replaces the member's influence allowance with `allowance`, and "waive" changes no
-    member.
+    member. Neither does "update", whose signed record describes the member's shard anew.
 
     Attributes:
         waived_indexes: The job's next version may lack the rounds that only these workers have.
@@ -123,7 +123,7 @@ class Membership:
                 self.members[index] = amendment.member
             elif amendment.action == "allow":
                 self.allowances[index] = amendment.allowance
-            elif amendment.action != "waive":
+            elif amendment.action in ("remove", "revoke"):
                 self.former_members[index] = self.members.pop(index, amendment.member)
             if amendment.action == "revoke":
                 self.revoked_indexes.add(index)
