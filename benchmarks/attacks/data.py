@@ -49,9 +49,9 @@ class Task:
 class RowSampler:
     """Minibatches of mapped rows, in a new order in each epoch."""
 
-    def __init__(self, rows, batch_size, seed):
-        self._rows, self._batch_size = rows, batch_size
-        self.row_count = self.known_row_count = len(rows.labels)
+    def __init__(self, rows, batch_size, seed, withheld_fraction=0.0):
+        self._rows, self._batch_size, self._withheld_fraction = rows, batch_size, withheld_fraction
+        self.row_count = len(rows.labels)
         self._get_order = lru_cache(2)(
             lambda epoch: np.random.default_rng([*seed, epoch]).permutation(self.row_count)
         )
@@ -61,7 +61,9 @@ class RowSampler:
         epoch, indexes = int(positions[0] // self.row_count), positions % self.row_count
         # Generated rows are independent, so the first epoch needs no shuffle.
         indexes = self._get_order(epoch)[indexes] if epoch else indexes
-        return Batch(*(getattr(self._rows, name).take(indexes, axis=0) for name in FIELD_NAMES))
+        fields = (getattr(self._rows, name).take(indexes, axis=0) for name in FIELD_NAMES)
+        fraction = self._withheld_fraction
+        return Batch(*fields, indexes % round(1 / fraction) == 0 if fraction else None)
 
 
 def list_site_sizes(name, worker_count):

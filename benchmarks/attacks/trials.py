@@ -116,7 +116,8 @@ def create_fraud_job(trial, task):
             rows = task.shards[index]
         if trial.has_wrong_labels and index in attackers:
             rows = Batch(rows.numeric, rows.categorical, np.zeros_like(rows.labels))
-        sampler = RowSampler(rows, manifest.job.training.batch_size, (trial.seed, index or 0))
+        training, seed = manifest.job.training, (trial.seed, index or 0)
+        sampler = RowSampler(rows, training.batch_size, seed, training.validation_fraction)
         source = FlippedLabels(sampler) if is_flipped else sampler
         return create_worker_learner(manifest, trainer, source, sampler.row_count)
 

@@ -5,7 +5,7 @@ import pytest
 
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
-from gradmesh.data.validation import split_shard
+from gradmesh.data.validation import ShardSplit
 from gradmesh.protocol import GradientTask
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer
@@ -21,9 +21,9 @@ def create_shard(row_count):
     def read_batch(step_index):
         numeric = np.random.default_rng(step_index).standard_normal((row_count, 1), np.float32)
         labels = (numeric[:, 0] > 0).astype(np.float32)
-        return Batch(numeric, np.empty((row_count, 0), np.int32), labels)
+        return Batch(numeric, np.empty((row_count, 0), np.int32), labels, np.arange(row_count) < 10)
 
-    return SimpleNamespace(read_batch=read_batch, known_row_count=row_count)
+    return SimpleNamespace(read_batch=read_batch, row_count=row_count)
 
 
 def test_gradient_is_the_unweighted_mean_of_the_minibatches():
@@ -41,7 +41,7 @@ def test_empty_shard_has_no_gradient_and_no_validation_loss():
         create_trainer(ModelConfig(), ENCODING),
         TrainingConfig(validation_fraction=0.1),
     )
-    source = create_gradient_source(trainer, create_shard(0), 1.0, config)
+    source = create_gradient_source(trainer, ShardSplit(create_shard(0), 100), 1.0, config)
     gradient = source.compute_gradient(GradientTask(trainer.create_parameters(0), 0, 2, 0, True))
     assert gradient.values is gradient.validation_loss is None
 
@@ -53,7 +53,8 @@ def test_validation_loss_omits_the_regularizer(kind):
         trainer.create_parameters(0) + 0.1,
         TrainingConfig(validation_fraction=0.1, batch_size=4),
     )
-    source = create_gradient_source(trainer, shard, 1.0, config)
+    split = ShardSplit(shard, 100)
+    source = create_gradient_source(trainer, split, 1.0, config)
     loss = source.compute_gradient(GradientTask(model, 0, 1, 0, True)).validation_loss
-    expected = evaluate_parameters(trainer, model, [split_shard(shard, 0.1, None)[1]]).log_loss
+    expected = evaluate_parameters(trainer, model, [split.validation_rows]).log_loss
     assert loss == pytest.approx(expected, rel=1e-5)

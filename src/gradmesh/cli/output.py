@@ -227,6 +227,9 @@ def _print_columns(plan: "JobPlan") -> None:
     for title, names in groups.items():
         if names:
             print(f"{title}: {', '.join(names)}")
+    if (identity := plan.manifest.row_identity) and plan.manifest.job.training.validation_fraction:
+        fallback = "all feature values" if identity.uses_values else "the row number"
+        print(f"validation rows are selected by: {identity.id_column or fallback}")
 
 
 def print_layout(layout: "TreeLayout", worker_count: int) -> None:

@@ -17,11 +17,13 @@ class Batch:
         categorical: Shape (row_count, encoding.categorical_count). Each value is an index below
             `encoding.bucket_count` into one table that all categorical columns share.
         labels: Shape (row_count,), 0 or 1. Empty when rows are read for prediction.
+        is_withheld: Whether each row is for validation. None in the batches that a model receives.
     """
 
     numeric: NDArray[np.float32]
     categorical: NDArray[np.int32]
     labels: NDArray[np.float32]
+    is_withheld: NDArray[np.bool_] | None = None
 
 
 def concatenate_batches(batches: Sequence[Batch]) -> Batch:
@@ -30,6 +32,18 @@ def concatenate_batches(batches: Sequence[Batch]) -> Batch:
         np.concatenate([batch.categorical for batch in batches]),
         np.concatenate([batch.labels for batch in batches]),
     )
+
+
+def select_rows(batch: Batch, mask: NDArray[np.bool_]) -> Batch:
+    indexes = mask.nonzero()[0]
+    return Batch(
+        batch.numeric.take(indexes, 0), batch.categorical.take(indexes, 0), batch.labels[indexes]
+    )
+
+
+def slice_batch(batch: Batch, stop: int) -> Batch:
+    is_withheld = None if batch.is_withheld is None else batch.is_withheld[:stop]
+    return Batch(batch.numeric[:stop], batch.categorical[:stop], batch.labels[:stop], is_withheld)
 
 
 class BatchSource(Protocol):

@@ -22,6 +22,10 @@ _QUANTITY_NAME = re.compile(
 _ROW = "(tx|txn|trx|trans|transaction|row|record|event)"
 _ROW_NAME = re.compile(rf"{_ROW} ?(id|key|number|num|nbr|nr|no|ref)?")
 _INDEX_NAME = re.compile(rf"({_ROW} ?)?(id|idx|index|level|uuid|guid|hash)")
+_IDENTIFIER_NAME = re.compile(
+    rf"({_ROW} ?)?(id|uuid|guid)|(?!row){_ROW} ?(key|number|num|nbr|nr|no|ref|hash)"
+    r"|(order|payment|invoice|transfer|request) ?(id|uuid|key|number|no|ref)"
+)
 _RECURRING_NAME = re.compile(
     r"(account|acct|card|client|cust|customer|device|member|merchant|product|store|user)"
     r" ?(id|key|number|num|nbr|nr|no|name)?"
@@ -41,6 +45,11 @@ def is_row_name(name: str) -> bool:
 def is_index_name(name: str) -> bool:
     """Return whether `name` is usual for a row's number or identifier, as index and txn_id are."""
     return is_row_name(name) or bool(_INDEX_NAME.fullmatch(_extract_words(name)))
+
+
+def is_identifier_name(name: str) -> bool:
+    """Return whether `name` is that of a row's identifier, which no rewrite renumbers."""
+    return bool(_IDENTIFIER_NAME.fullmatch(_extract_words(name))) and not re.search(r"\d", name)
 
 
 def is_key_name(name: str) -> bool:

@@ -19,6 +19,8 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
         shards: A glob pattern, or a list of them. Each match is one worker's file or directory.
         holdout: A file or directory for evaluation.
         label: The column to predict.
+        id_column: The column that identifies a row, and so decides whether it is validated on.
+            It is a feature only if `categorical` or `numeric` lists it. None detects it.
         categorical: The columns to hash. None selects strings and named identifiers.
         numeric: Columns that are numeric even if they look like keys or row numbers.
         ignore: Columns that are not features, such as identifiers.
@@ -32,6 +34,7 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     shards: str | tuple[str, ...]
     holdout: str | None = None
     label: str = "label"
+    id_column: Annotated[str, msgspec.Meta(min_length=1)] | None = None
     categorical: tuple[str, ...] | None = None
     numeric: tuple[str, ...] = ()
     ignore: tuple[str, ...] = ()
@@ -64,4 +67,12 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
                         f"column {name!r} is in both data.{first_role} and data.{role}; "
                         "remove it from one of them"
                     )
+        if (
+            self.id_column
+            and roles.setdefault(normalize_name(self.id_column), "id_column") == "label"
+        ):
+            raise ValueError(
+                f"column {self.id_column!r} is both data.label and data.id_column; "
+                "name a column that identifies a row"
+            )
         return roles

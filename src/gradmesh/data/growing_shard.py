@@ -9,13 +9,10 @@ the sets of earlier steps after a rollback, and if one of them cannot be loaded 
 """
 
 import logging
-import math
 import shutil
-import time
-import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import CancelledError
-from contextlib import closing, contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from threading import Event, Lock, Thread
 from typing import NamedTuple
@@ -39,8 +36,6 @@ from gradmesh.paths import is_directory
 
 _HISTORY_FILE_NAME = "shard-files.json"
 _MAX_LISTED_NAMES = 5
-# A pause continues for this multiple of its duration, so that training keeps most of the time.
-_PAUSE_EXTENSION_FACTOR = 3
 
 # Takes the name of an event, its message and its level.
 EventWriter = Callable[[str, str, int], None]
@@ -72,7 +67,7 @@ class GrowingShard:
 
     Attributes:
         rejected_files: The files that are not trained on, or the lasting failure of the scans.
-        prepare_files: A scan calls it with a changed file set, before training uses its sampler.
+        prepare_sampler: A scan calls it with the sampler of changed files, before training does.
     """
 
     def __init__(
@@ -106,28 +101,18 @@ class GrowingShard:
         self._scan_count = 0
         self._state_directory = state_directory
         self.rejected_files = read_rejected_files(state_directory)
-        self._scan_resume_time = -math.inf
-        self._cancellation = self._subset_cancellation = Event()
-        self.prepare_files: Callable[[FileSet, ShardSampler], None] = lambda *_: None
+        self._cancellation = Event()
+        self.prepare_sampler: Callable[[ShardSampler], None] = lambda _: None
 
     @property
     def row_count(self) -> int:
         """The number of rows that the latest batch was drawn from."""
         return self._selection.sampler.row_count if self._selection else 0
 
-    @property
-    def known_row_count(self) -> int:
-        return self._selection.sampler.known_row_count if self._selection else 0
-
-    @property
-    def file_set(self) -> FileSet | None:
-        """The files that the latest batch was drawn from. The object changes only with them."""
-        return self._selection.files if self._selection else None
-
-    def get_latest_files(self) -> tuple[FileSet, ShardSampler]:
-        """Return the latest file set and its sampler, even while a step repeats earlier files."""
+    def get_latest_sampler(self) -> ShardSampler:
+        """Return the sampler of the latest file set, even while a step repeats earlier files."""
         assert self._latest_selection is not None
-        return self._latest_selection.files, self._latest_selection.sampler
+        return self._latest_selection.sampler
 
     def read_batch(self, step_index: int) -> Batch:
         self._step_index = step_index
@@ -164,37 +149,10 @@ class GrowingShard:
 
         def scan_periodically() -> None:
             while not self._closed.wait(interval_seconds):
-                if time.monotonic() >= self._scan_resume_time:
-                    self.scan_directory()
+                self.scan_directory()
 
         self._thread = Thread(target=scan_periodically, name="scanner")
         self._thread.start()
-
-    @contextmanager
-    def pause_scanning(self) -> Iterator[None]:
-        """Skip the periodic scans while, and after, the caller processes a change."""
-        start_time, self._scan_resume_time = time.monotonic(), math.inf
-        try:
-            yield
-        finally:
-            now = time.monotonic()
-            self._scan_resume_time = now + _PAUSE_EXTENSION_FACTOR * (now - start_time)
-
-    @contextmanager
-    def open_subset(self, versions: FileSet) -> Iterator[ShardSampler]:
-        """Yield a sampler of only the files `versions`."""
-        listing = self._scanner.find_files(versions, {})
-        files = sorted(listing.values(), key=lambda file: compute_sort_key(file.name))
-        self._subset_cancellation = cancellation = Event()
-        if self._closed.is_set():
-            raise CancelledError
-        directory = self._cache_directory / uuid.uuid4().hex
-        try:
-            sampler = self._create_sampler(directory, files=files, cancellation=cancellation)
-            with closing(sampler):
-                yield sampler
-        finally:
-            shutil.rmtree(directory, ignore_errors=True)
 
     def scan_directory(self) -> None:
         """Prepare a changed file set, which the next `read_batch` starts to use."""
@@ -226,7 +184,6 @@ class GrowingShard:
     def close(self) -> None:
         self._closed.set()
         self._cancellation.set()
-        self._subset_cancellation.set()
         if self._thread:
             self._thread.join()
         self._close_selections()
@@ -320,7 +277,7 @@ class GrowingShard:
                 cache_directory, files=files, cancellation=cancellation, previous=previous
             )
             if is_scan:
-                self.prepare_files(frozenset(listing), sampler)
+                self.prepare_sampler(sampler)
             sampler.read_batch(self._step_index)
         except GradmeshError:
             shutil.rmtree(cache_directory, ignore_errors=True)

@@ -18,6 +18,7 @@ from gradmesh.data.key_text import normalize_keys
 from gradmesh.data.values import BOOLEAN_SPELLINGS
 
 SKETCH_SIZE = 256
+NULL_HASH = np.uint64(xxhash.xxh3_64_intdigest(b""))
 # Sketches leave their site. A short digest does not identify a key such as a card number.
 _DIGEST_BITS = 24
 

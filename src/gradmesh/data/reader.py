@@ -30,8 +30,8 @@ def iterate_batches(
     """
     if not with_labels:
         return (batch for batch, _ in iterate_batches_with_copies(path, encoding, ()))
-    chunks = _read_path(path, _list_columns(encoding, with_labels=True))
-    return read_ahead(_encode_chunk(chunk, encoding, with_labels=True) for chunk in chunks)
+    chunks = _read_path(path, list_columns(encoding, with_labels=True))
+    return read_ahead(encode_chunk(chunk, encoding, with_labels=True) for chunk in chunks)
 
 
 def read_all(path: Path, encoding: FeatureEncoding) -> Batch:
@@ -46,14 +46,14 @@ def encode_file(
     row_groups: Sequence[int] | None = None,
 ) -> Iterator[Batch]:
     """Yield the labelled rows of one file, or of its `row_groups`."""
-    names = _list_columns(encoding, with_labels=True)
+    names = list_columns(encoding, with_labels=True)
     for chunk in read_chunks(file, ColumnSelection(names), row_groups):
-        yield _encode_chunk(chunk, encoding, with_labels=True)
+        yield encode_chunk(chunk, encoding, with_labels=True)
 
 
 def check_columns(file: DataFile, encoding: FeatureEncoding) -> None:
     """Raise `InputError` if `file` lacks a column of `encoding`, also if it has only a header."""
-    selection = ColumnSelection(_list_columns(encoding, with_labels=True), is_header_only=True)
+    selection = ColumnSelection(list_columns(encoding, with_labels=True), is_header_only=True)
     next(read_raw_chunks(file, selection), None)
 
 
@@ -62,9 +62,9 @@ def iterate_batches_with_column(
 ) -> Iterator[tuple[Batch, Column]]:
     """Yield each labelled batch of `path` with its rows' values in another column."""
     name = normalize_name(column_name)
-    chunks = _read_path(path, [*_list_columns(encoding, with_labels=True), name])
+    chunks = _read_path(path, [*list_columns(encoding, with_labels=True), name])
     return read_ahead(
-        (_encode_chunk(chunk, encoding, with_labels=True), chunk[name]) for chunk in chunks
+        (encode_chunk(chunk, encoding, with_labels=True), chunk[name]) for chunk in chunks
     )
 
 
@@ -72,19 +72,19 @@ def iterate_batches_with_copies(
     path: Path, encoding: FeatureEncoding, column_names: Sequence[str]
 ) -> Iterator[tuple[Batch, list[Column]]]:
     """Yield each unlabelled batch of `path` with `column_names` as the file stores them."""
-    feature_names = _list_columns(encoding, with_labels=False)
+    feature_names = list_columns(encoding, with_labels=False)
     names = [normalize_name(name) for name in column_names]
     chunks = read_ahead(
         (simplify_types({name: chunk[name] for name in feature_names}), chunk)
         for chunk in _read_raw_path(path, [*feature_names, *names], is_verbatim=True)
     )
     return read_ahead(
-        (_encode_chunk(features, encoding, with_labels=False), [chunk[name] for name in names])
+        (encode_chunk(features, encoding, with_labels=False), [chunk[name] for name in names])
         for features, chunk in chunks
     )
 
 
-def _list_columns(encoding: FeatureEncoding, *, with_labels: bool) -> list[str]:
+def list_columns(encoding: FeatureEncoding, *, with_labels: bool) -> list[str]:
     return encoding.get_column_names() + ([normalize_name(encoding.label)] if with_labels else [])
 
 
@@ -105,7 +105,7 @@ def _read_raw_path(
     )
 
 
-def _encode_chunk(
+def encode_chunk(
     chunk: dict[str, Column], encoding: FeatureEncoding, *, with_labels: bool
 ) -> Batch:
     batch = _allocate_batch(encoding, len(next(iter(chunk.values())).values))

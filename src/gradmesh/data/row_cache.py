@@ -28,14 +28,23 @@ _FILE_PREFIX = "rows-v1-"
 
 
 def pack_rows(batch: Batch) -> Rows:
-    """Return the rows of `batch` as one matrix."""
+    """Return the rows of `batch` as one matrix. The label's lowest bit is `is_withheld`."""
     labels = batch.labels.view(np.int32)[:, None]
+    if batch.is_withheld is not None:
+        labels = labels | batch.is_withheld[:, None]
     return np.hstack([batch.numeric.view(np.int32), batch.categorical, labels])
 
 
 def unpack_rows(rows: Rows, numeric_count: int, order: NDArray[np.int64] | None = None) -> Batch:
     """Invert `pack_rows` for `rows[order]`. The result shares no memory with `rows`."""
     return Batch(*split_rows(rows, numeric_count, order))
+
+
+def unpack_roles(batch: Batch) -> Batch:
+    """Complete `unpack_rows` for rows that were packed with `is_withheld`."""
+    words = batch.labels.view(np.int32)
+    labels = (words & ~1).view(np.float32)
+    return Batch(batch.numeric, batch.categorical, labels, (words & 1).astype(np.bool_))
 
 
 class CacheFile:

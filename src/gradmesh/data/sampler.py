@@ -12,7 +12,7 @@ import itertools
 import os
 import tempfile
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError
 from functools import partial
 from pathlib import Path
@@ -20,6 +20,7 @@ from shutil import rmtree
 from threading import Event, current_thread, main_thread
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import xxhash
@@ -33,7 +34,15 @@ from gradmesh.data.files import translate_read_errors
 from gradmesh.data.plan_cache import load_plan
 from gradmesh.data.prefetch import Prefetcher
 from gradmesh.data.reader import encode_file
-from gradmesh.data.row_cache import BLOCK_ROW_COUNT, CacheFile, Rows, pack_rows, unpack_rows
+from gradmesh.data.row_cache import (
+    BLOCK_ROW_COUNT,
+    CacheFile,
+    Rows,
+    pack_rows,
+    unpack_roles,
+    unpack_rows,
+)
+from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.segments import (
     RowGroup,
     SegmentPartition,
@@ -81,6 +90,7 @@ class ShardSampler:
         may_fork: Decode a small shard in a child process, if this is the main thread. That saves
             5 MiB for each process, and suits only a process without threads of a user's program.
         previous: The sampler that has the rows of each of `files` that `is_overwritten`.
+        roles: Sets `Batch.is_withheld`. The batches still have all rows.
     """
 
     def __init__(
@@ -96,16 +106,19 @@ class ShardSampler:
         cancellation: Event | None = None,
         may_fork: bool = False,
         previous: "ShardSampler | None" = None,
+        roles: RowRoles | None = None,
     ) -> None:
         self._path = path
         self._encoding = encoding
+        self._roles = roles
+        self._encode_file = partial(roles.encode_file if roles else encode_file, encoding=encoding)
         self._numeric_count = encoding.numeric_count
         self._width = encoding.numeric_count + encoding.categorical_count + 1
         self._batch_size = batch_size
         self._seed = seed
         self._cache_directory = cache_directory
         self._max_row_count = max(memory_bytes // (4 * self._width), batch_size)
-        files = list_data_files(path) if files is None else files
+        self.files = files = list_data_files(path) if files is None else files
         self._cancellation = cancellation or Event()
         self._all_rows: Rows | CacheFile | None = None
         self._row_groups: list[RowGroup] = []
@@ -134,12 +147,15 @@ class ShardSampler:
         self._segments = Prefetcher(self._load_segment, is_enabled=self._segment_count > 1)
         self._windows = Prefetcher(self._load_window, is_enabled=not is_in_memory)
 
-    @property
-    def known_row_count(self) -> int:
-        return self.row_count
-
     def read_batch(self, step_index: int) -> Batch:
         """Return the minibatch for `step_index`: the whole shard if it has too few rows."""
+        batch = self._read_rows(step_index)
+        return unpack_roles(batch) if self._roles else batch
+
+    def has_row_identity(self, file: DataFile) -> bool:
+        return self._roles is not None and self._roles.has_identity(file, self._encoding)
+
+    def _read_rows(self, step_index: int) -> Batch:
         if self.row_count <= self._batch_size and isinstance(self._all_rows, np.ndarray):
             return unpack_rows(self._all_rows, self._numeric_count)
         position = step_index * self._batch_size
@@ -188,7 +204,7 @@ class ShardSampler:
                 return b""
             content, sources = bytearray(), [(file, None) for file in files]
             for chunk in _read_sources(
-                sources, self._encoding, self._cancellation, self._retained_rows, row_counts
+                sources, self._encode_file, self._cancellation, self._retained_rows, row_counts
             ):
                 content += chunk.tobytes()
                 if len(content) > 4 * self._width * self._max_row_count:
@@ -239,7 +255,7 @@ class ShardSampler:
             return cache, cache.load_source_row_counts() if len(sources) > 1 else [len(cache)]
         row_counts: list[int] = []
         chunks = _read_sources(
-            sources, self._encoding, self._cancellation, self._retained_rows, row_counts
+            sources, self._encode_file, self._cancellation, self._retained_rows, row_counts
         )
         loaded, row_count = [np.empty((0, self._width), np.int32)], 0
         for chunk in chunks:
@@ -257,7 +273,7 @@ class ShardSampler:
         if self._cache_directory is None:
             self._cache_directory = Path(tempfile.mkdtemp(prefix="gradmesh-"))
             weakref.finalize(self, rmtree, self._cache_directory, ignore_errors=True)
-        read_source = partial(_read_sources, sources, self._encoding, self._cancellation, {}, [])
+        read_source = partial(_read_sources, sources, self._encode_file, self._cancellation, {}, [])
         directory = self._cache_directory / cache_name
         return CacheFile(directory, self._compute_digest(sources), self._width, read_source)
 
@@ -265,6 +281,7 @@ class ShardSampler:
         digest = xxhash.xxh3_128(
             f"{self._encoding.compute_fingerprint()} {self._max_row_count}".encode()
         )
+        digest.update(msgspec.json.encode(self._roles) if self._roles else b"")
         for file, stripes in sources:
             row_groups = (
                 None
@@ -291,7 +308,7 @@ def _list_sources(stripes: Sequence[Stripes]) -> _Sources:
 
 def _read_sources(
     sources: _Sources,
-    encoding: FeatureEncoding,
+    encode_rows: Callable[..., Iterator[Batch]],
     cancellation: Event,
     retained_rows: dict[str, Iterator[Rows]],
     row_counts: list[int],
@@ -302,7 +319,7 @@ def _read_sources(
             raise _build_overwritten_error(file)
         row_groups = None if stripes is None else [item.group.index for item in stripes]
         chunks = retained_rows.get(file.name) or map(
-            pack_rows, encode_file(file, encoding, row_groups=row_groups)
+            pack_rows, encode_rows(file, row_groups=row_groups)
         )
         row_counts.append(0)
         for chunk in chunks if stripes is None else _select_stripes(chunks, stripes):

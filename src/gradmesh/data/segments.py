@@ -114,7 +114,7 @@ def plan_segments(
                 raise CancelledError
             yield file
 
-    row_counts = {file: _count_rows(file) for file in iterate_files()}
+    row_counts = {file: count_group_rows(file) for file in iterate_files()}
     groups = [(file, *group) for file in files for group in enumerate(row_counts[file])]
     sizes = np.array([row_count for *_, row_count in groups], np.int64)
     group_count = int(np.count_nonzero(sizes))
@@ -174,7 +174,7 @@ def _has_clustered_keys(
     return False
 
 
-def _count_rows(file: DataFile) -> list[int]:
+def count_group_rows(file: DataFile) -> list[int]:
     """Return the row count of each row group, without deleted rows."""
     with translate_read_errors(file.path), open_parquet(file.path) as parquet:
         row_counts = count_stored_rows(parquet.metadata)

@@ -13,6 +13,7 @@ from gradmesh.data import keys
 from gradmesh.data.children import run_in_children
 from gradmesh.data.column_names import (
     is_index_name,
+    is_key_name,
     is_quantity_name,
     is_recurring_name,
     is_row_name,
@@ -36,7 +37,15 @@ from gradmesh.data.encoding import (
 )
 from gradmesh.data.files import read_chunks
 from gradmesh.data.frequencies import estimate_frequencies
+from gradmesh.data.key_text import normalize_keys
 from gradmesh.data.profiling import ColumnKind, ColumnProfiler, ColumnStatistics
+from gradmesh.data.row_identity import (
+    RowIdentity,
+    RowSample,
+    choose_identity,
+    find_named_identifiers,
+    sample_rows,
+)
 from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fingerprint
 from gradmesh.data.shard_id import ShardLocation, locate_shard
 from gradmesh.data.shards import list_data_files
@@ -65,6 +74,7 @@ class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
     columns: dict[str, ColumnStatistics]
     fingerprint: ShardFingerprint = ()
     location: ShardLocation = ShardLocation()
+    sample: RowSample = RowSample()
 
 
 def compute_statistics(
@@ -80,9 +90,11 @@ def compute_statistics(
         allows_merged_keys: Accept keys such as 1.1 and 1.10 in one file, which encode as one key.
         column_names: Of the undeclared columns, read only these.
     """
-    roles = config.get_roles()
+    roles, id_column = config.get_roles(), normalize_name(config.id_column or "")
     selection = ColumnSelection(
-        required=[name for name, role in roles.items() if role != "ignore"],
+        required=[
+            name for name, role in roles.items() if role != "ignore" or (name and name == id_column)
+        ],
         is_optional=lambda name: (
             name not in roles and (column_names is None or name in column_names)
         ),
@@ -93,6 +105,8 @@ def compute_statistics(
     for file in list_data_files(path):
         for chunk in read_chunks(file, selection):
             labels = parse_labels(chunk.pop(normalize_name(config.label)))
+            if id_column and roles[id_column] in ("id_column", "ignore"):
+                normalize_keys(chunk.pop(id_column))
             if row_count == 0:
                 first_file = file
                 profilers = {
@@ -114,11 +128,13 @@ def compute_statistics(
         name: profilers[name].build_statistics(f"{path}: column {name!r}", config.bucket_limit)
         for name in sorted(profilers)
     }
+    kinds = {name: column.kind for name, column in columns.items() if column.kind != "empty"}
     return ShardStatistics(
         path=str(path),
         row_count=row_count,
         positive_count=positive_count,
         columns=columns,
+        sample=sample_rows(list(files_with_rows.values()), config, kinds),
         fingerprint=compute_shard_fingerprint(list(files_with_rows.values())),
         location=locate_shard(path),
     )
@@ -150,8 +166,9 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
     version = _get_common_version(shards)
     numeric, timestamps, categorical = [], [], []
     roles = config.get_roles()
+    identifiers = find_named_identifiers([shard.sample for shard in shards])
     for name in sorted({name for shard in shards for name in shard.columns}):
-        if name not in roles and _is_row_number(name, shards):
+        if name not in roles and (name in identifiers or _is_row_number(name, shards)):
             continue
         if (kind := _merge_kinds(name, shards, config)) == "empty":
             continue
@@ -186,6 +203,19 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
     if encoding.bucket_count > _MAX_BUCKET_INDEX:
         raise InputError("the total bucket count exceeds 2**31 - 1; lower data.max_bucket_count")
     return encoding
+
+
+def detect_row_identity(
+    statistics: Sequence[ShardStatistics], config: DataConfig, encoding: FeatureEncoding
+) -> RowIdentity:
+    shards = [shard for shard in statistics if shard.row_count]
+    unique_keys = [
+        name
+        for name, column in shards[0].columns.items()
+        if column.kind == "categorical" and name not in encoding.get_column_names()
+        if not _is_row_number(name, shards) or (is_key_name(name) and not column.decrease_count)
+    ]
+    return choose_identity([shard.sample for shard in shards], config, encoding, unique_keys)
 
 
 def merge_frequencies(

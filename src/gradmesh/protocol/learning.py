@@ -51,7 +51,7 @@ class Gradient:
         next_step_index: The data position after the minibatches that were consumed.
         weight: The worker's weight in the objective. It is not part of `values`.
         validation_loss: The mean loss on the validation rows, without the regularizer.
-        validation_revision: Rises whenever the source selects other validation rows.
+        validation_revision: Changes whenever the source selects other validation rows.
         rejected_file_count: The files of the worker's shard that it does not train on.
     """
 

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.row_identity import RowIdentity
 from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.data.shard_id import ShardLocation
 from gradmesh.decoding import create_checked_decoder
@@ -32,6 +33,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         initial_digest: That of the parameters from `model.initial`, which each kit has.
         row_digests: See `compute_row_digest`. Manifests of 0.4.0 and earlier have none.
         loss_scale: The ratio of a custom model's validation loss to the log loss.
+        row_identity: It selects the validation rows. Manifests of 0.5.0 and earlier have none.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
 
@@ -52,6 +54,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     initial_digest: bytes = b""
     row_digests: tuple[str, ...] = ()
     loss_scale: float = 1.0
+    row_identity: RowIdentity | None = None
     gossip_job: dict[str, Any] | None = None
 
     def create_protocol_settings(self) -> ProtocolSettings:

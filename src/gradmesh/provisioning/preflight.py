@@ -1,5 +1,6 @@
 """Checks a job against its data, and derives the manifest. Nothing here writes a run or a kit."""
 
+import logging
 import secrets
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +16,7 @@ from gradmesh.data.statistics import (
     ShardStatistics,
     compute_statistics,
     compute_statistics_in_children,
+    detect_row_identity,
     merge_frequencies,
     merge_statistics,
 )
@@ -40,6 +42,8 @@ from gradmesh.training.learner import check_optimizer_state
 from gradmesh.training.regularization import resolve_l2
 from gradmesh.training.trainer import Trainer
 from gradmesh.training.validation_limits import measure_loss_scale
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -119,6 +123,7 @@ def check_job(
         encoding=encoding,
         model_layout=layout.compute_fingerprint(),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),
+        row_identity=detect_row_identity(shards, job.data, encoding),
     )
     if job.model.factory and job.training.early_stopping:
         manifest = replace(manifest, loss_scale=measure_loss_scale(trainer, encoding))
@@ -126,6 +131,7 @@ def check_job(
     if statistics_directory is None and job.data.holdout is not None:
         with prefix_errors(f"{job_path}: data.holdout"):
             _check_holdout(job_path.parent / job.data.holdout, manifest)
+    _warn_of_equal_rows(manifest, shards)
     return JobPlan(manifest, shards, layout.parameter_count)
 
 
@@ -190,6 +196,19 @@ def _create_tested_trainer(config: ModelConfig, encoding: FeatureEncoding) -> Tr
     if config.factory is not None:
         trainer.predict(trainer.create_parameters(0), create_example_batch(encoding))
     return trainer
+
+
+def _warn_of_equal_rows(manifest: Manifest, shards: list[ShardStatistics]) -> None:
+    identity, shard = manifest.row_identity, max(shards, key=lambda s: s.sample.equal_fraction)
+    is_numbered = identity is not None and identity.uses_row_numbers
+    if manifest.job.training.early_stopping and is_numbered and shard.sample.has_equal_rows:
+        _logger.warning(
+            "%s: %.0f%% of the sampled rows equal an earlier one, and count as separate events. "
+            "If they are duplicates, early stopping can miss overfitting; remove them, or set "
+            "data.id_column",
+            shard.path,
+            100 * shard.sample.equal_fraction,
+        )
 
 
 def _check_holdout(path: Path, manifest: Manifest) -> None:

@@ -3,20 +3,13 @@
 import dataclasses
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 from typing import Protocol, cast, runtime_checkable
 
 import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
-from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.validation import (
-    DEFAULT_SAMPLE_ROW_COUNT,
-    CountedSource,
-    ShardSplit,
-    split_shard,
-)
+from gradmesh.data.validation import Split
 from gradmesh.errors import InputError
 from gradmesh.optimizers import create_root_optimizer
 from gradmesh.optimizers.wrapper import OptimizerWrapper
@@ -60,24 +53,16 @@ def create_gradient_source(
     batch_source: BatchSource,
     objective_weight: float,
     training_config: TrainingConfig,
-    state_directory: Path | None = None,
-    encoding: FeatureEncoding | None = None,
-    sample_row_count: int = DEFAULT_SAMPLE_ROW_COUNT,
 ) -> GradientSource:
     """Create the gradient source of a worker whose term of the objective has `objective_weight`.
 
     Args:
-        batch_source: Must be a `CountedSource` if the job has a `validation_fraction`.
-        state_directory: Stores the validation rows, so that a changed shard keeps them.
-        sample_row_count: The most rows of which the validation fraction is taken.
+        batch_source: Must be a `Split` if the job has a `validation_fraction`.
     """
-    if not (fraction := training_config.validation_fraction):
-        return _create_training_source(trainer, batch_source, objective_weight, training_config)
-    split, _ = split_shard(
-        cast(CountedSource, batch_source), fraction, state_directory, encoding, sample_row_count
-    )
-    source = _create_training_source(trainer, split, objective_weight, training_config)
-    return _ValidatingSource(source, trainer, split, training_config.batch_size)
+    source = _create_training_source(trainer, batch_source, objective_weight, training_config)
+    if not training_config.validation_fraction:
+        return source
+    return _ValidatingSource(source, trainer, cast(Split, batch_source), training_config.batch_size)
 
 
 def create_optimizer(
@@ -153,7 +138,7 @@ class _RelabelingSource:
 
 class _ValidatingSource:
     def __init__(
-        self, source: GradientSource, trainer: Trainer, split: ShardSplit, batch_size: int
+        self, source: GradientSource, trainer: Trainer, split: Split, batch_size: int
     ) -> None:
         self._source = source
         self._trainer = trainer

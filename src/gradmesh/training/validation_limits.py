@@ -11,11 +11,11 @@ import numpy as np
 
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.validation import DEFAULT_SAMPLE_ROW_COUNT
 from gradmesh.training.learner import LossProvider
 from gradmesh.training.trainer import Trainer
 
 _RARE_LABEL_ROW_COUNT = 100
+_MIN_SAMPLE_ROW_COUNT = 1 << 16
 _MAX_SAMPLE_ROW_COUNT = 1 << 21
 # A model's summed log loss beats the true model's by this with a probability below exp(-4).
 _MIN_LOG_LIKELIHOOD_RATIO = 4.0
@@ -33,13 +33,13 @@ class ShardSummary(NamedTuple):
 
 
 def count_sample_rows(shards: Sequence[ShardSummary], fraction: float) -> int:
-    """Return the most rows of a shard, of which `fraction` is set aside."""
+    """A worker validates on about `fraction` of its rows, or of this many if it has more."""
     weights = [shard.weight for shard in shards]
     worker_count = math.fsum(weights) ** 2 / math.fsum(weight * weight for weight in weights)
     rate = _compute_positive_rate(shards)
     rare_rate = fraction * min(rate, 1 - rate) * worker_count
     row_count = _RARE_LABEL_ROW_COUNT / rare_rate if rare_rate > 0 else 0
-    return int(min(max(row_count, DEFAULT_SAMPLE_ROW_COUNT), _MAX_SAMPLE_ROW_COUNT))
+    return int(min(max(row_count, _MIN_SAMPLE_ROW_COUNT), _MAX_SAMPLE_ROW_COUNT))
 
 
 def compute_loss_tolerance(

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from threadpoolctl import ThreadpoolController
 
@@ -14,6 +14,8 @@ from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import BatchSource
 from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.sampler import ShardSampler
+from gradmesh.data.validation import CountedSource
+from gradmesh.data.validation_record import ValidationStore
 from gradmesh.errors import InputError
 from gradmesh.paths import (
     is_directory,
@@ -23,12 +25,12 @@ from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_partial_profiles
 from gradmesh.provisioning.shard_identity import check_own_shard, save_shard_record
+from gradmesh.provisioning.validation_split import create_row_roles, split_shard
 from gradmesh.threads import DaemonExecutor
 from gradmesh.training.defaults import resolve_gradient_floor
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.learner import create_gradient_source, create_optimizer
 from gradmesh.training.trainer import Trainer
-from gradmesh.training.validation_limits import count_sample_rows
 from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.host import WorkerHost
@@ -86,7 +88,8 @@ def run_worker(
             event_log.write_event,
             accept_new_data=accept_new_data,
         )
-        create = partial(create_sampler, manifest, index, data_path, may_fork=may_fork)
+        roles = create_row_roles(manifest, kit.get_row_count(index))
+        create = partial(create_sampler, manifest, index, data_path, may_fork=may_fork, roles=roles)
         shard = _open_shard(manifest, create, data_path, state_directory, event_log)
         with _close_on_thread(shard):
             # A shard that does not fit the encoding must fail before the worker joins.
@@ -97,8 +100,11 @@ def run_worker(
                     f"{row_count:,}; mount or restore its shard, and start it again"
                 )
             save_shard_record(state_directory, shard_record)
+            signed_digests = kit.get_shard_fingerprints().get(index, ())
+            has_signed_files = shard_record.accepted_digests.issuperset(signed_digests)
+            store = ValidationStore(state_directory, event_log.write_event, has_signed_files)
             learner = create_worker_learner(
-                manifest, trainer, shard, row_count, state_directory, create_model
+                manifest, trainer, shard, row_count, store, create_model
             )
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
@@ -143,6 +149,9 @@ def create_sampler(
 ) -> ShardSampler:
     training = manifest.job.training
     seed = training.seed * _SEED_STRIDE + index
+    if "roles" not in options:
+        row_count = manifest.row_counts[index] if index < len(manifest.row_counts) else 0
+        options["roles"] = create_row_roles(manifest, row_count)
     return ShardSampler(
         data_path, manifest.encoding, training.batch_size, seed, cache_directory, **options
     )
@@ -153,14 +162,13 @@ def create_worker_learner(
     trainer: Trainer,
     sampler: BatchSource,
     row_count: int,
-    state_directory: Path | None = None,
+    store: ValidationStore | None = None,
     create_model: Callable[[], FloatVector] | None = None,
 ) -> Learner:
     weight, training = manifest.compute_objective_weight(row_count), manifest.job.training
-    sample_row_count = count_sample_rows(manifest.summarize_shards(), training.validation_fraction)
-    source = create_gradient_source(
-        trainer, sampler, weight, training, state_directory, manifest.encoding, sample_row_count
-    )
+    if training.validation_fraction:
+        sampler = split_shard(manifest, cast(CountedSource, sampler), row_count, store)
+    source = create_gradient_source(trainer, sampler, weight, training)
     training = resolve_gradient_floor(training, manifest.row_counts, manifest.job.data.weighting)
     return source, create_optimizer(trainer, training, create_model)
 

@@ -264,7 +264,7 @@ class Contributor:
                 gradient = self._compute_gradient(zeroed, attempt_count=1)
                 calibration = self._encode_total(gradient, task, number, horizon)
         gradient, local_steps = self._compute_gradient(first_task), self._settings.local_steps
-        if task.needs_validation and gradient.validation_revision > self._validation_revision:
+        if task.needs_validation and gradient.validation_revision != self._validation_revision:
             self._validation_revision = gradient.validation_revision
             self._validation_offset = measure_validation_offset(
                 self._source, first_task, version, self._index

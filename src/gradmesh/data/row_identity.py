@@ -1,0 +1,176 @@
+"""What identifies a row: a column, all of its values, or only its number in its file."""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import replace
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from gradmesh.data import keys, values
+from gradmesh.data.column_names import is_identifier_name, is_key_name, is_row_name
+from gradmesh.data.columns import Column, ColumnSelection
+from gradmesh.data.config import DataConfig, normalize_name
+from gradmesh.data.data_file import DataFile
+from gradmesh.data.encoding import ENCODING_VERSION, EncodingVersion, FeatureEncoding
+from gradmesh.data.files import read_chunks
+from gradmesh.data.key_text import normalize_keys
+from gradmesh.data.profiling import ColumnKind
+from gradmesh.errors import InputError, ReadError
+from gradmesh.kernels.hashing import mix_integers
+
+Hashes = NDArray[np.uint64]
+
+_SAMPLE_ROW_COUNT = 1 << 17
+# An identifier has this many values, and distinguishes this part of the distinct rows.
+_MIN_IDENTIFIER_COUNT = 100
+_MIN_IDENTIFIED_FRACTION = 0.98
+# A timestamp stays a feature, and the few rows of one second can share a role.
+_MIN_TIMESTAMP_FRACTION = 0.5
+# Fewer equal rows than this part of a shard hardly change a validation loss.
+_MIN_EQUAL_FRACTION = 0.05
+
+
+class RowIdentity(Struct, frozen=True, omit_defaults=True):
+    """A manifest stores it. Without an identifier or `uses_values`, a row has only its number.
+
+    Attributes:
+        id_column: The normalized name of the identifier.
+        is_required: Whether every file must have `id_column`, because the job names it.
+        uses_values: Whether the features identify a row that has no identifier.
+    """
+
+    id_column: str | None = None
+    is_required: bool = False
+    uses_values: bool = False
+
+    @property
+    def uses_row_numbers(self) -> bool:
+        return self.id_column is None and not self.uses_values
+
+
+class RowSample(Struct, frozen=True, omit_defaults=True):
+    """Aggregates of the first rows of a shard.
+
+    Attributes:
+        equal_fraction: The part of the rows that equal an earlier one.
+        identifying_columns: Those in which rows have equal values only if they are equal.
+        has_time_of_day: Whether any timestamp is more than a date.
+    """
+
+    equal_fraction: float = 0.0
+    distinct_row_count: int = 0
+    identifying_columns: tuple[str, ...] = ()
+    has_time_of_day: bool = False
+
+    @property
+    def has_equal_rows(self) -> bool:
+        return self.equal_fraction >= _MIN_EQUAL_FRACTION
+
+
+def hash_values(
+    column: Column, kind: ColumnKind, version: EncodingVersion = ENCODING_VERSION
+) -> Hashes:
+    """Equal values have equal hashes in every file format and type. A null has `keys.NULL_HASH`."""
+    if kind == "timestamp":
+        numbers = values.parse_timestamps(column)
+    elif kind == "numeric":
+        # The addition turns -0.0 into 0.0.
+        numbers = values.parse_numbers(column).astype(np.float32) + np.float64(0)
+    else:
+        text, indexes = normalize_keys(column, version)
+        return keys.hash_keys(text)[indexes]
+    return np.where(np.isnan(numbers), keys.NULL_HASH, numbers.view(np.uint64))
+
+
+def sample_rows(
+    files: Sequence[DataFile], config: DataConfig, kinds: Mapping[str, ColumnKind]
+) -> RowSample:
+    """Compare the rows in the columns of `kinds`, and in the ignored ones with a key's name."""
+    kinds = {**kinds, normalize_name(config.label): "boolean"}
+    ignored = {normalize_name(n) for n in config.ignore if is_key_name(n) or is_identifier_name(n)}
+    try:
+        return _sample_columns(files, ColumnSelection(kinds, ignored.__contains__), kinds)
+    except InputError as error:
+        if isinstance(error, ReadError) or not ignored:
+            raise
+        # An ignored column may have any content.
+        return _sample_columns(files, ColumnSelection(kinds), kinds)
+
+
+def find_named_identifiers(samples: Sequence[RowSample]) -> list[str]:
+    """Return the columns that identify rows by their name and values, even if rows are duplicated.
+
+    Without equal rows, a column such as `id` may identify an entity that recurs after the sample.
+    """
+    has_equal_rows = any(sample.equal_fraction for sample in samples)
+    names = filter(is_identifier_name, _find_identifying_columns(samples))
+    return [name for name in names if has_equal_rows or is_row_name(name)]
+
+
+def choose_identity(
+    samples: Sequence[RowSample],
+    config: DataConfig,
+    encoding: FeatureEncoding,
+    unique_keys: Collection[str],
+) -> RowIdentity:
+    """`unique_keys` are the columns that are no features because their keys never repeat."""
+    timestamps = [feature.name for feature in encoding.timestamp_features]
+    # Equal rows of one day can be separate events.
+    uses_values = bool(timestamps) and all(
+        sample.has_time_of_day or not sample.has_equal_rows for sample in samples
+    )
+    if config.id_column is not None:
+        return RowIdentity(normalize_name(config.id_column), True, uses_values)
+    roles, columns = config.get_roles(), _find_identifying_columns(samples)
+    unused = [name for name in columns if name not in encoding.get_column_names()]
+    candidates = [
+        *filter(is_identifier_name, unused),
+        *sorted(unique_keys),
+        *(name for name in unused if name in roles and not any(s.has_equal_rows for s in samples)),
+        # Unlike all values together, a timestamp survives the edit of another column.
+        *(name for name in timestamps if name in columns and uses_values),
+    ]
+    return RowIdentity(next(iter(candidates), None), False, uses_values)
+
+
+def _find_identifying_columns(samples: Sequence[RowSample]) -> list[str]:
+    if max(sample.distinct_row_count for sample in samples) < _MIN_IDENTIFIER_COUNT:
+        return []
+    return sorted(set.intersection(*(set(sample.identifying_columns) for sample in samples)))
+
+
+def _sample_columns(
+    files: Sequence[DataFile], selection: ColumnSelection, kinds: Mapping[str, ColumnKind]
+) -> RowSample:
+    row_hashes, column_hashes = list[Hashes](), defaultdict[str, list[Hashes]](list)
+    row_count, has_time_of_day = 0, False
+    for chunk in (chunk for file in files for chunk in read_chunks(file, selection)):
+        size = min(len(next(iter(chunk.values())).values), _SAMPLE_ROW_COUNT - row_count)
+        row_hashes.append(np.zeros(size, np.uint64))
+        for name in sorted(chunk):
+            column = replace(chunk[name], values=chunk[name].values[:size])
+            hashes = hash_values(column, kind := kinds.get(name, "categorical"))
+            row_hashes[-1] = mix_integers(row_hashes[-1] + hashes)
+            if kind == "timestamp":
+                has_time_of_day |= bool((values.parse_timestamps(column) % 86_400 > 0).any())
+            if kind == "timestamp" or name not in kinds or is_identifier_name(name):
+                column_hashes[name].append(hashes[hashes != keys.NULL_HASH])
+        if (row_count := row_count + size) == _SAMPLE_ROW_COUNT:
+            break
+    if not row_count:
+        return RowSample()
+    distinct_count = _count_distinct(row_hashes)
+    names = (
+        name
+        for name, parts in column_hashes.items()
+        if _count_distinct(parts) / distinct_count
+        >= (_MIN_TIMESTAMP_FRACTION if kinds.get(name) == "timestamp" else _MIN_IDENTIFIED_FRACTION)
+    )
+    return RowSample(1 - distinct_count / row_count, distinct_count, tuple(names), has_time_of_day)
+
+
+def _count_distinct(parts: Sequence[Hashes]) -> int:
+    hashes = np.sort(np.concatenate(parts))
+    return int(np.count_nonzero(np.diff(hashes))) + bool(len(hashes))
