@@ -81,7 +81,7 @@ def test_the_commands_merge_groups_across_sites(tmp_path, model_path, monkeypatc
     for name, table in (("a", TABLE[:500]), ("b", TABLE[500:2000])):
         write_table(tmp_path / f"{name}.csv", table)
         command = f"evaluate {model_path.name} {name}.csv --by site --histogram {name}.json"
-        lines = CliRunner().invoke(app, command).stdout.splitlines()
+        lines = CliRunner().invoke(app, f"{command} --min-bin-rows 1").stdout.splitlines()
         assert [line.split()[0] for line in lines[-4:]] == ["group", "east", "north", "west"]
     merged = CliRunner().invoke(app, "merge-histograms a.json b.json --json").stdout
     direct = CliRunner().invoke(app, f"evaluate {model_path.name} a.csv b.csv --by site --json")
@@ -130,3 +130,24 @@ def test_histograms_that_do_not_belong_together_are_refused(tmp_path, model_path
     }.items():
         with pytest.raises(InputError, match=message):
             merge_histogram_files([first, tmp_path / name])
+
+
+@pytest.mark.parametrize("row_count", [10, 25, 60, 3000])
+def test_no_bin_or_group_of_a_histogram_file_has_few_rows(tmp_path, model_path, row_count):
+    paths, output = [write_table(tmp_path / "a.csv", TABLE[:row_count])], tmp_path / "a.json"
+    direct = evaluate_files(model_path, paths, "site", output)
+    for group in json.loads(output.read_text())["groups"].values():
+        counts = [sum(group["bins"][index]) for index in sorted(group["bins"], key=int)]
+        calibration_counts = [count for count, _, _ in group["calibration"] if count]
+        assert min(counts) >= 10
+        assert set(np.cumsum(calibration_counts)) <= set(np.cumsum(counts))
+    merged = merge_histogram_files([output])
+    for name in ("row_count", "log_loss", "brier_score", "positive_rate", "predicted_rate"):
+        assert getattr(merged, name) == pytest.approx(getattr(direct, name))
+
+
+def test_a_histogram_of_a_few_rows_is_refused(tmp_path, model_path):
+    paths, output = [write_table(tmp_path / "a.csv", TABLE[:9])], tmp_path / "a.json"
+    with pytest.raises(InputError, match="9 rows would show their labels"):
+        evaluate_files(model_path, paths, None, output)
+    assert not output.exists()

@@ -95,13 +95,18 @@ def run_evaluate_command(
     ] = None,
     is_json: IsJson = False,
     factory: _Factory = None,
+    min_bin_row_count: Annotated[
+        int, Option("--min-bin-rows", min=1, help="The fewest rows in a bin of --histogram.")
+    ] = 10,
 ) -> None:
     """Measure a model on labelled rows, overall and by group."""
     from gradmesh.provisioning.factory_path import allow_factory_import
     from gradmesh.training.evaluation import evaluate_files
 
     allow_factory_import(factory, Path.cwd())
-    evaluation = evaluate_files(model_path, data_paths, group_column, histogram_path, factory)
+    evaluation = evaluate_files(
+        model_path, data_paths, group_column, histogram_path, factory, min_bin_row_count
+    )
     output.print_evaluation(evaluation, is_json=is_json)
 
 

@@ -27,6 +27,7 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
         standardize: False uses numeric columns as they are.
         max_bucket_count: The largest number of hash buckets for one categorical column. None
             is `DEFAULT_BUCKET_LIMIT`, and rejects a column with more keys than that.
+        hash_key: A secret that keys the hashes of categorical keys.
         weighting: Whether each worker or each row has equal weight in the objective.
         rescan_seconds: The time between two scans of a directory shard for new files.
     """
@@ -40,6 +41,7 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     ignore: tuple[str, ...] = ()
     standardize: bool = True
     max_bucket_count: Annotated[int, msgspec.Meta(ge=2, le=2**30)] | None = None
+    hash_key: Annotated[str, msgspec.Meta(min_length=16)] | None = None
     weighting: Literal["workers", "rows"] = "workers"
     rescan_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=10_000_000)] = 10.0
 

@@ -43,11 +43,13 @@ class CategoricalFeature(msgspec.Struct, frozen=True, kw_only=True):
     Attributes:
         key_digests: If not empty, the sorted digests of all keys in the training data. Each has
             its own bucket, and the last bucket is for unseen keys. If empty, keys are hashed.
+        hash_key: `DataConfig.hash_key`. If unset, it is no part of the fingerprint.
     """
 
     name: str
     bucket_count: int
     key_digests: tuple[int, ...] = ()
+    hash_key: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class FeatureEncoding(msgspec.Struct, frozen=True, kw_only=True):

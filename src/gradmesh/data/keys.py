@@ -4,12 +4,14 @@ A key's hash depends only on its canonical text, so it is the same in every proc
 and column type. Changing this module changes the meaning of `FeatureEncoding.format_version`.
 """
 
+import hashlib
 import math
 from collections.abc import Iterable, Sequence
 
 import numpy as np
 import pyarrow as pa
 import xxhash
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from gradmesh.data.columns import Column
@@ -23,10 +25,21 @@ NULL_HASH = np.uint64(xxhash.xxh3_64_intdigest(b""))
 _DIGEST_BITS = 24
 
 
-def hash_keys(text: pa.Array) -> NDArray[np.uint64]:
+def hash_keys(text: pa.Array, hash_key: str | None = None) -> NDArray[np.uint64]:
     """Return the hash of each canonical key in `text`."""
     keys = text.cast(pa.binary()).to_numpy(zero_copy_only=False)
-    return np.fromiter(map(xxhash.xxh3_64_intdigest, keys), np.uint64, len(keys))
+    hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, keys), np.uint64, len(keys))
+    if hash_key is None:
+        return hashes
+    # The null and the truth values are recognized by their hashes, and are no secret.
+    return np.where(np.isin(hashes, _BOOLEAN_HASHES), hashes, encrypt_hashes(hashes, hash_key))
+
+
+def encrypt_hashes(hashes: NDArray[np.uint64], hash_key: str) -> NDArray[np.uint64]:
+    """Apply AES to each value as a pseudorandom function, which a seeded XXH3 is not."""
+    cipher = Cipher(algorithms.AES(hashlib.sha256(hash_key.encode()).digest()), modes.ECB())
+    blocks = cipher.encryptor().update(hashes.astype("<u8").repeat(2).tobytes())
+    return np.frombuffer(blocks, "<u8")[::2]
 
 
 def encode_keys(
@@ -34,7 +47,7 @@ def encode_keys(
 ) -> NDArray[np.int32]:
     """Return each row's bucket within the range of `feature`."""
     text, key_indices = normalize_keys(column, version)
-    hashes = hash_keys(text)
+    hashes = hash_keys(text, feature.hash_key or None)
     if feature.key_digests:
         buckets = find_buckets(compute_digests(hashes), feature.key_digests, version)
     else:
@@ -97,8 +110,10 @@ def _compute_digest(key: str) -> int:
     return xxhash.xxh3_64_intdigest(key.encode()) >> (64 - _DIGEST_BITS)
 
 
-_BOOLEAN_DIGESTS = {
-    _compute_digest(spelling): _compute_digest(key)
+_BOOLEAN_KEYS = {
+    spelling: key
     for aliases in ({"": "", "0": "0", "1": "1"}, *BOOLEAN_SPELLINGS)
     for spelling, key in aliases.items()
 }
+_BOOLEAN_DIGESTS = {_compute_digest(s): _compute_digest(key) for s, key in _BOOLEAN_KEYS.items()}
+_BOOLEAN_HASHES = np.array([xxhash.xxh3_64_intdigest(s.encode()) for s in _BOOLEAN_KEYS], np.uint64)

@@ -138,8 +138,14 @@ class ColumnProfiler:
     """Accumulates the chunks of one column. `role` is its key in the job, if it is declared."""
 
     def __init__(
-        self, role: str | None, spelling: str, *, allows_merged_keys: bool = False
+        self,
+        role: str | None,
+        spelling: str,
+        *,
+        allows_merged_keys: bool = False,
+        hash_key: str | None = None,
     ) -> None:
+        self._hash_key = hash_key
         self._has_key_name = is_key_name(spelling)
         self._smallest_hashes = np.empty(0, np.uint64)
         self._role = role
@@ -317,7 +323,7 @@ class ColumnProfiler:
         except InputError as error:
             self._key_error = self._key_error or error
             return len(column.values)
-        hashes = keys.hash_keys(text)
+        hashes = keys.hash_keys(text, self._hash_key)
         if self._spelling_checker and not self._key_error:
             self._key_error = self._spelling_checker.add_keys(column, hashes, key_indices)
         self._key_counter.add_keys(hashes, np.bincount(key_indices, minlength=len(hashes)))

@@ -114,6 +114,7 @@ def compute_statistics(
                         roles.get(name),
                         selection.spellings.get(name, name),
                         allows_merged_keys=allows_merged_keys,
+                        hash_key=config.hash_key,
                     )
                     for name in chunk
                 }
@@ -410,14 +411,17 @@ def _allocate_buckets(name: str, sketch: tuple[int, ...], config: DataConfig) ->
             f"default {max_bucket_count:,} buckets; set data.max_bucket_count to the number of "
             "buckets that the model may have for a column, or add the column to data.ignore"
         )
+    create_feature = partial(
+        CategoricalFeature, name=name, hash_key=config.hash_key or msgspec.UNSET
+    )
     if len(sketch) < min(keys.SKETCH_SIZE, max_bucket_count):
-        return CategoricalFeature(name=name, bucket_count=len(sketch) + 1, key_digests=sketch)
+        return create_feature(bucket_count=len(sketch) + 1, key_digests=sketch)
     min_count = _MIN_BUCKETS_PER_KEY * key_count
     # With a divisor, the residues in `KeyCounts` determine the buckets.
     divisors = [d for d in range(1, math.isqrt(max_bucket_count) + 1) if max_bucket_count % d == 0]
     divisors += [max_bucket_count // divisor for divisor in divisors]
     bucket_count = min((d for d in divisors if d >= min_count), default=max_bucket_count)
-    return CategoricalFeature(name=name, bucket_count=bucket_count)
+    return create_feature(bucket_count=bucket_count)
 
 
 def _build_schema_error(name: str, first_path: str, second_path: str) -> InputError:

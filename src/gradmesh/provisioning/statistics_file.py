@@ -1,17 +1,27 @@
 """Shard statistics as a file, which a site sends to the operator instead of its rows."""
 
+import logging
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gradmesh.data.config import DataConfig
+from gradmesh.data.distribution import Distribution
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.keys import encrypt_hashes
 from gradmesh.data.shards import list_files
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import InputError, ReadError
 from gradmesh.job import load_job
 from gradmesh.training.output_file import open_output_file
+
+# The mean, variance and histogram of fewer values would nearly give the values themselves.
+_MIN_VALUE_COUNT = 10
+
+_logger = logging.getLogger(__name__)
 
 
 class _StatisticsFile(Struct):
@@ -19,6 +29,7 @@ class _StatisticsFile(Struct):
 
     roles: dict[str, str]
     statistics: ShardStatistics
+    hash_key_digest: str = ""
 
 
 def write_statistics(job_path: Path, shard_path: Path, output_path: Path) -> ShardStatistics:
@@ -26,8 +37,15 @@ def write_statistics(job_path: Path, shard_path: Path, output_path: Path) -> Sha
     if output_path.suffix != ".json":
         raise InputError(f"{output_path}: the output is JSON; give it the suffix .json")
     config = load_job(job_path).data
-    statistics = compute_statistics(shard_path, config)
-    content = msgspec.json.encode(_StatisticsFile(config.get_roles(), statistics))
+    statistics = _omit_small_distributions(compute_statistics(shard_path, config))
+    if not config.hash_key and any(c.kind == "categorical" for c in statistics.columns.values()):
+        _logger.warning(
+            "%s: without data.hash_key, any reader of this file can confirm a guessed key",
+            output_path,
+        )
+    content = msgspec.json.encode(
+        _StatisticsFile(config.get_roles(), statistics, _compute_key_digest(config))
+    )
     with open_output_file(output_path) as stream:
         stream.write(msgspec.json.format(content))
     return statistics
@@ -56,6 +74,11 @@ def read_statistics(
             f"{path}: cannot read the statistics: {error}; name a file from `gradmesh statistics`",
             error,
         ) from None
+    if content.hash_key_digest != _compute_key_digest(config):
+        raise InputError(
+            f"{path}: computed with another data.hash_key than the job has; run `gradmesh "
+            "statistics` again with the current job file"
+        )
     implied_roles = {}
     if encoding:
         implied_roles = dict.fromkeys(content.roles.keys() - encoding.get_column_names(), "ignore")
@@ -66,4 +89,26 @@ def read_statistics(
             f"{path}: computed with the column roles {content.roles}, but the job has "
             f"{config.get_roles()}; run `gradmesh statistics` again with the current job file"
         )
-    return msgspec.structs.replace(content.statistics, path=str(path))
+    return replace(content.statistics, path=str(path))
+
+
+def _omit_small_distributions(statistics: ShardStatistics) -> ShardStatistics:
+    omitted = {
+        name: replace(column, distribution=Distribution())
+        for name, column in statistics.columns.items()
+        if 0 < column.distribution.weight < _MIN_VALUE_COUNT
+    }
+    if omitted:
+        _logger.warning(
+            "%s: these columns have fewer than %d values, so only other shards set their scale: %s",
+            statistics.path,
+            _MIN_VALUE_COUNT,
+            ", ".join(omitted),
+        )
+    return replace(statistics, columns=statistics.columns | omitted)
+
+
+def _compute_key_digest(config: DataConfig) -> str:
+    if config.hash_key is None:
+        return ""
+    return encrypt_hashes(np.zeros(1, np.uint64), config.hash_key).tobytes().hex()

@@ -17,7 +17,14 @@ from gradmesh.data.reader import iterate_batches, iterate_batches_with_column
 from gradmesh.data.shards import list_files
 from gradmesh.data.values import BOOLEAN_SPELLINGS
 from gradmesh.errors import InputError
-from gradmesh.training.metrics import CalibrationBin, HistogramRecord, Metrics, ScoreHistogram
+from gradmesh.training.histogram_pooling import pool_histograms
+from gradmesh.training.metrics import (
+    CalibrationBin,
+    HistogramRecord,
+    Metrics,
+    ScoreHistogram,
+    merge_records,
+)
 from gradmesh.training.model_file import SavedModel, load_model
 from gradmesh.training.output_file import open_output_file
 from gradmesh.training.scoring import check_output_path, predict_batch
@@ -50,11 +57,13 @@ def evaluate_files(
     group_column: str | None = None,
     histogram_path: Path | None = None,
     trusted_factory: str | None = None,
+    min_bin_row_count: int = 10,
 ) -> Evaluation:
     """Evaluate by the values of `group_column`, or else by the elements of `data_paths`.
 
     Args:
         histogram_path: Receives the input of `merge_histogram_files`.
+        min_bin_row_count: The fewest rows in a bin or a group of that file.
     """
     model = load_model(model_path, trusted_factory)
     _check_disjoint(data_paths)
@@ -76,8 +85,14 @@ def evaluate_files(
             raise InputError(f"{path}: no rows to evaluate. Name data with labelled rows.")
     records = {name: histogram.create_record() for name, histogram in histograms.items()}
     if histogram_path is not None:
+        if (row_count := sum(h.row_count for h in histograms.values())) < min_bin_row_count:
+            raise InputError(
+                f"{histogram_path}: a histogram of {row_count} rows would show their labels; "
+                f"evaluate at least {min_bin_row_count} rows, or lower --min-bin-rows"
+            )
+        groups = pool_histograms(records, max(min_bin_row_count, 1))
         content = _HistogramFile(
-            model_checksum=model.checksum, group_column=group_column, groups=records
+            model_checksum=model.checksum, group_column=group_column, groups=groups
         )
         with open_output_file(histogram_path) as stream:
             stream.write(msgspec.json.encode(content))
@@ -144,9 +159,7 @@ def _create_evaluation(
 
 
 def _evaluate_records(records: Sequence[HistogramRecord]) -> GroupEvaluation:
-    histogram = ScoreHistogram()
-    for record in records:
-        histogram.add_record(record)
+    histogram = merge_records(records)
     metrics = asdict(histogram.compute_metrics())
     return GroupEvaluation(**metrics, calibration=histogram.compute_calibration())
 

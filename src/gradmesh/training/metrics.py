@@ -1,5 +1,6 @@
 """Classification metrics from score histograms, which stream and merge in constant memory."""
 
+from collections.abc import Iterable
 from itertools import pairwise
 from typing import Annotated
 
@@ -69,9 +70,12 @@ class HistogramRecord(Struct, frozen=True, kw_only=True):
     extra_bits: Annotated[int, Meta(ge=0, le=_MAX_EXTRA_BITS)] = 0
 
     def __post_init__(self) -> None:
-        row_count = sum(map(sum, self.bins.values()))
-        if not 0 < row_count == sum(count for count, _, _ in self.calibration):
+        if not 0 < sum(map(sum, self.bins.values())) == self.row_count:
             raise ValueError("bins and calibration must have the same positive row count")
+
+    @property
+    def row_count(self) -> float:
+        return sum(count for count, _, _ in self.calibration)
 
 
 class ScoreHistogram:
@@ -168,6 +172,13 @@ class ScoreHistogram:
         starts = np.flatnonzero(np.diff(indexes, prepend=-1))
         self._counts = np.add.reduceat(np.hstack([self._counts, counts])[:, order], starts, axis=1)
         self._indexes, self._extra_bits = indexes[starts], bits
+
+
+def merge_records(records: Iterable[HistogramRecord]) -> ScoreHistogram:
+    histogram = ScoreHistogram()
+    for record in records:
+        histogram.add_record(record)
+    return histogram
 
 
 def _compute_ranking_metrics(

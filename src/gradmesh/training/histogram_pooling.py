@@ -1,0 +1,53 @@
+"""Pools the bins and groups of histograms that leave their site, so that none shows single rows."""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from gradmesh.training.metrics import HistogramRecord, merge_records
+
+OTHER_GROUP_NAME = "(other)"
+
+
+def pool_histograms(
+    records: Mapping[str, HistogramRecord], min_row_count: int
+) -> dict[str, HistogramRecord]:
+    """Give each group and bin `min_row_count` rows, which `records` must have together."""
+    groups, others = dict(records), list[HistogramRecord]()
+    for name in sorted(records, key=lambda n: (n != OTHER_GROUP_NAME, records[n].row_count)):
+        is_incomplete = 0 < sum(record.row_count for record in others) < min_row_count
+        if is_incomplete or records[name].row_count < min_row_count or name == OTHER_GROUP_NAME:
+            others.append(groups.pop(name))
+    if others:
+        groups[OTHER_GROUP_NAME] = merge_records(others).create_record()
+    return {name: _pool_bins(record, min_row_count) for name, record in groups.items()}
+
+
+def _pool_bins(record: HistogramRecord, min_row_count: int) -> HistogramRecord:
+    """No pool spans two calibration bins, because the difference would show a few rows."""
+    indexes = np.array(sorted(record.bins))
+    counts = np.array([record.bins[index] for index in indexes.tolist()])
+    row_counts, sums = counts.sum(axis=1), np.array(record.calibration)
+    calibration, owners = np.zeros_like(sums), np.zeros(len(sums), np.intp)
+    for pool, center in _find_pools(sums[:, 0].astype(int).tolist(), min_row_count):
+        calibration[center], owners[pool] = sums[pool].sum(axis=0), center
+    owners = owners[sums[:, 0].cumsum().searchsorted(row_counts.cumsum())]
+    bins: dict[int, tuple[int, int]] = {}
+    for members in (np.flatnonzero(owners == owner) for owner in np.unique(owners)):
+        for pool, center in _find_pools(row_counts[members].tolist(), min_row_count):
+            bins[int(indexes[members[center]])] = tuple(counts[members[pool]].sum(axis=0).tolist())
+    return replace(record, bins=bins, calibration=list(map(tuple, calibration.tolist())))
+
+
+def _find_pools(row_counts: Sequence[int], min_row_count: int) -> list[tuple[slice, int]]:
+    """Return runs of bins, and the bin of each one's median row. The first has the remainder."""
+    pools, stop, pool_size, remaining_count = [], len(row_counts), 0, sum(row_counts)
+    for start in reversed(range(stop)):
+        pool_size += row_counts[start]
+        remaining_count -= row_counts[start]
+        if start == 0 or min(pool_size, remaining_count) >= min_row_count:
+            offset = np.cumsum(row_counts[start:stop]).searchsorted(pool_size / 2)
+            pools.append((slice(start, stop), start + int(offset)))
+            stop, pool_size = start, 0
+    return pools
