@@ -124,7 +124,7 @@ def test_later_segments_are_decoded_on_another_thread(create_sampler, layout, mo
 
 def test_restart_reuses_the_cache(create_sampler, monkeypatch):
     expected = read_rows(create_sampler("csv"), [5])
-    monkeypatch.delattr(sampler_module, "encode_file")
+    monkeypatch.setattr(sampler_module, "encode_file", pytest.fail)
     np.testing.assert_array_equal(read_rows(create_sampler("csv"), [5]), expected)
 
 
