@@ -109,6 +109,8 @@ def test_a_site_dials_all_by_default_and_an_undialed_site_does_not_listen(worksp
 def test_statistics_files_give_the_same_encoding_as_the_shards(workspace):
     job_path, directory = workspace.write_file("job.toml", DATA), workspace.path / "statistics"
     for shard in (workspace.path / "shards").iterdir():
+        header, rows = shard.read_text().split("\n", 1)
+        shard.write_text(f"{header}\n{10 * rows}")
         write_statistics(job_path, shard, directory / f"{shard.stem}.json")
     assert check_job(job_path, directory).manifest.encoding == check_job(job_path).manifest.encoding
     workspace.write_file("job.toml", DATA + "categorical = ['x00']")

@@ -156,6 +156,10 @@ def _read_record(state_directory: Path) -> ShardRecord:
 def compute_row_digest(shard: ShardStatistics) -> str:
     """Identify the rows in any file format and order. Kits store the result."""
     columns = {name: _summarize_column(column) for name, column in shard.columns.items()}
+    value_counts = [c.distribution.weight for c in shard.columns.values() if c.kind == "numeric"]
+    if value_counts and not any(value_counts):
+        # The statistics file of a tiny shard omits its values.
+        columns[""] = shard.fingerprint
     summary = shard.row_count, shard.positive_count, columns
     return xxhash.xxh3_64_hexdigest(msgspec.json.encode(summary, order="sorted"))
 

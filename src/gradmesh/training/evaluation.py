@@ -17,7 +17,7 @@ from gradmesh.data.reader import iterate_batches, iterate_batches_with_column
 from gradmesh.data.shards import list_files
 from gradmesh.data.values import BOOLEAN_SPELLINGS
 from gradmesh.errors import InputError
-from gradmesh.training.histogram_pooling import pool_histograms
+from gradmesh.training.histogram_pooling import pool_histograms, spread_pools
 from gradmesh.training.metrics import (
     CalibrationBin,
     HistogramRecord,
@@ -118,7 +118,7 @@ def merge_histogram_files(paths: Sequence[Path]) -> Evaluation:
         if (first_index := files.index(file)) != index:
             raise InputError(f"{path} is a copy of {paths[first_index]}; name each histogram once")
         for name, record in file.groups.items():
-            groups[str(path) if file.group_column is None else name].append(record)
+            groups[str(path) if file.group_column is None else name].append(spread_pools(record))
     return _create_evaluation(groups, files[0].group_column)
 
 

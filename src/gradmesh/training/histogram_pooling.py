@@ -1,5 +1,6 @@
 """Pools the bins and groups of histograms that leave their site, so that none shows single rows."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from gradmesh.training.metrics import HistogramRecord, merge_records
 
 OTHER_GROUP_NAME = "(other)"
+_MAX_PART_COUNT = 16
 
 
 def pool_histograms(
@@ -24,6 +26,19 @@ def pool_histograms(
     return {name: _pool_bins(record, min_row_count) for name, record in groups.items()}
 
 
+def spread_pools(record: HistogramRecord) -> HistogramRecord:
+    """Spread each label's rows evenly over their pool. Ties would lower the precision."""
+    bins = defaultdict[int, list[int]](lambda: [0, 0])
+    for index, counts in record.bins.items():
+        size = record.pool_sizes.get(index, 1)
+        for label, count in enumerate(counts):
+            part_count = min(count, max(size, 1), _MAX_PART_COUNT)
+            for part in range(part_count):
+                offset = size * (2 * part + 1) // (2 * part_count)
+                bins[index + offset][label] += (count + part) // part_count
+    return replace(record, bins={index: (n, p) for index, (n, p) in bins.items()}, pool_sizes={})
+
+
 def _pool_bins(record: HistogramRecord, min_row_count: int) -> HistogramRecord:
     """No pool spans two calibration bins, because the difference would show a few rows."""
     indexes = np.array(sorted(record.bins))
@@ -33,11 +48,17 @@ def _pool_bins(record: HistogramRecord, min_row_count: int) -> HistogramRecord:
     for pool, center in _find_pools(sums[:, 0].astype(int).tolist(), min_row_count):
         calibration[center], owners[pool] = sums[pool].sum(axis=0), center
     owners = owners[sums[:, 0].cumsum().searchsorted(row_counts.cumsum())]
-    bins: dict[int, tuple[int, int]] = {}
+    bins, pool_sizes = dict[int, tuple[int, int]](), dict[int, int]()
     for members in (np.flatnonzero(owners == owner) for owner in np.unique(owners)):
         for pool, center in _find_pools(row_counts[members].tolist(), min_row_count):
-            bins[int(indexes[members[center]])] = tuple(counts[members[pool]].sum(axis=0).tolist())
-    return replace(record, bins=bins, calibration=list(map(tuple, calibration.tolist())))
+            pooled, index = members[pool], int(indexes[members[center]])
+            # The rows of a bin that needs no pooling stay tied.
+            if row_counts[pooled].max() < min_row_count:
+                index = int(indexes[pooled[0]])
+                pool_sizes[index] = int(indexes[pooled[-1]]) - index + 1
+            bins[index] = tuple(counts[pooled].sum(axis=0).tolist())
+    pooled_sums = list(map(tuple, calibration.tolist()))
+    return replace(record, bins=bins, calibration=pooled_sums, pool_sizes=pool_sizes)
 
 
 def _find_pools(row_counts: Sequence[int], min_row_count: int) -> list[tuple[slice, int]]:

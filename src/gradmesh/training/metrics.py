@@ -60,7 +60,8 @@ class CalibrationBin(Struct, frozen=True, kw_only=True):
 class HistogramRecord(Struct, frozen=True, kw_only=True):
     """A `ScoreHistogram` without its empty bins. `bins` maps an index to its label counts.
 
-    A unit of the logit has `_BINS_PER_LOGIT << extra_bits` bins.
+    A unit of the logit has `_BINS_PER_LOGIT << extra_bits` bins. `pool_sizes` has the number of
+    consecutive bins that a bin stands for, if it was pooled with later ones.
     """
 
     bins: dict[Annotated[int, Meta(ge=0, lt=_BIN_COUNT << _MAX_EXTRA_BITS)], tuple[_Count, _Count]]
@@ -68,6 +69,7 @@ class HistogramRecord(Struct, frozen=True, kw_only=True):
     log_loss_sum: _Sum
     squared_error_sum: _Sum
     extra_bits: Annotated[int, Meta(ge=0, le=_MAX_EXTRA_BITS)] = 0
+    pool_sizes: dict[int, _Count] = {}
 
     def __post_init__(self) -> None:
         if not 0 < sum(map(sum, self.bins.values())) == self.row_count:

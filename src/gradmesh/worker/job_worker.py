@@ -100,7 +100,7 @@ def run_worker(
                     f"{row_count:,}; mount or restore its shard, and start it again"
                 )
             save_shard_record(state_directory, shard_record)
-            signed_digests = kit.get_shard_fingerprints().get(index, ())
+            signed_digests = kit.get_signed_shards(with_former_members=True)[index].fingerprint
             has_signed_files = shard_record.accepted_digests.issuperset(signed_digests)
             store = ValidationStore(state_directory, event_log.write_event, has_signed_files)
             learner = create_worker_learner(
