@@ -50,10 +50,24 @@ def delete_delta_rows(root, indices):
     )
 
 
-def create_iceberg_table(root):
-    catalog = SqlCatalog("test", uri="sqlite:///:memory:", warehouse=root.parent.as_uri())
+class HintingCatalog(SqlCatalog):
+    def commit_table(self, table, *arguments):
+        response = super().commit_table(table, *arguments)
+        hint_file = table.io.new_output(f"{table.location()}/metadata/version-hint.text")
+        with hint_file.create(overwrite=True) as stream:
+            stream.write(response.metadata_location.encode())
+        return response
+
+
+def create_iceberg_table(root, catalog_uri=None, **options):
+    """Without `catalog_uri`, each commit is recorded in version-hint.text."""
+    catalog_type = SqlCatalog if catalog_uri else HintingCatalog
+    uri = catalog_uri or "sqlite:///:memory:"
+    catalog = catalog_type("test", uri=uri, warehouse=root.parent.as_uri())
     catalog.create_namespace("test")
-    return catalog.create_table("test.rows", create_rows(0, 1).schema, location=root.as_uri())
+    return catalog.create_table(
+        "test.rows", create_rows(0, 1).schema, location=root.as_uri(), **options
+    )
 
 
 def delete_iceberg_rows(

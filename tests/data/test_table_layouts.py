@@ -36,7 +36,8 @@ def test_iceberg_table_whose_highest_version_is_outdated_is_refused(tmp_path):
     table = writers.create_iceberg_table(root := tmp_path / "table")
     table.append(create_rows(0, 4))
     min(root.glob("metadata/*.metadata.json")).rename(root / "metadata/v2.metadata.json")
-    with pytest.raises(InputError, match="is newer"):
+    (root / "metadata/version-hint.text").write_text("2")
+    with pytest.raises(InputError, match="only its catalog knows"):
         read_column(root, "row")
 
 

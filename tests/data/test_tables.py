@@ -161,8 +161,9 @@ def test_iceberg_equality_deletes_are_refused(root, monkeypatch):
 def test_two_iceberg_tables_at_one_location_are_refused(root):
     dropped_table = writers.create_iceberg_table(root)
     dropped_table.append(create_rows(0, 3))
+    (root / "metadata/version-hint.text").unlink()
     writers.create_iceberg_table(root)
-    with pytest.raises(InputError, match="can be its current version"):
+    with pytest.raises(InputError, match="only its catalog knows"):
         read_column(root, "row")
 
 

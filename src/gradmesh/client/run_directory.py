@@ -122,8 +122,8 @@ class RunDirectory:
         if (path := resolve_directories(data_path)) != resolve_directories(Path(root, old_name)):
             shards[index] = str(path).removeprefix(f"{root}/")
         files = {n: f for n, f in record.files.items() if not Path(n).is_relative_to(old_name)}
-        for file in list_files(shard := Path(root, shards[index])):
-            name = str(shards[index] / file.relative_to(shard))
+        for file in list_files(Path(root, shards[index])):
+            name = str(file) if os.path.isabs(shards[index]) else str(file).removeprefix(f"{root}/")
             files[name] = fingerprint_file(file, record.files.get(name))
         record = msgspec.structs.replace(record, shards=shards, files=files)
         return write_atomically(self.record_path, msgspec.json.encode(record))

@@ -5,7 +5,7 @@ PyArrow's messages quote row values, so they are replaced here and never chained
 
 import os
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -37,16 +37,37 @@ def translate_read_errors(file: Path) -> Iterator[None]:
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         if cause := find_os_error(error):
             raise ReadError(f"{file}: {cause.strerror}; check its file system", cause) from None
+        if _read_magic(file) == b"PARE" or _is_decryption_error(error):
+            raise InputError(
+                f"{file}: the file has Parquet's modular encryption, for which gradmesh has no "
+                "keys; export it without encryption, onto an encrypted disk if necessary"
+            ) from None
         raise InputError(
             f"{file}: the file is corrupt, truncated, or not a valid Parquet or CSV file; "
             "copy or export it again"
         ) from None
 
 
+def _read_magic(file: Path) -> bytes:
+    """Return the first four bytes, if they are also the last four."""
+    with suppress(OSError), file.open("rb") as stream:
+        head = stream.read(4)
+        stream.seek(-4, os.SEEK_END)
+        return head if head == stream.read() else b""
+    return b""
+
+
+def _is_decryption_error(error: Exception) -> bool:
+    """A file with a plaintext footer fails at its first encrypted column."""
+    return isinstance(error, OSError) and "decrypt" in str(error).lower()
+
+
 def is_parquet(file: Path) -> bool:
     """Return whether `file` has the suffix or the magic number of Parquet."""
     with translate_read_errors(file), file.open("rb") as stream:
-        return file.suffix.lower() == ".parquet" or stream.read(5) == b"PAR1\x15"
+        if file.suffix.lower() == ".parquet" or (head := stream.read(5)) == b"PAR1\x15":
+            return True
+    return head.startswith((b"PAR1", b"PARE")) and bool(_read_magic(file))
 
 
 def read_chunks(

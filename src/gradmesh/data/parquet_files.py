@@ -1,6 +1,7 @@
 """Streaming of Parquet. No batch is returned unless its length agrees with the footer."""
 
 import itertools
+import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -13,10 +14,13 @@ from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.parquet_pages import hide_empty_pages
 from gradmesh.data.tables import records
+from gradmesh.errors import InputError
 
 _MAX_CHUNK_ROW_COUNT = 1 << 16
 _MAX_CHUNK_VALUE_COUNT = 1 << 20
 _BUFFER_BYTES = 1 << 16
+# The data files of Iceberg's own libraries, and those of Trino.
+_ICEBERG_FILE_NAME = re.compile(r"([0-9]{5}-[0-9]+|[0-9_]{22}\w{5})-[0-9a-f]{8}-[0-9a-f-]{27}")
 
 
 def open_parquet(source: Path | pa.Buffer) -> pq.ParquetFile:
@@ -64,8 +68,18 @@ def match_columns(
     if file.table_entry and file.table_entry.schema:
         columns = records.map_columns(file.table_entry.schema, schema)
         header, stored_names = list(columns), list(columns.values())
+    elif file.name and _ICEBERG_FILE_NAME.match(file.path.name) and _has_field_ids(schema):
+        raise InputError(
+            f"{file}: the file is from an Iceberg table whose metadata is elsewhere, so it may be "
+            "deleted or uncommitted; name the table's current .metadata.json file as the shard, "
+            "or rename the files if all of them are current"
+        )
     indices = selection.match_header(file.path, header)
     return {name: stored_names[index] for name, index in indices.items()}
+
+
+def _has_field_ids(schema: pa.Schema) -> bool:
+    return all(b"PARQUET:field_id" in (field.metadata or {}) for field in schema)
 
 
 def count_stored_rows(metadata: pq.FileMetaData) -> list[int]:

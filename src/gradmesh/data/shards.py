@@ -4,11 +4,24 @@ import os
 import re
 from collections.abc import Iterable
 from fnmatch import fnmatch
+from functools import cache
 from pathlib import Path
 
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile, parse_partition_values
-from gradmesh.data.tables.snapshot import TableEntry, detect_format, find_table, load_snapshot
+from gradmesh.data.tables.plain_directories import (
+    check_no_file_is_skipped,
+    find_uncommitted_spark_files,
+    is_data_name,
+    list_data_children,
+)
+from gradmesh.data.tables.snapshot import (
+    TableEntry,
+    detect_format,
+    find_table,
+    get_table_directory,
+    load_snapshot,
+)
 from gradmesh.errors import InputError, translate_os_errors
 from gradmesh.paths import (
     expand_glob,
@@ -19,10 +32,6 @@ from gradmesh.paths import (
     suppress_absence,
 )
 
-# Names of metadata, checksum and lock files from Spark, Hadoop, operating systems and Excel.
-_METADATA_PREFIXES = (".", "_", "~$")
-# Names under which programs write a file before they rename it.
-_TEMPORARY_SUFFIXES = (".tmp", ".part", ".partial", ".crdownload", ".filepart", "._COPYING_")
 _PARTITION_DIRECTORY = re.compile(r"([^/=]+)=([^/]*)/")
 _DIGITS = re.compile(r"([0-9]+)")
 
@@ -64,7 +73,10 @@ def list_data_files(shard: Path) -> list[DataFile]:
                 f"{shard}: the file is in a table's directory, but not in its current version; "
                 "name the table's directory, or move the file out of it"
             )
-    return [DataFile(shard, name, entry) for name, entry in entries]
+        if not entries and find_table(shard) is None:
+            check_no_file_is_skipped(shard)
+        directory = get_table_directory(shard)
+    return [DataFile(directory, name, entry) for name, entry in entries]
 
 
 def _drop_linked_duplicates(shard: Path, entries: _Entries) -> _Entries:
@@ -131,8 +143,7 @@ def _check_partition_is_complete(path: Path, prefix: str, names: Iterable[str]) 
 def _scan_directory(directory: Path, links: list[str]) -> _Entries:
     if not is_directory(directory):
         raise _build_missing_error(directory)
-    with os.scandir(directory) as iterator:
-        children = {child.name: child for child in iterator if _is_data_name(child.name)}
+    children = list_data_children(directory)
     links += (child.path for child in children.values() if child.is_symlink())
     entries: _Entries = []
     for name in sorted(children, key=compute_sort_key):
@@ -143,7 +154,8 @@ def _scan_directory(directory: Path, links: list[str]) -> _Entries:
         may_be_table = children[name].is_symlink() or detect_format(path)
         nested = _list_entries(path, links) if may_be_table else _scan_directory(path, links)
         entries += ((f"{name}/{nested_name}", entry) for nested_name, entry in nested)
-    return entries
+    uncommitted_names = find_uncommitted_spark_files(directory, [name for name, _ in entries])
+    return [entry for entry in entries if entry[0] not in uncommitted_names]
 
 
 def _build_missing_error(path: Path) -> InputError:
@@ -155,29 +167,31 @@ def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
         return [base_directory / pattern]
     base_part_count = 0 if os.path.isabs(pattern) else len(base_directory.parts)
     # A wildcard does not match a directory such as Spark's `_temporary`.
-    explicit_parts = [part for part in Path(pattern).parts if not _is_data_name(part)]
-    paths = (
-        path
-        for path in expand_glob(base_directory, pattern)
-        if all(
-            _is_data_name(part) or any(fnmatch(part, item) for item in explicit_parts)
-            for part in path.parts[base_part_count:]
+    explicit_parts = [part for part in Path(pattern).parts[:-1] if not is_data_name(part)]
+    list_names = cache(list_data_children)
+
+    def is_selected(path: Path) -> bool:
+        directories = path.parents[: max(len(path.parts) - base_part_count - 1, 0)]
+        return (
+            all(
+                is_data_name(directory.name)
+                or any(fnmatch(directory.name, part) for part in explicit_parts)
+                or directory.name in list_names(directory.parent)
+                for directory in directories
+            )
+            and path.name in list_names(path.parent)
+            and not any(find_uncommitted_spark_files(item, [path.name]) for item in directories)
+            # A part of a table that has no current file is not a shard.
+            and _list_table_entries(path) != []
         )
-    )
-    # A part of a table that has no current file is not a shard.
-    matches = [
-        path for path in paths if _is_data_name(path.name) and _list_table_entries(path) != []
-    ]
+
+    matches = list(filter(is_selected, expand_glob(base_directory, pattern)))
     if not matches:
         raise InputError(
             f"data.shards: {pattern!r} matches no file in {base_directory}; "
             "correct the pattern, which is relative to the job file"
         )
     return sorted(matches, key=lambda path: (compute_sort_key(str(path))[0], path))
-
-
-def _is_data_name(name: str) -> bool:
-    return not name.startswith(_METADATA_PREFIXES) and not name.endswith(_TEMPORARY_SUFFIXES)
 
 
 def compute_sort_key(name: str) -> tuple[list[str | int], str]:
@@ -202,6 +216,8 @@ def find_shared_path(shards: list[Path], label: str) -> Path | None:
         links: list[str] = []
         if is_directory(selected) and find_table(selected) is None:
             _scan_directory(selected, links)
+        elif get_table_directory(selected) != selected:
+            links += map(str, list_files(selected))
         targets = set(map(resolve_path, [selected, *map(Path, links)]))
         link_targets |= targets - {resolve_path(selected)}
         paths += sorted(target for target in targets if targets.isdisjoint(target.parents))

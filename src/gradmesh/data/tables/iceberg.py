@@ -1,7 +1,7 @@
-"""Iceberg without a catalog, with schema evolution, position deletes and deletion vectors."""
+"""Iceberg, with schema evolution, position deletes and deletion vectors."""
 
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,7 +10,6 @@ import pyarrow as pa
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.io.pyarrow import PyArrowFile, PyArrowFileIO, schema_to_pyarrow
 from pyiceberg.manifest import DataFile, FileFormat
-from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable
 from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
 from pyiceberg.table.metadata import TableMetadata
@@ -19,13 +18,13 @@ from pyiceberg.transforms import IdentityTransform
 
 from gradmesh.data.parquet_files import open_parquet, read_row_groups
 from gradmesh.data.tables import records
-from gradmesh.data.tables.snapshot import Snapshot, TableEntry
-from gradmesh.errors import InputError
-from gradmesh.paths import (
-    list_children,
+from gradmesh.data.tables.iceberg_versions import (
+    fetch_catalog_version,
+    find_local_version,
+    read_metadata,
 )
-
-_METADATA_VERSION = re.compile(r"v?([0-9]+)[-.]")
+from gradmesh.data.tables.snapshot import Snapshot, TableEntry, get_table_directory
+from gradmesh.errors import InputError
 
 
 class _RelocatedFileIO(PyArrowFileIO):
@@ -48,9 +47,14 @@ class _RelocatedFileIO(PyArrowFileIO):
         return super().new_input(str(self.get_path(location)))
 
 
-def read_snapshot(root: Path) -> Snapshot:
-    metadata = _read_current_metadata(root)
-    file_io = _RelocatedFileIO(metadata.location, root)
+def read_snapshot(source: Path) -> Snapshot:
+    """`source` is the table's directory, or the metadata file of one version."""
+    root = get_table_directory(source)
+    local_path = find_local_version(root) if source == root else source
+    metadata = read_metadata(local_path or fetch_catalog_version(root))
+    # The path of such a file says nothing about the table's directory.
+    is_relocated = source == root or "write.metadata.path" not in metadata.properties
+    file_io = _RelocatedFileIO(metadata.location if is_relocated else str(root), root)
     table = StaticTable((root.name,), metadata, str(root), file_io, NoopCatalog("local"))
     try:
         tasks = list(table.scan().plan_files())
@@ -83,41 +87,12 @@ def read_snapshot(root: Path) -> Snapshot:
         )
         for field in metadata.schema().fields
     )
-    return Snapshot(entries, records.encode_schema(columns), uuid=str(metadata.table_uuid))
-
-
-def _read_current_metadata(root: Path) -> TableMetadata:
-    """Return the highest version, unless another file could be the one that the catalog names."""
-    versions = defaultdict(list)
-    for path in list_children(root / "metadata", "*.metadata.json"):
-        if match := _METADATA_VERSION.match(path.name):
-            versions[int(match[1])].append(path)
-    # A dropped table leaves its versions beside those of a new one at the same location.
-    candidates = {
-        path: FromInputFile.table_metadata(PyArrowFileIO().new_input(str(path)))
-        for version, paths in versions.items()
-        if Counter(map(_has_hadoop_name, paths))
-        - Counter(map(_has_hadoop_name, versions.get(version + 1, ())))
-        for path in paths
-    }
-    latest_path, *other_paths = versions[max(versions)]
-    if other_paths or len({metadata.table_uuid for metadata in candidates.values()}) > 1:
-        raise InputError(
-            f"any of {', '.join(sorted(path.name for path in candidates))} can be its current "
-            "version; run remove_orphan_files on the table, or write it to a new directory"
-        )
-    # A catalog that registers a table with Hadoop's file names numbers its commits from 0 again.
-    for path, metadata in candidates.items():
-        if metadata.last_updated_ms > candidates[latest_path].last_updated_ms:
-            raise InputError(
-                f"{latest_path.name} has the highest version number, but {path.name} is newer; "
-                "move the metadata files of the earlier catalog out of the directory"
-            )
-    return candidates[latest_path]
-
-
-def _has_hadoop_name(path: Path) -> bool:
-    return path.name.startswith("v")
+    return Snapshot(
+        entries,
+        records.encode_schema(columns),
+        uuid=str(metadata.table_uuid),
+        is_from_catalog=not local_path,
+    )
 
 
 def _get_implicit_values(file: DataFile, metadata: TableMetadata) -> dict[str, pa.Scalar]:

@@ -7,6 +7,7 @@ workers, and its memory would stay in each of them. Imports neither NumPy nor Py
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from msgspec import Struct
 from gradmesh.errors import GradmeshError, InputError, ReadError
 from gradmesh.paths import (
     is_directory,
+    is_regular_file,
     list_children,
     resolve_path,
     suppress_absence,
@@ -32,10 +34,19 @@ class TableFormat(NamedTuple):
     log_patterns: tuple[str, ...]
 
 
+ICEBERG_METADATA_SUFFIX = ".metadata.json"
+# One command lists a table several times, and a catalog's commit changes no file.
+CATALOG_CACHE_SECONDS = 5.0
+_ICEBERG = TableFormat(
+    "Iceberg",
+    "iceberg",
+    "metadata/*.metadata.json",
+    ("metadata/*.metadata.json", "metadata/version-hint.text"),
+)
 _TABLE_FORMATS = (
     TableFormat("Delta Lake", "delta", "_delta_log", ("_delta_log/*",)),
     TableFormat("Hudi", "hudi", ".hoodie", (".hoodie/*", ".hoodie/timeline/*")),
-    TableFormat("Iceberg", "iceberg", "metadata/*.metadata.json", ("metadata/*.metadata.json",)),
+    _ICEBERG,
 )
 # A streaming sink that was converted to a table keeps its outdated log.
 _FORMATS = (
@@ -76,12 +87,14 @@ class Snapshot(Struct):
     schema: bytes = b""
     derived_formats: tuple[str, ...] = ()
     uuid: str = ""
+    is_from_catalog: bool = False
 
 
 # A message for an invalid table, or the errno of an I/O error.
 SnapshotResult = Snapshot | str | int
 
-_cached_snapshots: dict[Path, tuple[int, Snapshot]] = {}
+# The hash of the log, the time of the read, and its result.
+_cached_snapshots: dict[Path, tuple[int, float, Snapshot]] = {}
 
 
 def detect_format(directory: Path) -> TableFormat | None:
@@ -102,27 +115,39 @@ def _has_log(directory: Path, table_format: TableFormat) -> bool:
 def find_table(path: Path) -> tuple[Path, TableFormat] | None:
     """Return the root and the format of the table that is, or contains, `path`.
 
-    The root is resolved, unless `path` leads out of it through a symbolic link.
+    The root is resolved, unless `path` leads out of it through a symbolic link. An Iceberg
+    metadata file is the root of its own version.
     """
     real_path, absolute_path = resolve_path(path), Path(os.path.abspath(path))
+    if get_table_directory(real_path) != real_path:
+        return real_path, _ICEBERG
     for root in (real_path, *real_path.parents, *absolute_path.parents):
         if table_format := detect_format(root):
             return root, table_format
     return None
 
 
+def get_table_directory(path: Path) -> Path:
+    """Return the directory to which the names of the entries of the shard `path` are relative."""
+    target = resolve_path(path)
+    is_version = target.name.endswith(ICEBERG_METADATA_SUFFIX) and is_regular_file(target)
+    return target.parent.parent if is_version else path
+
+
 def load_snapshot(root: Path, table_format: TableFormat) -> Snapshot:
     """Return the current version. The library runs again only after the log has changed."""
     log_hash = _hash_logs(root := resolve_path(root))
-    if root not in _cached_snapshots or _cached_snapshots[root][0] != log_hash:
+    cached_hash, read_time, snapshot = _cached_snapshots.get(root, (None, 0.0, Snapshot({})))
+    is_expired = snapshot.is_from_catalog and time.monotonic() > read_time + CATALOG_CACHE_SECONDS
+    if cached_hash != log_hash or is_expired:
         snapshot = _read_snapshot(root, table_format)
         _check_logs_agree(root, table_format, snapshot)
         snapshot.entries = {
             name: msgspec.structs.replace(entry, name=name, schema=snapshot.schema)
             for name, entry in snapshot.entries.items()
         }
-        _cached_snapshots[root] = log_hash, snapshot
-    return _cached_snapshots[root][1]
+        _cached_snapshots[root] = log_hash, time.monotonic(), snapshot
+    return snapshot
 
 
 def _check_logs_agree(root: Path, table_format: TableFormat, snapshot: Snapshot) -> None:
@@ -147,6 +172,8 @@ def _check_logs_agree(root: Path, table_format: TableFormat, snapshot: Snapshot)
 
 
 def _hash_logs(root: Path) -> int:
+    if is_regular_file(root):
+        return root.stat().st_mtime_ns
     versions = set()
     for pattern in (pattern for item in _FORMATS for pattern in item.log_patterns):
         directory_name, name_pattern = os.path.split(pattern)
