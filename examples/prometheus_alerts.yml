@@ -1,5 +1,6 @@
 # Alert rules for workers that run with `gradmesh worker --metrics`. docs/monitoring.md has the
 # metrics. Every worker reports on the whole cluster, so each rule combines the scraped workers.
+# If scrape targets have a `site` label, Prometheus renames the members' site to `exported_site`.
 groups:
   - name: gradmesh
     rules:
@@ -13,7 +14,9 @@ groups:
 
       # A weight recovers within about 4% of the job's rounds. Raise `for` to that time.
       - alert: GradmeshWorkerUnderweighted
-        expr: quantile by (job_id, site) (0.5, gradmesh_underweighted_members) > 0
+        expr: >
+          quantile by (job_id, site) (0.5,
+            label_replace(gradmesh_underweighted_members, "site", "$1", "exported_site", "(.+)")) > 0
         for: 10m
         labels:
           severity: warning
@@ -32,7 +35,9 @@ groups:
           remedy: "`gradmesh status KIT` names them. Start them, repair their links, or remove them."
 
       - alert: GradmeshWorkerLimited
-        expr: quantile by (job_id, site) (0.5, gradmesh_limited_members) > 0
+        expr: >
+          quantile by (job_id, site) (0.5,
+            label_replace(gradmesh_limited_members, "site", "$1", "exported_site", "(.+)")) > 0
         for: 10m
         labels:
           severity: warning
@@ -40,9 +45,23 @@ groups:
           summary: The data of workers in site {{ $labels.site }} counts less, because their gradients are clipped.
           remedy: Find them with `gradmesh status KIT`. Correct their shards, or run `gradmesh members allow` or `revoke`.
 
+      # Only a worker itself can report its rejected files, so one report is enough.
+      - alert: GradmeshFilesRejected
+        expr: >
+          max by (job_id, site) (
+            label_replace(gradmesh_rejecting_members, "site", "$1", "exported_site", "(.+)")) > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: Workers in site {{ $labels.site }} do not train on some files of their shards.
+          remedy: "`gradmesh audit KIT` lists the files and the causes. Correct or delete the files."
+
       # The median ignores a cut-off worker, to which all others look unreachable.
       - alert: GradmeshWorkerUnreachable
-        expr: quantile by (job_id, site) (0.5, gradmesh_members{state="unreachable"}) > 0
+        expr: >
+          quantile by (job_id, site) (0.5,
+            label_replace(gradmesh_members{state="unreachable"}, "site", "$1", "exported_site", "(.+)")) > 0
         for: 5m
         labels:
           severity: warning

@@ -8,6 +8,8 @@ from pathlib import Path
 
 # Any other error may pass without a change to the command, so a service should restart after it.
 _PATH_ERRORS = {"ENOENT", "ENOTDIR", "EISDIR", "EEXIST", "EACCES", "EPERM", "ELOOP", "ENAMETOOLONG"}
+_UNSUPPORTED_ERRORS = (errno.ENOSYS, errno.EOPNOTSUPP, errno.ENOLCK, errno.ENODEV)
+_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EIO, *_UNSUPPORTED_ERRORS)
 
 
 class GradmeshError(Exception):
@@ -39,6 +41,23 @@ class DivergenceError(GradmeshError):
 
 def is_path_error(error: OSError) -> bool:
     return errno.errorcode.get(error.errno or 0) in _PATH_ERRORS
+
+
+@contextmanager
+def report_file_errors() -> Iterator[None]:
+    """Turn an OSError of a file system into a `GradmeshError` with a remedy."""
+    try:
+        yield
+    except OSError as error:
+        if error.filename is None and error.errno not in _DISK_ERRORS:
+            raise
+        problem = f"{error.filename or 'cannot read or write'}: {error.strerror}"
+        if is_path_error(error):
+            raise InputError(f"{problem}; check the path and its permissions") from error
+        remedy = "check the disk and its free space"
+        if error.errno in (errno.EINVAL, *_UNSUPPORTED_ERRORS):
+            remedy = "use a file system that supports locks, fsync and mmap, such as ext4 or XFS"
+        raise GradmeshError(f"{problem}; {remedy}") from error
 
 
 def find_os_error(error: BaseException) -> OSError | None:

@@ -1,6 +1,7 @@
 """A disk error is reported with its file, and without a traceback."""
 
 import errno
+import fcntl
 import os
 import sys
 from contextlib import closing
@@ -10,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.errors import GradmeshError
+from gradmesh.errors import GradmeshError, report_file_errors
 from gradmesh.launcher import processes
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, Kit
 from gradmesh.storage.disk import DirectoryDisk
@@ -89,3 +90,20 @@ def test_a_failed_directory_sync_names_the_directory(tmp_path, monkeypatch):
     with pytest.raises(OSError) as error:
         sync_directory(tmp_path)
     assert error.value.filename == str(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("module", "function_name", "error_number"),
+    [(os, "lockf", errno.ENOLCK), (fcntl, "fcntl", errno.EINVAL), (os, "fsync", errno.EINVAL)],
+)
+def test_an_unsupported_call_names_the_remedy(
+    tmp_path, monkeypatch, module, function_name, error_number
+):
+    def refuse_call(*_):
+        raise OSError(error_number, os.strerror(error_number))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(module, function_name, refuse_call)
+        with pytest.raises(GradmeshError, match="use a file system that"), report_file_errors():
+            DirectoryDisk(tmp_path)
+    DirectoryDisk(tmp_path).close()

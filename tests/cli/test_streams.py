@@ -2,7 +2,7 @@ import fcntl
 import os
 
 from tests.worker.jobs import provision_weight_job
-from tests.workspace import TIMEOUT_SECONDS
+from tests.workspace import TIMEOUT_SECONDS, TRAIN
 
 
 def test_a_worker_finishes_although_nothing_reads_its_output(workspace):
@@ -17,3 +17,15 @@ def test_a_worker_finishes_although_nothing_reads_its_output(workspace):
     assert (workspace.path / "state/model.safetensors").exists()
     os.close(read_descriptor)
     os.close(write_descriptor)
+
+
+def test_names_and_paths_are_utf8_in_an_ascii_locale(workspace, monkeypatch):
+    workspace.write_file("données/é.csv", "höhe,label\n1.5,0\n2.5,1\n")
+    tables = '[training]\nrounds = 3\n[[sites]]\nname = "zürich"\nworkers = 1'
+    workspace.write_file("job.toml", f'[data]\nshards = "données"\n{tables}')
+    for name, value in {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONIOENCODING": "ascii"}.items():
+        monkeypatch.setenv(name, value)
+
+    assert "höhe" in workspace.run("check", "job.toml")
+    workspace.run(*TRAIN)
+    assert workspace.run_json("status", "run")["workers"][0]["site"] == "zürich"

@@ -5,6 +5,7 @@ tests:
     input_series:
       - {series: 'gradmesh_audit_verdict{job_id="a",verdict="failed"}', values: 0x20 1x30}
       - {series: 'gradmesh_limited_members{job_id="a",site="east"}', values: 0x20 1x30}
+      - {series: 'gradmesh_rejecting_members{job_id="a",site="east"}', values: 0x20 1x30}
       - {series: 'gradmesh_underweighted_members{job_id="a",site="east"}', values: 0x20 1x30}
       - {series: 'gradmesh_wait_reason{job_id="a",reason="quorum"}', values: 0x20 1x30}
       - {series: 'gradmesh_wait_reason{job_id="long-rounds",reason="gradients"}', values: 1x50}
@@ -26,8 +27,19 @@ tests:
           - {labels: '{alertname="GradmeshAuditAlarm"}', value: 1}
           - {labels: '{alertname="GradmeshWorkerLimited"}', value: 1}
           - {labels: '{alertname="GradmeshWorkerUnderweighted"}', value: 1}
+          - {labels: '{alertname="GradmeshFilesRejected"}', value: 1}
           - {labels: '{alertname="GradmeshJobWaiting"}', value: 1}
           - {labels: '{alertname="GradmeshWorkerUnreachable"}', value: 1}
           - {labels: '{alertname="GradmeshClockStalled"}', value: 1}
           - {labels: '{alertname="GradmeshCertificateExpiring"}', value: 1}
           - {labels: '{alertname="GradmeshMetricsAbsent"}', value: 1}
+  # The scrape target has its own `site` label.
+  - interval: 1m
+    input_series:
+      - {series: 'gradmesh_members{job_id="a",site="east",exported_site="east",state="unreachable"}', values: 0x10}
+      - {series: 'gradmesh_members{job_id="a",site="east",exported_site="north",state="unreachable"}', values: 0x10}
+      - {series: 'gradmesh_members{job_id="a",site="east",exported_site="west",state="unreachable"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="GradmeshWorkerUnreachable",site="west"}', value: 1}]

@@ -1,6 +1,5 @@
 """The `gradmesh` command. Each command imports what it needs, so that `--help` is fast."""
 
-import errno
 import os
 import sys
 from typing import Annotated, Any
@@ -9,27 +8,23 @@ import typer
 from typer.core import TyperGroup
 
 from gradmesh.cli import deployment, inspection, members, models, training
-from gradmesh.errors import GradmeshError, InputError, is_path_error
+from gradmesh.cli.streams import enable_utf8
+from gradmesh.errors import GradmeshError, InputError, report_file_errors
 from gradmesh.threads import exit_if_blocked
-
-_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 
 
 class _ErrorReportingGroup(TyperGroup):
     def invoke(self, ctx: Any) -> Any:
         try:
-            result = super().invoke(ctx)
+            with report_file_errors():
+                result = super().invoke(ctx)
         except GradmeshError as error:
             message, exit_code = str(error), error.exit_code
-        except OSError as error:
-            if error.filename is None and error.errno not in _DISK_ERRORS:
+        except UnicodeEncodeError as error:
+            if error.encoding == "utf-8":
                 raise
-            remedy, exit_code = "the disk and its free space", GradmeshError.exit_code
-            if is_path_error(error):
-                remedy, exit_code = "the path and its permissions", InputError.exit_code
-            message = (
-                f"{error.filename or 'cannot read or write'}: {error.strerror}; check {remedy}"
-            )
+            message = f"the locale's encoding cannot represent {error.object!a}; set PYTHONUTF8=1"
+            exit_code = InputError.exit_code
         else:
             exit_if_blocked(0)
             return result
@@ -65,6 +60,7 @@ def configure_process(
 
     Exit codes: 0 success, 1 failed run or audit, 2 bad input, 3 incomplete audit, 4 divergence.
     """
+    enable_utf8()
     # OpenBLAS would start a thread for each core when NumPy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 

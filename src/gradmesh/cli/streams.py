@@ -1,4 +1,4 @@
-"""Standard streams that drop output while their reader is stalled, so that no writer blocks."""
+"""The encoding and the blocking behavior of a command's standard streams."""
 
 import io
 import os
@@ -21,8 +21,17 @@ class _LossyWriter(io.FileIO):
         return len(data) if self._is_stalled else os.write(self.fileno(), data[: select.PIPE_BUF])
 
 
+def enable_utf8() -> None:
+    """Write UTF-8. In an ASCII locale, restart in UTF-8 mode, for paths and arguments too."""
+    if sys.getfilesystemencoding() == "ascii" and os.environ.get("PYTHONUTF8") != "1":
+        arguments = [sys.executable, *sys.orig_argv[1:]]
+        os.execve(sys.executable, arguments, os.environ | {"PYTHONUTF8": "1"})
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8", errors="surrogateescape")
+
+
 def install_lossy_streams() -> None:
-    """Replace `sys.stdout` and `sys.stderr`. A closed stream is None, and stays so."""
+    """Drop output while its reader is stalled. A closed stream is None, and stays so."""
     sys.stdout = sys.stdout and _create_lossy_stream(sys.stdout)
     sys.stderr = sys.stderr and _create_lossy_stream(sys.stderr)
 

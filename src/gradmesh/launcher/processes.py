@@ -14,7 +14,7 @@ from pathlib import Path
 from gradmesh.client.process_table import LocalHost, ProcessTable
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.stop import send_signal, stop_processes
-from gradmesh.errors import DivergenceError, GradmeshError, InputError
+from gradmesh.errors import DivergenceError, GradmeshError, InputError, report_file_errors
 from gradmesh.launcher.fork_server import ForkServer
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import (
@@ -122,7 +122,7 @@ def run_local_worker(
         _redirect_output(run.get_output_path(index))
         kit = load_kit(get_worker_kit_directory(run.kits_directory, index))
         amendments = read_amendments(run.kits_directory)
-        run_worker(
+        report_file_errors()(run_worker)(
             dataclasses.replace(kit, signed_amendments=amendments),
             run.find_shard(index),
             run.get_state_directory(index),

@@ -12,6 +12,7 @@ import struct
 from pathlib import Path
 
 from gradmesh.errors import InputError
+from gradmesh.paths import add_error_filename
 
 LOCK_FILE_NAME = "lock"
 UNKNOWN_PID = 0
@@ -47,6 +48,10 @@ class DirectoryLock:
         except (BlockingIOError, PermissionError):
             self.release()
             raise DirectoryLockedError(directory) from None
+        except OSError as error:
+            self.release()
+            error.filename = str(directory / LOCK_FILE_NAME)
+            raise
 
     def release(self) -> None:
         if self._descriptor >= 0:
@@ -65,7 +70,7 @@ def find_directory_holder(directory: Path) -> int | None:
     if directory.resolve() in _held_locks:
         return UNKNOWN_PID
     try:
-        with (directory / LOCK_FILE_NAME).open("rb", buffering=0) as file:
+        with add_error_filename(path := directory / LOCK_FILE_NAME), path.open("rb", 0) as file:
             return find_lock_holder(file.fileno())
     except FileNotFoundError:
         return None
