@@ -218,7 +218,7 @@ def _print_columns(plan: "JobPlan") -> None:
         "hashed (keys may share a bucket)": [
             f"{feature.name} ({feature.bucket_count:,} buckets)"
             for feature in encoding.categorical_features
-            if not feature.key_digests
+            if feature.hashed_bucket_count > 1
         ],
         "unused (row identifiers or empty)": sorted(
             column_names.difference(encoding.get_column_names())

@@ -41,8 +41,8 @@ class CategoricalFeature(msgspec.Struct, frozen=True, kw_only=True):
     """A column encoded as an index into its own range of `bucket_count` buckets.
 
     Attributes:
-        key_digests: If not empty, the sorted digests of all keys in the training data. Each has
-            its own bucket, and the last bucket is for unseen keys. If empty, keys are hashed.
+        key_digests: If not empty, the sorted digests of the keys that have their own buckets.
+            Other keys are hashed into the remaining buckets.
         hash_key: `DataConfig.hash_key`. If unset, it is no part of the fingerprint.
     """
 
@@ -50,6 +50,10 @@ class CategoricalFeature(msgspec.Struct, frozen=True, kw_only=True):
     bucket_count: int
     key_digests: tuple[int, ...] = ()
     hash_key: str | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def hashed_bucket_count(self) -> int:
+        return self.bucket_count - len(self.key_digests)
 
 
 class FeatureEncoding(msgspec.Struct, frozen=True, kw_only=True):

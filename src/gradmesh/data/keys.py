@@ -48,10 +48,11 @@ def encode_keys(
     """Return each row's bucket within the range of `feature`."""
     text, key_indices = normalize_keys(column, version)
     hashes = hash_keys(text, feature.hash_key or None)
-    if feature.key_digests:
-        buckets = find_buckets(compute_digests(hashes), feature.key_digests, version)
-    else:
-        buckets = (hashes % np.uint64(feature.bucket_count)).astype(np.int64)
+    own_count = len(feature.key_digests)
+    buckets = own_count + (hashes % np.uint64(feature.hashed_bucket_count)).astype(np.int64)
+    if own_count:
+        own_buckets = find_buckets(compute_digests(hashes), feature.key_digests, version)
+        buckets = np.where(own_buckets < own_count, own_buckets, buckets)
     return buckets.astype(np.int32).take(key_indices)
 
 

@@ -2,6 +2,7 @@
 
 import logging
 import secrets
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from gradmesh.arrays import FloatVector
 from gradmesh.config_file import read_toml
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.encoding_inheritance import inherit_encoding
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
 from gradmesh.data.statistics import (
@@ -22,7 +24,7 @@ from gradmesh.data.statistics import (
 )
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, check_key_effects, load_job, parse_job
-from gradmesh.protocol import Member, Roster, Site, has_handovers
+from gradmesh.protocol import Member, Roster, Site, compute_digest, has_handovers
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_profiles
@@ -35,13 +37,14 @@ from gradmesh.provisioning.topology import (
     create_topology,
 )
 from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout
-from gradmesh.training.config import ModelConfig
 from gradmesh.training.defaults import resolve_local_steps, resolve_validation_fraction
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_example_batch, create_trainer
 from gradmesh.training.learner import check_optimizer_state
+from gradmesh.training.model_file import load_model
 from gradmesh.training.regularization import resolve_l2
-from gradmesh.training.trainer import Trainer
+from gradmesh.training.trainer_checks import check_trainer, compute_checked_gradient
 from gradmesh.training.validation_limits import measure_loss_scale
+from gradmesh.training.warm_start import inherit_architecture, transfer_parameters
 
 _logger = logging.getLogger(__name__)
 
@@ -100,7 +103,13 @@ def check_job(
         encoding = merge_statistics(shards, job.data)
         if not allows_duplicates and (message := next(describe_duplicate_shards(shards), None)):
             raise InputError(message)
-        trainer = _create_tested_trainer(job.model, encoding)
+        parameters = None
+        if job.model.initial:
+            path, model_keys = job_path.parent / job.model.initial, document["model"]
+            job, encoding, parameters = _inherit_model(path, job, model_keys, encoding, shards)
+        trainer = create_trainer(job.model, encoding)
+        if job.model.factory:
+            check_trainer(trainer, job.model, encoding)
     layout = trainer.layout
     row_counts, given_keys = tuple(s.row_count for s in shards), document.get("training", {})
     training = resolve_local_steps(
@@ -121,6 +130,7 @@ def check_job(
         shard_locations=tuple(shard.location for shard in shards),
         row_digests=tuple(map(compute_row_digest, shards)),
         encoding=encoding,
+        initial_digest=b"" if parameters is None else compute_digest(parameters.tobytes()),
         model_layout=layout.compute_fingerprint(),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),
         row_identity=detect_row_identity(shards, job.data, encoding),
@@ -132,7 +142,7 @@ def check_job(
         with prefix_errors(f"{job_path}: data.holdout"):
             _check_holdout(job_path.parent / job.data.holdout, manifest)
     _warn_of_equal_rows(manifest, shards)
-    return JobPlan(manifest, shards, layout.parameter_count)
+    return JobPlan(manifest, shards, layout.parameter_count, parameters)
 
 
 def check_job_as_written(
@@ -147,9 +157,14 @@ def check_job_as_written(
         allows_duplicates=allows_duplicates,
     )
     manifest, job = plan.manifest, plan.manifest.job
-    if job.model.factory and has_handovers(manifest.create_protocol_settings()):
+    if job.model.factory:
         with prefix_errors(job_path):
-            check_optimizer_state(create_trainer(job.model, manifest.encoding), job.training)
+            trainer = create_trainer(job.model, manifest.encoding)
+            batch = create_example_batch(manifest.encoding)
+            batch.labels[0] = 1
+            compute_checked_gradient(trainer, trainer.create_parameters(job.training.seed), batch)
+            if has_handovers(manifest.create_protocol_settings()):
+                check_optimizer_state(trainer, job.training)
     return plan
 
 
@@ -190,12 +205,19 @@ def _check_external_job(job: Job, *, needs_addresses: bool) -> JobPlan:
     return JobPlan(manifest, [], 0)
 
 
-def _create_tested_trainer(config: ModelConfig, encoding: FeatureEncoding) -> Trainer:
-    """Run a custom model once, so that an error in its code does not surface in every worker."""
-    trainer = create_trainer(config, encoding)
-    if config.factory is not None:
-        trainer.predict(trainer.create_parameters(0), create_example_batch(encoding))
-    return trainer
+def _inherit_model(
+    path: Path,
+    job: Job,
+    given_keys: Collection[str],
+    fitted: FeatureEncoding,
+    shards: list[ShardStatistics],
+) -> tuple[Job, FeatureEncoding, FloatVector]:
+    with prefix_errors("model.initial"):
+        saved = load_model(path, job.model.factory, "set model.factory to that name")
+        model = inherit_architecture(job.model, given_keys, saved)
+        encoding = inherit_encoding(saved.encoding, fitted, shards, job.data)
+        encoding, parameters = transfer_parameters(saved, model, encoding, job.training.seed)
+    return replace(job, model=model), encoding, parameters
 
 
 def _warn_of_equal_rows(manifest: Manifest, shards: list[ShardStatistics]) -> None:

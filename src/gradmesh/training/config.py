@@ -29,6 +29,7 @@ class ModelConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         hidden_sizes: The width of each hidden layer of the MLP.
         embedding_size: The width of the MLP's embedding of one categorical value.
         factory: "module:function", called with this config and the encoding to create a `Trainer`.
+        initial: A model file, relative to the job file, from which training starts.
         l2: Adds 0.5 * l2 * |weights|^2 to the objective. Biases are not penalized. None selects
             the default of `kind`; read the value with `compute_l2`.
     """
@@ -38,6 +39,7 @@ class ModelConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     embedding_size: PositiveInt = 4
     factory: _FactoryName | None = None
     l2: NonNegativeFloat | None = None
+    initial: Annotated[str, Meta(min_length=1)] | None = None
 
     def compute_l2(self, positive_rate: float, effective_row_count: float = 1.0) -> float:
         """Return `l2`, or its default for labels whose mean is `positive_rate`.

@@ -10,7 +10,6 @@ import numpy as np
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.data.validation import Split
-from gradmesh.errors import InputError
 from gradmesh.optimizers import create_root_optimizer
 from gradmesh.optimizers.wrapper import OptimizerWrapper
 from gradmesh.protocol import (
@@ -23,6 +22,7 @@ from gradmesh.protocol import (
 )
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.trainer import Trainer
+from gradmesh.training.trainer_checks import compute_checked_gradient
 
 # For a trainer without `table_names`.
 MIN_TABLE_ROW_COUNT = 10_000
@@ -188,16 +188,10 @@ class _MinibatchGradientSource:
             batch = self._batch_source.read_batch(step_index)
             if len(batch.labels) == 0:
                 continue
-            loss, gradient = self._trainer.compute_gradient(task.model, batch)
-            if (value_count := np.asarray(gradient).size) != task.model.size:
-                raise InputError(
-                    f"the trainer's compute_gradient returned {value_count} values for "
-                    f"{task.model.size} parameters; return one value for each parameter of layout"
-                )
-            losses.append(float(loss))
+            loss, gradient = compute_checked_gradient(self._trainer, task.model, batch)
+            losses.append(loss)
             if total is None:
-                # A user's trainer may return another dtype, or a strided array.
-                total = np.ascontiguousarray(gradient, task.model.dtype)
+                total = gradient
             else:
                 total += gradient
         if total is None:

@@ -59,10 +59,14 @@ def save_model(
     is_finite = np.isfinite(parameters)
     if not is_finite.all() and not (is_finite | (parameters == trainer.create_parameters(0))).all():
         raise GradmeshError(f"{path}: not written, because the model has non-finite parameters.")
+    # Release 0.5.0 refuses the key `initial`. It must do so only for an inherited encoding.
+    model_fields = msgspec.to_builtins(model_config)
+    if model_config.initial is None:
+        del model_fields["initial"]
     header = {
         **(metadata or {}),
         _VERSION_KEY: FORMAT_VERSION,
-        _MODEL_KEY: msgspec.json.encode(model_config).decode(),
+        _MODEL_KEY: msgspec.json.encode(model_fields).decode(),
         _ENCODING_KEY: msgspec.json.encode(encoding).decode(),
     }
     header[_CHECKSUM_KEY] = _compute_checksum(header, parameters)
@@ -79,7 +83,9 @@ def _sort_header(content: memoryview) -> list[bytes | memoryview]:
     return [len(header).to_bytes(_LENGTH_BYTES, "little"), header, content[end:]]
 
 
-def load_model(path: Path, trusted_factory: str | None = None) -> SavedModel:
+def load_model(
+    path: Path, trusted_factory: str | None = None, trust_remedy: str = ""
+) -> SavedModel:
     """Read a model file.
 
     Importing a factory runs its code, so a model with a custom factory loads only if the user
@@ -100,9 +106,10 @@ def load_model(path: Path, trusted_factory: str | None = None) -> SavedModel:
     except (OSError, KeyError, safetensors.SafetensorError, ValueError) as error:
         raise InputError(f"{path}: cannot read the model: {error}. {_REMEDY}") from error
     if model_config.factory not in (None, trusted_factory):
+        option_remedy = f"pass --factory {model_config.factory} (in Python, trusted_factory)"
         raise InputError(
             f"{path}: the model needs the code of factory {model_config.factory!r}. If you trust "
-            f"that code, pass --factory {model_config.factory} (in Python, trusted_factory)."
+            f"that code, {trust_remedy or option_remedy}."
         )
     trainer = create_trainer(model_config, encoding)
     parameters = _join_tensors(path, tensors, trainer)
