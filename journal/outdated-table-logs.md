@@ -10,7 +10,6 @@ is refused. Only UniForm declares which log is generated. The cost is a second l
 file groups without a base file if the table has a metadata table; no such table was available. Each log file in the directory now needs a later base file, or a
 commit that replaced its file group. This does not depend on the library's listing of log files.
 
-**A failed Iceberg commit: open.** A writer stores the metadata file first, and then updates the catalog. The directory is the same whether that update
+**A failed Iceberg commit** (since fixed: committed-rows.md). A writer stores the metadata file first, and then updates the catalog. The directory is the same whether that update
 succeeds or not, so no reader without the catalog can tell. Refusing would refuse every table of a catalog. The next commit repeats the version number, which is
-refused, and the one after it is read correctly. `tests/data/test_known_issues.py` has the expected failure,
-and a test that a successful update of the catalog changes no byte and no timestamp of the table's files.
+refused, and the one after it is read correctly. A test showed that a successful update of the catalog changes no byte and no timestamp of the table's files.

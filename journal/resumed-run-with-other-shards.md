@@ -10,7 +10,7 @@
 
 **Cost.** A table that moved and lost all known files while the run was stopped is refused. A symbolic link from its old path shows that it is the same.
 
-**Open.** The last two checks accept any table, and any shard without signed digests. An added directory is not compared either:
+**Open until the IDs of shard-identity.md.** The last two checks accept any table, and any shard without signed digests. An added directory is not compared either:
 a second independent test showed that this refused runs of 0.4.0 with a rolling window.
 
 **Tests:** `test_another_table_is_no_moved_shard` and the three after it, in `tests/launcher/test_changed_runs.py`.

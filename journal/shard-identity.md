@@ -37,3 +37,21 @@ one table, so it now prints the plan and every pair, and only the commands that 
   removal, so it could never have taken over a removed worker's data.
 - The first version gave every single-file shard the size 0, and all workers refused to start. The
   unit tests used directories, and the one test with a file asserted only acceptance.
+
+## IDs, added in 0.6.0
+
+Digests alone left two expected failures. An added table could be replaced by another unnoticed, because a table may lose every file. And a split
+looked like a copy, because signed digests outlast a move.
+
+| ID of a plain directory | Verdict, by reasoning |
+|---|---|
+| A marker file or an extended attribute | Shards are often read-only, and belong to the user |
+| None: refuse whenever no known file remains | Refuses a rolling window after a long stop, which 0.5.0 had already tried and undone |
+| The inode number | `rm -r` and `mkdir` can reuse it |
+| The inode number and the creation time, from `statx` | Chosen. A copy has another ID, so an equal ID is evidence and an unequal one is not |
+
+A table's UUID survives a copy, so a worker also refuses another table at its own path, unless it has already trained on that table's files.
+The signed path with an equal ID lets `members add` inspect the other half of a split. For a remote shard, `members update` signs the remainder first.
+
+An update does not change a weight under row weighting: parents compare each push's weight with the signed one, and a worker reads its own at its start.
+The command warns. A directory whose files are all replaced in place still looks like a rolling window, and a file system without creation times gives no ID.

@@ -104,3 +104,16 @@ def test_a_split_run_trains_on_both_parts(workspace):
 
     assert workspace.run_json(*TRAIN)["audit"]["passed"]
     np.testing.assert_allclose(workspace.read_weights(), [1 / 8] * 4 + [1 / 2], rtol=0.02)
+
+
+def test_an_update_leaves_a_running_worker_in_the_job(workspace):
+    workspace.create_weight_job([2] * 2, rounds=300)
+    workspace.set_step_seconds(10 * HOLD_SECONDS)
+    launcher = workspace.start(*TRAIN)
+    workspace.wait_for_round(1)
+
+    gradmesh.update_member("run", 1, data_path="shards/1.csv")
+    workspace.set_step_seconds(0)
+
+    assert "repeated" not in workspace.finish(launcher)
+    np.testing.assert_allclose(workspace.read_weights(), 0.5, rtol=0.02)

@@ -10,9 +10,12 @@ import pytest
 
 import gradmesh
 from gradmesh.data.reader import read_all
+from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.model_file import load_model, save_model
+from gradmesh.worker.job_worker import create_initial_model
+from tests.launcher.test_changed_runs import list_shards
 from tests.workspace import TRAIN
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -172,6 +175,21 @@ def test_a_run_and_a_simulation_start_from_the_trained_model(workspace):
     assert "digest differs" in workspace.run("worker", *arguments, exit_code=2)
 
 
+def test_the_kit_of_an_added_worker_has_the_initial_parameters(workspace):
+    write_job("")
+    save_random_model()
+    shutil.copy("rows.parquet", "added.parquet")
+    write_job(INITIAL, range(50))
+    expected = check_job(Path("job.toml")).initial_parameters
+    list_shards()
+    Path("old.safetensors").unlink()
+
+    kit = load_kit(gradmesh.add_member("run", data_path="added.parquet")[1])
+
+    np.testing.assert_array_equal(create_initial_model(kit, None), expected)
+    assert len(list_shards()) == 2
+
+
 def test_a_model_that_hashes_bucket_indices_keeps_its_encoding(workspace, caplog):
     write_job(model := 'factory = "factories:Crossed"')
     save_random_model()
@@ -189,6 +207,7 @@ def test_a_model_that_hashes_bucket_indices_keeps_its_encoding(workspace, caplog
     [
         ('kind = "mlp"', {}, "has kind = 'logistic'"),
         ("", {"data": "standardize = false"}, "another data.standardize"),
+        ("", {"data": 'hash_key = "0123456789abcdef"'}, "another data.hash_key"),
         ("", {"time": [1.5, 2.5]}, "'time' has another type"),
     ],
 )
