@@ -20,7 +20,8 @@ def create_job_source(
 ) -> GradientSource:
     """The last two parameters are those of a `SourceFactory`."""
     path = job_directory / str(manifest.job.data.holdout) if index is None else find_shard(index)
-    sampler, trainer = create_sampler(manifest, index or 0, path), create_checked_trainer(manifest)
+    sampler = create_sampler(manifest, index or 0, path, roles=None)
+    trainer = create_checked_trainer(manifest)
     source = FlippedLabels(sampler) if is_flipped else sampler
     # Attackers use every row, and `FlippedLabels` is no `CountedSource`.
     training = replace(manifest.job.training, early_stopping=False, validation_fraction=0.0)
