@@ -37,6 +37,7 @@ __all__ = [
     "simulate_job",
     "stop_job",
     "train_job",
+    "update_member",
     "waive_workers",
     "write_report",
     "write_statistics",

@@ -5,7 +5,7 @@ import pytest
 
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
-from gradmesh.data.validation import split_shard
+from gradmesh.data.validation import ShardSplit
 from gradmesh.errors import InputError
 from gradmesh.protocol import GradientTask, ReferenceModel
 from gradmesh.training.config import ModelConfig, TrainingConfig
@@ -22,9 +22,9 @@ def create_shard(row_count):
     def read_batch(step_index):
         numeric = np.random.default_rng(step_index).standard_normal((row_count, 1), np.float32)
         labels = (numeric[:, 0] > 0).astype(np.float32)
-        return Batch(numeric, np.empty((row_count, 0), np.int32), labels)
+        return Batch(numeric, np.empty((row_count, 0), np.int32), labels, np.arange(row_count) < 10)
 
-    return SimpleNamespace(read_batch=read_batch, known_row_count=row_count)
+    return SimpleNamespace(read_batch=read_batch, row_count=row_count)
 
 
 def test_gradient_is_the_unweighted_mean_of_the_minibatches():
@@ -55,7 +55,9 @@ def test_a_gradient_of_another_size_is_refused(value_count):
 
 def test_empty_shard_has_no_gradient_and_no_validation_loss():
     config = TrainingConfig(validation_fraction=0.1)
-    learner = create_learner(create_trainer(ModelConfig(), ENCODING), create_shard(0), 1.0, config)
+    learner = create_learner(
+        create_trainer(ModelConfig(), ENCODING), ShardSplit(create_shard(0), 100), 1.0, config
+    )
     gradient = learner.compute_gradient(GradientTask(0, 2, 0, needs_validation=True))
     assert gradient.values is gradient.validation is None
 
@@ -64,9 +66,10 @@ def test_empty_shard_has_no_gradient_and_no_validation_loss():
 def test_validation_losses_omit_the_regularizer(kind):
     trainer, shard = create_trainer(ModelConfig(kind=kind, l2=9), ENCODING), create_shard(100)
     config = TrainingConfig(validation_fraction=0.1, batch_size=4)
-    learner = create_learner(trainer, shard, 1.0, config)
+    split = ShardSplit(shard, 100)
+    learner = create_learner(trainer, split, 1.0, config)
     models = [trainer.create_parameters(0), trainer.create_parameters(0) + 0.1]
-    rows = split_shard(shard, 0.1, None)[1]
+    rows = split.validation_rows
     expected = [evaluate_parameters(trainer, model, [rows]).log_loss for model in models]
     # A second read of the reference would raise IndexError.
     task = GradientTask(0, 1, 0, True, ReferenceModel(b"digest", models[1:].pop))

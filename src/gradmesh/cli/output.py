@@ -9,6 +9,7 @@ from gradmesh.client.descriptions import describe_wait, format_indexes, list_mem
 
 if TYPE_CHECKING:
     from gradmesh.audit.offline import AuditReport
+    from gradmesh.client.rejected_files import WorkerRejections
     from gradmesh.client.report import JobReport
     from gradmesh.client.speedup import AppliedWeights
     from gradmesh.client.status import JobStatus
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
     from gradmesh.training.metrics import Metrics
 
 _AUDIT_EXIT_CODES = {"passed": 0, "failed": 1, "incomplete": 3}
+_MAX_LISTED_FILES = 3
 _CALIBRATION_FIELDS = ("row_count", "predicted_rate", "positive_rate")
 _GROUP_FIELDS = (
     *_CALIBRATION_FIELDS,
@@ -119,11 +121,22 @@ def print_status(status: "JobStatus") -> None:
         if worker.effective_weight < LIMITED_WEIGHT:
             print_limit(worker.index, worker.effective_weight)
     print_underweighted({worker.index: worker.applied_weight for worker in status.workers})
+    print_rejected_files(status.rejected_files)
     print(describe_job(status))
     if wait := describe_wait(status):
         print(wait)
     for warning in list_membership_warnings(status):
         print(warning)
+
+
+def print_rejected_files(rejections: "Sequence[WorkerRejections]", indent: str = "") -> None:
+    for item in rejections:
+        print(
+            f"{indent}rejected: worker {item.worker} does not train on {item.file_count} of its "
+            "files; its events.jsonl has the causes"
+        )
+        for message in item.messages[:_MAX_LISTED_FILES]:
+            print(f"{indent}  {message if message.isprintable() else ascii(message)}")
 
 
 def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -> None:
@@ -219,7 +232,7 @@ def _print_columns(plan: "JobPlan") -> None:
         "hashed (keys may share a bucket)": [
             f"{feature.name} ({feature.bucket_count:,} buckets)"
             for feature in encoding.categorical_features
-            if not feature.key_digests
+            if feature.hashed_bucket_count > 1
         ],
         "unused (row identifiers or empty)": sorted(
             column_names.difference(encoding.get_column_names())
@@ -228,6 +241,9 @@ def _print_columns(plan: "JobPlan") -> None:
     for title, names in groups.items():
         if names:
             print(f"{title}: {', '.join(names)}")
+    if (identity := plan.manifest.row_identity) and plan.manifest.job.training.validation_fraction:
+        fallback = "all feature values" if identity.uses_values else "the row number"
+        print(f"validation rows are selected by: {identity.id_column or fallback}")
 
 
 def print_layout(layout: "TreeLayout", worker_count: int) -> None:

@@ -14,6 +14,7 @@ from gradmesh.client.amendments import list_outdated_workers, update_membership
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.process_table import compute_local_timeout
 from gradmesh.client.queries import poll_workers
+from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_files
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state, read_progress
 from gradmesh.protocol import (
@@ -73,6 +74,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     has_lost_defense: bool = False
     expected_last_round: int | None = None
     has_pending_change: bool = False
+    rejected_files: tuple[WorkerRejections, ...] = ()
 
 
 def get_job_status(path: Path) -> JobStatus:
@@ -109,6 +111,7 @@ def get_job_status(path: Path) -> JobStatus:
         has_pending_change=view is not None
         and not view.final_digest
         and view.model_membership_version < cluster.membership.version,
+        rejected_files=collect_rejected_files(cluster, view, statuses),
     )
 
 

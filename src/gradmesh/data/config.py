@@ -19,12 +19,15 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
         shards: A glob pattern, or a list of them. Each match is one worker's file or directory.
         holdout: A file or directory for evaluation.
         label: The column to predict.
+        id_column: The column that identifies a row, and so decides whether it is validated on.
+            It is a feature only if `categorical` or `numeric` lists it. None detects it.
         categorical: The columns to hash. None selects strings and named identifiers.
         numeric: Columns that are numeric even if they look like keys or row numbers.
         ignore: Columns that are not features, such as identifiers.
         standardize: False uses numeric columns as they are.
         max_bucket_count: The largest number of hash buckets for one categorical column. None
             is `DEFAULT_BUCKET_LIMIT`, and rejects a column with more keys than that.
+        hash_key: A secret that keys the hashes of categorical keys.
         weighting: Whether each worker or each row has equal weight in the objective.
         rescan_seconds: The time between two scans of a directory shard for new files.
     """
@@ -32,11 +35,13 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     shards: str | tuple[str, ...]
     holdout: str | None = None
     label: str = "label"
+    id_column: Annotated[str, msgspec.Meta(min_length=1)] | None = None
     categorical: tuple[str, ...] | None = None
     numeric: tuple[str, ...] = ()
     ignore: tuple[str, ...] = ()
     standardize: bool = True
     max_bucket_count: Annotated[int, msgspec.Meta(ge=2, le=2**30)] | None = None
+    hash_key: Annotated[str, msgspec.Meta(min_length=16)] | None = None
     weighting: Literal["workers", "rows"] = "workers"
     rescan_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=10_000_000)] = 10.0
 
@@ -64,4 +69,12 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
                         f"column {name!r} is in both data.{first_role} and data.{role}; "
                         "remove it from one of them"
                     )
+        if (
+            self.id_column
+            and roles.setdefault(normalize_name(self.id_column), "id_column") == "label"
+        ):
+            raise ValueError(
+                f"column {self.id_column!r} is both data.label and data.id_column; "
+                "name a column that identifies a row"
+            )
         return roles

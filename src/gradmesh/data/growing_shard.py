@@ -9,13 +9,10 @@ the sets of earlier steps after a rollback, and if one of them cannot be loaded 
 """
 
 import logging
-import math
 import shutil
-import time
-import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import CancelledError
-from contextlib import closing, contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from threading import Event, Lock, Thread
 from typing import NamedTuple
@@ -28,19 +25,26 @@ from gradmesh.data.file_history import (
     FileHistory,
     FileListing,
     FileSet,
+    list_file_versions,
 )
 from gradmesh.data.file_scanner import FileScanner
+from gradmesh.data.rejected_files import read_rejected_files, write_rejected_files
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.shards import compute_sort_key
-from gradmesh.errors import GradmeshError
+from gradmesh.errors import GradmeshError, InputError, is_io_error
+from gradmesh.paths import is_directory
 
 _HISTORY_FILE_NAME = "shard-files.json"
 _MAX_LISTED_NAMES = 5
-# A pause continues for this multiple of its duration, so that training keeps most of the time.
-_PAUSE_EXTENSION_FACTOR = 3
 
 # Takes the name of an event, its message and its level.
 EventWriter = Callable[[str, str, int], None]
+
+
+def has_trained_file(path: Path, state_directory: Path) -> bool:
+    """Return whether `path` has an unchanged file of the latest set in `state_directory`."""
+    files = FileHistory(state_directory / _HISTORY_FILE_NAME).get_files()
+    return is_directory(path) and not files.isdisjoint(list_file_versions(path))
 
 
 class _Selection(NamedTuple):
@@ -62,7 +66,8 @@ class GrowingShard:
             latest change by more than this number indicates a rollback.
 
     Attributes:
-        prepare_files: A scan calls it with a changed file set, before training uses its sampler.
+        rejected_files: The files that are not trained on, or the lasting failure of the scans.
+        prepare_sampler: A scan calls it with the sampler of changed files, before training does.
     """
 
     def __init__(
@@ -93,28 +98,21 @@ class GrowingShard:
         self._selected_steps = range(0)
         self._step_index = 0
         self._scan_problem = ""
-        self._scan_resume_time = -math.inf
-        self._cancellation = self._subset_cancellation = Event()
-        self.prepare_files: Callable[[FileSet, ShardSampler], None] = lambda *_: None
+        self._scan_count = 0
+        self._state_directory = state_directory
+        self.rejected_files = read_rejected_files(state_directory)
+        self._cancellation = Event()
+        self.prepare_sampler: Callable[[ShardSampler], None] = lambda _: None
 
     @property
     def row_count(self) -> int:
         """The number of rows that the latest batch was drawn from."""
         return self._selection.sampler.row_count if self._selection else 0
 
-    @property
-    def known_row_count(self) -> int:
-        return self._selection.sampler.known_row_count if self._selection else 0
-
-    @property
-    def file_set(self) -> FileSet | None:
-        """The files that the latest batch was drawn from. The object changes only with them."""
-        return self._selection.files if self._selection else None
-
-    def get_latest_files(self) -> tuple[FileSet, ShardSampler]:
-        """Return the latest file set and its sampler, even while a step repeats earlier files."""
+    def get_latest_sampler(self) -> ShardSampler:
+        """Return the sampler of the latest file set, even while a step repeats earlier files."""
         assert self._latest_selection is not None
-        return self._latest_selection.files, self._latest_selection.sampler
+        return self._latest_selection.sampler
 
     def read_batch(self, step_index: int) -> Batch:
         self._step_index = step_index
@@ -135,14 +133,14 @@ class GrowingShard:
         assert self._selection is not None
         try:
             return self._selection.sampler.read_batch(step_index)
-        except GradmeshError:
+        except GradmeshError as error:
             with self._lock:
                 selection = self._latest_selection
                 if selection is None or selection is self._selection:
                     files = self._restore_latest_files()
                     if files.keys() == self._selection.files:
-                        raise
-                    selection = self._load_files(files)
+                        files = self._drop_invalid_files(files, error)
+                    selection = self._load_valid_files(files)
                 self._select_latest_files(selection)
         return self.read_batch(step_index)
 
@@ -151,43 +149,17 @@ class GrowingShard:
 
         def scan_periodically() -> None:
             while not self._closed.wait(interval_seconds):
-                if time.monotonic() >= self._scan_resume_time:
-                    self.scan_directory()
+                self.scan_directory()
 
         self._thread = Thread(target=scan_periodically, name="scanner")
         self._thread.start()
-
-    @contextmanager
-    def pause_scanning(self) -> Iterator[None]:
-        """Skip the periodic scans while, and after, the caller processes a change."""
-        start_time, self._scan_resume_time = time.monotonic(), math.inf
-        try:
-            yield
-        finally:
-            now = time.monotonic()
-            self._scan_resume_time = now + _PAUSE_EXTENSION_FACTOR * (now - start_time)
-
-    @contextmanager
-    def open_subset(self, versions: FileSet) -> Iterator[ShardSampler]:
-        """Yield a sampler of only the files `versions`."""
-        listing = self._scanner.find_files(versions, {})
-        files = sorted(listing.values(), key=lambda file: compute_sort_key(file.name))
-        self._subset_cancellation = cancellation = Event()
-        if self._closed.is_set():
-            raise CancelledError
-        directory = self._cache_directory / uuid.uuid4().hex
-        try:
-            sampler = self._create_sampler(directory, files=files, cancellation=cancellation)
-            with closing(sampler):
-                yield sampler
-        finally:
-            shutil.rmtree(directory, ignore_errors=True)
 
     def scan_directory(self) -> None:
         """Prepare a changed file set, which the next `read_batch` starts to use."""
         if self._next_selection is not None:
             return
         accepted_files = self._history.get_files()
+        self._scan_count += 1
         try:
             files = self._scanner.scan_files(accepted_files)
             if files == {}:
@@ -196,18 +168,22 @@ class GrowingShard:
                 if files and accepted_files == self._history.get_files():
                     self._next_selection = self._load_files(files, is_scan=True)
             self._scan_problem = ""
+            # The first scan validates no file, so the record of the previous process still holds.
+            if self._scan_count > 1:
+                self._update_rejected_files()
         except CancelledError:
             pass
         except GradmeshError as error:
             if self._scan_problem != str(error):
                 message = f"{error}. Training continues on the previous files."
                 self._write_event("shard_scan_failed", message, logging.WARNING)
+            else:
+                self._update_rejected_files()
             self._scan_problem = str(error)
 
     def close(self) -> None:
         self._closed.set()
         self._cancellation.set()
-        self._subset_cancellation.set()
         if self._thread:
             self._thread.join()
         self._close_selections()
@@ -238,11 +214,33 @@ class GrowingShard:
 
     def _load_initial_files(self) -> _Selection:
         """A worker without rows exits before its first scan, so it takes new files at once."""
-        selection = self._load_files(self._restore_latest_files())
+        selection = self._load_valid_files(self._restore_latest_files())
         if selection.sampler.row_count or not (files := self._scanner.list_valid_files()):
             return selection
         selection.sampler.close()
         return self._load_files(files)
+
+    def _load_valid_files(self, files: FileListing) -> _Selection:
+        while True:
+            try:
+                return self._load_files(files)
+            except InputError as error:
+                files = self._drop_invalid_files(files, error)
+
+    def _drop_invalid_files(self, files: FileListing, error: GradmeshError) -> FileListing:
+        if not isinstance(error, InputError) or is_io_error(error):
+            raise error
+        valid_files = self._scanner.drop_invalid_files(files, error)
+        self._update_rejected_files()
+        return valid_files
+
+    def _update_rejected_files(self) -> None:
+        problems = self._scanner.list_rejections() or filter(None, [self._scan_problem])
+        # A file name need not be valid UTF-8.
+        messages = tuple(text.encode(errors="backslashreplace").decode() for text in problems)
+        if messages != self.rejected_files:
+            self.rejected_files = messages
+            write_rejected_files(self._state_directory, messages)
 
     def _restore_latest_files(self) -> FileListing:
         history = self._history
@@ -279,7 +277,7 @@ class GrowingShard:
                 cache_directory, files=files, cancellation=cancellation, previous=previous
             )
             if is_scan:
-                self.prepare_files(frozenset(listing), sampler)
+                self.prepare_sampler(sampler)
             sampler.read_batch(self._step_index)
         except GradmeshError:
             shutil.rmtree(cache_directory, ignore_errors=True)

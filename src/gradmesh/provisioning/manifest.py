@@ -6,7 +6,9 @@ import msgspec
 from msgspec import Struct
 
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.row_identity import RowIdentity
 from gradmesh.data.shard_fingerprint import ShardFingerprint
+from gradmesh.data.shard_id import ShardLocation
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.job import Job
 from gradmesh.migration.jobs import convert_manifest
@@ -38,10 +40,12 @@ class Manifest(Struct, frozen=True, kw_only=True):
         model_layout: The fingerprint of the model's tensors.
         bucket_frequencies: They fix the units of the tracker. Without them, it has the model's.
         runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
+        initial_digest: That of the parameters from `model.initial`, which each kit has.
         row_digests: See `compute_row_digest`. Manifests of 0.4.0 and earlier have none.
         loss_scale: The ratio of a custom model's validation loss to the log loss.
         owned_buckets: The result of `find_owned_buckets`, for a built-in model.
         has_buffers: Whether the model is a PyTorch module with floating-point buffers.
+        row_identity: It selects the validation rows. Manifests of 0.5.0 and earlier have none.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
 
@@ -58,10 +62,13 @@ class Manifest(Struct, frozen=True, kw_only=True):
     bucket_frequencies: dict[int, float] = {}
     runs_all_rounds: bool = False
     shard_fingerprints: tuple[ShardFingerprint, ...] = ()
+    shard_locations: tuple[ShardLocation, ...] = ()
+    initial_digest: bytes = b""
     row_digests: tuple[str, ...] = ()
     loss_scale: float = 1.0
     owned_buckets: tuple[bytes, ...] = ()
     has_buffers: bool = False
+    row_identity: RowIdentity | None = None
     gossip_job: dict[str, Any] | None = None
 
     def create_protocol_settings(self) -> ProtocolSettings:
@@ -127,13 +134,14 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
 
 class AmendmentRecord(Struct, frozen=True, kw_only=True):
-    """What the authority signs for a membership change, with the shard of an added member."""
+    """What the authority signs for a membership change. "add" and "update" describe a shard."""
 
     format_version: Literal[1] = 1
     amendment: Amendment
     row_count: int = 0
     shard_fingerprint: ShardFingerprint = ()
     row_digest: str = ""
+    shard_location: ShardLocation = ShardLocation()
 
 
 class _SignedDocument(Struct):

@@ -1,13 +1,17 @@
 """Checks a job against its data, and derives the manifest. Nothing here writes a run or a kit."""
 
+import logging
 import secrets
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from gradmesh.arrays import FloatVector
 from gradmesh.config_file import read_toml
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.encoding_inheritance import inherit_encoding
 from gradmesh.data.key_owners import find_owned_buckets
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
@@ -15,12 +19,13 @@ from gradmesh.data.statistics import (
     ShardStatistics,
     compute_statistics,
     compute_statistics_in_children,
+    detect_row_identity,
     merge_frequencies,
     merge_statistics,
 )
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, check_key_effects, load_job, parse_job
-from gradmesh.protocol import Member, Roster, Site
+from gradmesh.protocol import Member, Roster, Site, compute_digest
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_profiles
@@ -33,12 +38,15 @@ from gradmesh.provisioning.topology import (
     create_topology,
 )
 from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout
-from gradmesh.training.config import ModelConfig
 from gradmesh.training.defaults import resolve_local_steps, resolve_validation_fraction
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_example_batch, create_trainer
+from gradmesh.training.model_file import load_model
 from gradmesh.training.regularization import resolve_l2
-from gradmesh.training.trainer import Trainer
+from gradmesh.training.trainer_checks import check_trainer, compute_checked_gradient
 from gradmesh.training.validation_limits import measure_loss_scale
+from gradmesh.training.warm_start import inherit_architecture, transfer_parameters
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -47,11 +55,13 @@ class JobPlan:
 
     Attributes:
         shards: The statistics of each worker's shard, with its path.
+        initial_parameters: Those from `model.initial`, in the layout of this job.
     """
 
     manifest: Manifest
     shards: list[ShardStatistics]
     parameter_count: int
+    initial_parameters: FloatVector | None = None
 
 
 def check_job(
@@ -93,7 +103,13 @@ def check_job(
         encoding = merge_statistics(shards, job.data)
         if not allows_duplicates and (message := next(describe_duplicate_shards(shards), None)):
             raise InputError(message)
-        trainer = _create_tested_trainer(job.model, encoding)
+        parameters = None
+        if job.model.initial:
+            path, model_keys = job_path.parent / job.model.initial, document["model"]
+            job, encoding, parameters = _inherit_model(path, job, model_keys, encoding, shards)
+        trainer = create_trainer(job.model, encoding)
+        if job.model.factory:
+            check_trainer(trainer, job.model, encoding)
     layout = trainer.layout
     row_counts, given_keys = tuple(s.row_count for s in shards), document.get("training", {})
     training = resolve_local_steps(
@@ -111,11 +127,14 @@ def check_job(
         members=members,
         row_counts=row_counts,
         shard_fingerprints=tuple(shard.fingerprint for shard in shards),
+        shard_locations=tuple(shard.location for shard in shards),
         row_digests=tuple(map(compute_row_digest, shards)),
         encoding=encoding,
+        initial_digest=b"" if parameters is None else compute_digest(parameters.tobytes()),
         model_layout=layout.compute_fingerprint(),
         has_buffers=getattr(trainer, "has_buffers", False),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),
+        row_identity=detect_row_identity(shards, job.data, encoding),
     )
     if not job.model.factory:
         manifest = replace(manifest, owned_buckets=find_owned_buckets(shards, job.data, encoding))
@@ -125,7 +144,8 @@ def check_job(
     if statistics_directory is None and job.data.holdout is not None:
         with prefix_errors(f"{job_path}: data.holdout"):
             _check_holdout(job_path.parent / job.data.holdout, manifest)
-    return JobPlan(manifest, shards, layout.parameter_count)
+    _warn_of_equal_rows(manifest, shards)
+    return JobPlan(manifest, shards, layout.parameter_count, parameters)
 
 
 def check_job_as_written(
@@ -133,12 +153,20 @@ def check_job_as_written(
 ) -> JobPlan:
     """Check a job as a deployment if it names any address, and else as a local run."""
     has_addresses = any(site.addresses for site in load_job(job_path).sites)
-    return check_job(
+    plan = check_job(
         job_path,
         statistics_directory,
         needs_addresses=has_addresses,
         allows_duplicates=allows_duplicates,
     )
+    manifest, job = plan.manifest, plan.manifest.job
+    if job.model.factory:
+        with prefix_errors(job_path):
+            trainer = create_trainer(job.model, manifest.encoding)
+            batch = create_example_batch(manifest.encoding)
+            batch.labels[0] = 1
+            compute_checked_gradient(trainer, trainer.create_parameters(job.training.seed), batch)
+    return plan
 
 
 def analyze_provisioned_layout(manifest: Manifest) -> TreeLayout:
@@ -178,12 +206,32 @@ def _check_external_job(job: Job, *, needs_addresses: bool) -> JobPlan:
     return JobPlan(manifest, [], 0)
 
 
-def _create_tested_trainer(config: ModelConfig, encoding: FeatureEncoding) -> Trainer:
-    """Run a custom model once, so that an error in its code does not surface in every worker."""
-    trainer = create_trainer(config, encoding)
-    if config.factory is not None:
-        trainer.predict(trainer.create_parameters(0), create_example_batch(encoding))
-    return trainer
+def _inherit_model(
+    path: Path,
+    job: Job,
+    given_keys: Collection[str],
+    fitted: FeatureEncoding,
+    shards: list[ShardStatistics],
+) -> tuple[Job, FeatureEncoding, FloatVector]:
+    with prefix_errors("model.initial"):
+        saved = load_model(path, job.model.factory, "set model.factory to that name")
+        model = inherit_architecture(job.model, given_keys, saved)
+        encoding = inherit_encoding(saved.encoding, fitted, shards, job.data)
+        encoding, parameters = transfer_parameters(saved, model, encoding, job.training.seed)
+    return replace(job, model=model), encoding, parameters
+
+
+def _warn_of_equal_rows(manifest: Manifest, shards: list[ShardStatistics]) -> None:
+    identity, shard = manifest.row_identity, max(shards, key=lambda s: s.sample.equal_fraction)
+    is_numbered = identity is not None and identity.uses_row_numbers
+    if manifest.job.training.early_stopping and is_numbered and shard.sample.has_equal_rows:
+        _logger.warning(
+            "%s: %.0f%% of the sampled rows equal an earlier one, and count as separate events. "
+            "If they are duplicates, early stopping can miss overfitting; remove them, or set "
+            "data.id_column",
+            shard.path,
+            100 * shard.sample.equal_fraction,
+        )
 
 
 def _check_holdout(path: Path, manifest: Manifest) -> None:

@@ -2,21 +2,13 @@
 
 import dataclasses
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Protocol, cast, runtime_checkable
 
 import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
-from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.validation import (
-    DEFAULT_SAMPLE_ROW_COUNT,
-    CountedSource,
-    ShardSplit,
-    split_shard,
-)
-from gradmesh.errors import InputError
+from gradmesh.data.validation import Split
 from gradmesh.optimizers import Optimizer
 from gradmesh.optimizers.ownership import RowOwnership
 from gradmesh.protocol import (
@@ -32,6 +24,7 @@ from gradmesh.training.config import TrainingConfig
 from gradmesh.training.logistic import LogisticTrainer
 from gradmesh.training.mlp import MlpTrainer
 from gradmesh.training.trainer import Trainer
+from gradmesh.training.trainer_checks import compute_checked_gradient
 
 # For a trainer without `table_names`.
 MIN_TABLE_ROW_COUNT = 10_000
@@ -60,31 +53,27 @@ def create_learner(
     batch_source: BatchSource,
     objective_weight: float,
     training_config: TrainingConfig,
-    state_directory: Path | None = None,
-    encoding: FeatureEncoding | None = None,
-    sample_row_count: int = DEFAULT_SAMPLE_ROW_COUNT,
     *,
     owned_buckets: Sequence[bytes] = (),
+    initial_parameters: FloatVector | None = None,
 ) -> Learner:
     """Create the learner of a worker whose term of the objective has `objective_weight`.
 
     Args:
-        batch_source: Must be a `CountedSource` if the job has a `validation_fraction`.
-        state_directory: Stores the validation rows, so that a changed shard keeps them.
-        sample_row_count: The most rows of which the validation fraction is taken.
+        batch_source: Must be a `Split` if the job has a `validation_fraction`.
         owned_buckets: As in `Manifest`.
+        initial_parameters: Replace those that the trainer creates.
     """
-    split = None
-    if fraction := training_config.validation_fraction:
-        shard = cast(CountedSource, batch_source)
-        split, _ = split_shard(shard, fraction, state_directory, encoding, sample_row_count)
-    source = _RelabelingSource(split or batch_source)
+    split = cast(Split, batch_source) if training_config.validation_fraction else None
+    source = _RelabelingSource(batch_source)
     if isinstance(trainer, LearnerProvider):
         learner = trainer.create_learner(source, objective_weight, training_config)
     else:
         learner = _MinibatchLearner(
             trainer, source, objective_weight, training_config, owned_buckets
         )
+    if initial_parameters is not None:
+        learner.load_state(LearnerState(initial_parameters))
     validator = _Validator(trainer, split, training_config.batch_size) if split else None
     return _ShardLearner(learner, source, validator)
 
@@ -102,7 +91,7 @@ class _RelabelingSource:
 
 
 class _Validator:
-    def __init__(self, trainer: Trainer, split: ShardSplit, batch_size: int) -> None:
+    def __init__(self, trainer: Trainer, split: Split, batch_size: int) -> None:
         self._trainer = trainer
         self._split = split
         self._batch_size = batch_size
@@ -136,23 +125,11 @@ class _Validator:
         return float(np.average(losses, weights=[len(batch.labels) for batch in batches]))
 
 
-class _ShardLearner:
-    """Implements `GradientTask.has_zero_labels` and `needs_validation` for another learner."""
+class LearnerWrapper:
+    """Forwards every call of a `Learner` but `compute_gradient`."""
 
-    def __init__(
-        self, learner: Learner, source: _RelabelingSource, validator: _Validator | None
-    ) -> None:
+    def __init__(self, learner: Learner) -> None:
         self._learner = learner
-        self._source = source
-        self._validator = validator
-
-    def compute_gradient(self, task: GradientTask) -> Gradient:
-        self._source.has_zero_labels = task.has_zero_labels
-        gradient = self._learner.compute_gradient(task)
-        if not (task.needs_validation and self._validator):
-            return gradient
-        validation = self._validator.validate_model(self.get_parameters(), task.reference)
-        return dataclasses.replace(gradient, validation=validation)
 
     def apply_step(self, step: Step) -> None:
         self._learner.apply_step(step)
@@ -165,6 +142,25 @@ class _ShardLearner:
 
     def load_state(self, state: LearnerState) -> None:
         self._learner.load_state(state)
+
+
+class _ShardLearner(LearnerWrapper):
+    """Implements `GradientTask.has_zero_labels` and `needs_validation` for another learner."""
+
+    def __init__(
+        self, learner: Learner, source: _RelabelingSource, validator: _Validator | None
+    ) -> None:
+        super().__init__(learner)
+        self._source = source
+        self._validator = validator
+
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        self._source.has_zero_labels = task.has_zero_labels
+        gradient = self._learner.compute_gradient(task)
+        if not (task.needs_validation and self._validator):
+            return gradient
+        validation = self._validator.validate_model(self.get_parameters(), task.reference)
+        return dataclasses.replace(gradient, validation=validation)
 
 
 class _MinibatchLearner(Optimizer):
@@ -197,16 +193,10 @@ class _MinibatchLearner(Optimizer):
             batch = self._batch_source.read_batch(step_index)
             if len(batch.labels) == 0:
                 continue
-            loss, gradient = self._trainer.compute_gradient(model, batch)
-            if (value_count := np.asarray(gradient).size) != model.size:
-                raise InputError(
-                    f"the trainer's compute_gradient returned {value_count} values for "
-                    f"{model.size} parameters; return one value for each parameter of layout"
-                )
-            losses.append(float(loss))
+            loss, gradient = compute_checked_gradient(self._trainer, model, batch)
+            losses.append(loss)
             if total is None:
-                # A user's trainer may return another dtype, or a strided array.
-                total = np.ascontiguousarray(gradient, model.dtype)
+                total = gradient
             else:
                 total += gradient
         if total is None:

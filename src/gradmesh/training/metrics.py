@@ -1,5 +1,6 @@
 """Classification metrics from score histograms, which stream and merge in constant memory."""
 
+from collections.abc import Iterable
 from itertools import pairwise
 from typing import Annotated
 
@@ -59,7 +60,8 @@ class CalibrationBin(Struct, frozen=True, kw_only=True):
 class HistogramRecord(Struct, frozen=True, kw_only=True):
     """A `ScoreHistogram` without its empty bins. `bins` maps an index to its label counts.
 
-    A unit of the logit has `_BINS_PER_LOGIT << extra_bits` bins.
+    A unit of the logit has `_BINS_PER_LOGIT << extra_bits` bins. `pool_sizes` has the number of
+    consecutive bins that a bin stands for, if it was pooled with later ones.
     """
 
     bins: dict[Annotated[int, Meta(ge=0, lt=_BIN_COUNT << _MAX_EXTRA_BITS)], tuple[_Count, _Count]]
@@ -67,11 +69,15 @@ class HistogramRecord(Struct, frozen=True, kw_only=True):
     log_loss_sum: _Sum
     squared_error_sum: _Sum
     extra_bits: Annotated[int, Meta(ge=0, le=_MAX_EXTRA_BITS)] = 0
+    pool_sizes: dict[int, _Count] = {}
 
     def __post_init__(self) -> None:
-        row_count = sum(map(sum, self.bins.values()))
-        if not 0 < row_count == sum(count for count, _, _ in self.calibration):
+        if not 0 < sum(map(sum, self.bins.values())) == self.row_count:
             raise ValueError("bins and calibration must have the same positive row count")
+
+    @property
+    def row_count(self) -> float:
+        return sum(count for count, _, _ in self.calibration)
 
 
 class ScoreHistogram:
@@ -168,6 +174,13 @@ class ScoreHistogram:
         starts = np.flatnonzero(np.diff(indexes, prepend=-1))
         self._counts = np.add.reduceat(np.hstack([self._counts, counts])[:, order], starts, axis=1)
         self._indexes, self._extra_bits = indexes[starts], bits
+
+
+def merge_records(records: Iterable[HistogramRecord]) -> ScoreHistogram:
+    histogram = ScoreHistogram()
+    for record in records:
+        histogram.add_record(record)
+    return histogram
 
 
 def _compute_ranking_metrics(

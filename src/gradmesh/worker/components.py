@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from gradmesh.monitoring.recorder import HistoryRecorder
-from gradmesh.protocol import Membership, Node
+from gradmesh.protocol import Learner, Membership, Node
 from gradmesh.provisioning.kit import Kit
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.host import WorkerHost
@@ -33,6 +33,7 @@ class WorkerComponents:
     clock: Clock
     max_message_bytes: int
     history_recorder: HistoryRecorder
+    learner: Learner
     node: Node
     create_node: Callable[[Callable[..., Node]], Node]
     save_result: Callable[[TrainedModel], None]

@@ -30,6 +30,7 @@ from gradmesh.worker.publication import (
     describe_model,
 )
 from gradmesh.worker.query_handler import answer_query
+from gradmesh.worker.rejected_files import add_rejected_files
 from gradmesh.worker.successors import SuccessorClient
 
 # journal/worker-process.md has the measurements behind this limit.
@@ -63,7 +64,7 @@ class WorkerDriver(EndpointDriver):
         self._advance_core()
 
     def get_status(self) -> WorkerStatus:
-        status = create_status(self._node)
+        status = add_rejected_files(create_status(self._node), self.components.learner)
         self.components.observer.observe_status(status.round)
         return status
 

@@ -6,28 +6,32 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from threadpoolctl import ThreadpoolController
 
+from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import BatchSource
 from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.sampler import ShardSampler
+from gradmesh.data.validation import CountedSource
+from gradmesh.data.validation_record import ValidationStore
 from gradmesh.errors import InputError
 from gradmesh.paths import (
     is_directory,
 )
 from gradmesh.protocol import Learner
+from gradmesh.provisioning.initial_model import read_initial_parameters
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_partial_profiles
 from gradmesh.provisioning.shard_identity import check_own_shard, save_shard_record
+from gradmesh.provisioning.validation_split import create_row_roles, split_shard
 from gradmesh.threads import DaemonExecutor
 from gradmesh.training.defaults import resolve_gradient_floor
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.learner import create_learner
 from gradmesh.training.trainer import Trainer
-from gradmesh.training.validation_limits import count_sample_rows
 from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.host import WorkerHost
@@ -35,6 +39,7 @@ from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer, get
 from gradmesh.worker.model_output import MODEL_FILE_NAME, save_trained_model
 from gradmesh.worker.process import run_learner
 from gradmesh.worker.publication import TrainedModel
+from gradmesh.worker.rejected_files import RejectionReportingLearner
 
 # A process reads at most this many rounds beyond the data position of its stored version.
 _MAX_UNAPPLIED_ROUNDS = 3
@@ -72,18 +77,20 @@ def run_worker(
         manifest = add_partial_profiles(manifest, trainer.layout)
         kit = dataclasses.replace(kit, manifest=manifest)
     limit_threads(thread_count)
+    create_model = partial(create_initial_model, kit, trainer)
 
     @contextmanager
     def open_learner(step_index: int, event_log: EventLog) -> Iterator[Learner]:
         shard_record = check_own_shard(
             data_path,
             index,
-            kit.get_shard_fingerprints(),
+            kit.get_signed_shards(),
             state_directory,
             event_log.write_event,
             accept_new_data=accept_new_data,
         )
-        create = partial(create_sampler, manifest, index, data_path, may_fork=may_fork)
+        roles = create_row_roles(manifest, kit.get_row_count(index))
+        create = partial(create_sampler, manifest, index, data_path, may_fork=may_fork, roles=roles)
         shard = _open_shard(manifest, create, data_path, state_directory, event_log)
         with _close_on_thread(shard):
             # A shard that does not fit the encoding must fail before the worker joins.
@@ -94,21 +101,33 @@ def run_worker(
                     f"{row_count:,}; mount or restore its shard, and start it again"
                 )
             save_shard_record(state_directory, shard_record)
-            learner = create_worker_learner(manifest, trainer, shard, row_count, state_directory)
+            signed_digests = kit.get_signed_shards(with_former_members=True)[index].fingerprint
+            has_signed_files = shard_record.accepted_digests.issuperset(signed_digests)
+            store = ValidationStore(state_directory, event_log.write_event, has_signed_files)
+            initial = create_model() if manifest.initial_digest else None
+            learner = create_worker_learner(manifest, trainer, shard, row_count, store, initial)
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
+                learner = RejectionReportingLearner(learner, shard)
             yield learner
 
     return run_learner(
         kit,
         state_directory,
-        partial(trainer.create_parameters, manifest.job.training.seed),
+        create_model,
         open_learner,
         partial(save_trained_model, state_directory / MODEL_FILE_NAME, manifest),
         host=host,
         create_observer=create_observer,
         create_driver=create_driver,
     )
+
+
+def create_initial_model(kit: Kit, trainer: Trainer) -> FloatVector:
+    if not kit.manifest.initial_digest:
+        return trainer.create_parameters(kit.manifest.job.training.seed)
+    assert kit.directory is not None
+    return read_initial_parameters(kit.directory, kit.manifest.initial_digest)
 
 
 def create_checked_trainer(manifest: Manifest) -> Trainer:
@@ -130,6 +149,9 @@ def create_sampler(
 ) -> ShardSampler:
     training = manifest.job.training
     seed = training.seed * _SEED_STRIDE + index
+    if "roles" not in options:
+        row_count = manifest.row_counts[index] if index < len(manifest.row_counts) else 0
+        options["roles"] = create_row_roles(manifest, row_count)
     return ShardSampler(
         data_path, manifest.encoding, training.batch_size, seed, cache_directory, **options
     )
@@ -140,20 +162,20 @@ def create_worker_learner(
     trainer: Trainer,
     sampler: BatchSource,
     row_count: int,
-    state_directory: Path | None = None,
+    store: ValidationStore | None = None,
+    initial_parameters: FloatVector | None = None,
 ) -> Learner:
     weight, training = manifest.compute_objective_weight(row_count), manifest.job.training
-    sample_row_count = count_sample_rows(manifest.summarize_shards(), training.validation_fraction)
+    if training.validation_fraction:
+        sampler = split_shard(manifest, cast(CountedSource, sampler), row_count, store)
     training = resolve_gradient_floor(training, manifest.row_counts, manifest.job.data.weighting)
     return create_learner(
         trainer,
         sampler,
         weight,
         training,
-        state_directory,
-        manifest.encoding,
-        sample_row_count,
         owned_buckets=manifest.owned_buckets,
+        initial_parameters=initial_parameters,
     )
 
 

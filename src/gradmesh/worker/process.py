@@ -107,6 +107,7 @@ def run_learner(
                 history_recorder=HistoryRecorder(
                     state_directory, job_id, partial(create_status, node)
                 ),
+                learner=learner,
                 node=node,
                 create_node=create_node,
                 save_result=save_result,

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from gradmesh.protocol.wire.signatures import compute_digest
 
-AmendmentAction = Literal["add", "remove", "revoke", "allow", "waive", "restore"]
+AmendmentAction = Literal["add", "remove", "revoke", "allow", "waive", "update", "restore"]
 
 
 class Site(Struct, frozen=True):
@@ -40,8 +40,8 @@ class Amendment(Struct, frozen=True):
     """A membership change. Versions count from 1, and indexes are never reused.
 
     A removed worker is told to exit. A revoked worker's connections are refused as well.
-    "allow" replaces the member's influence allowance with `allowance`. "waive" and "restore"
-    change no member.
+    "allow" replaces the member's influence allowance with `allowance`. "waive" and "restore" change
+    no member. Neither does "update", whose signed record describes the member's shard anew.
 
     Attributes:
         waived_indexes: The job's next version may lack the rounds that only these workers have.

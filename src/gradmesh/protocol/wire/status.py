@@ -111,6 +111,8 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         remaining_rounds: Those that are left, with the repair that the present debts would need.
         removed_workers: As in `WeightSummary`.
         failed_restore_version: As in `Ledger`.
+        rejected_file_count: The files of its shard that it does not train on. The driver sets it.
+        rejected_files: The path and the cause for the first few of them.
     """
 
     index: int
@@ -134,3 +136,5 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     checkpoints: tuple[CheckpointStatus, ...] = ()
     removed_workers: dict[int, int] = {}
     failed_restore_version: int = 0
+    rejected_file_count: int = 0
+    rejected_files: tuple[str, ...] = ()

@@ -1,0 +1,32 @@
+"""Publishes the files that a worker's directory shard has rejected."""
+
+import dataclasses
+
+from msgspec.structs import replace
+
+from gradmesh.data.growing_shard import GrowingShard
+from gradmesh.protocol import Gradient, GradientTask, Learner, WorkerStatus
+from gradmesh.training.learner import LearnerWrapper
+
+_MAX_LISTED_FILES = 10
+
+
+class RejectionReportingLearner(LearnerWrapper):
+    """Sets `Gradient.rejected_file_count` in the results of `learner`."""
+
+    def __init__(self, learner: Learner, shard: GrowingShard) -> None:
+        super().__init__(learner)
+        self.shard = shard
+
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        gradient = self._learner.compute_gradient(task)
+        return dataclasses.replace(gradient, rejected_file_count=len(self.shard.rejected_files))
+
+
+def add_rejected_files(status: WorkerStatus, learner: Learner) -> WorkerStatus:
+    messages = (
+        learner.shard.rejected_files if isinstance(learner, RejectionReportingLearner) else ()
+    )
+    return replace(
+        status, rejected_file_count=len(messages), rejected_files=messages[:_MAX_LISTED_FILES]
+    )
