@@ -42,7 +42,7 @@ def run_add_command(
 
 @app.command("update")
 def run_update_command(
-    path: _KitsPath,
+    path: KitsPath,
     index: _Index,
     data_path: _DataPath = None,
     statistics_path: Annotated[

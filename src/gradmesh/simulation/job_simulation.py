@@ -35,7 +35,12 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
 
     def create_learner(index: int) -> Learner:
         return create_worker_learner(
-            manifest, trainer, samplers[index], manifest.row_counts[index], None, create_model
+            manifest,
+            trainer,
+            samplers[index],
+            manifest.row_counts[index],
+            None,
+            plan.initial_parameters,
         )
 
     model = create_model()
