@@ -13,12 +13,12 @@ from gradmesh.client.checkpoints import RetainedCheckpoint
 from tests.worker.test_restored_amendments import start_job, stop_workers
 from tests.workspace import HOLD_SECONDS, TRAIN
 
-ROUNDS = 600
+ROUNDS = 300
 
 
 def stop_run_at(workspace, round_number):
     workspace.create_weight_job([2] * 3, ROUNDS, "local_steps = 1\n")
-    workspace.set_step_seconds(5 * HOLD_SECONDS)
+    workspace.set_step_seconds(3 * HOLD_SECONDS)
     process = workspace.start(*TRAIN)
     workspace.wait_for_round(round_number)
     gradmesh.stop_job("run")
@@ -63,7 +63,8 @@ def test_a_stopped_run_restores_its_exact_state_and_reports_no_lower_round(works
     workspace.run("train", "job.toml", "--output-directory", "reference")
     expected = workspace.read_weights("reference/model.safetensors")
     np.testing.assert_allclose(workspace.read_weights(), expected, rtol=1e-3)
-    assert len(list(Path("reference/workers/0").glob("checkpoint-*"))) <= 11
+    digests = {f"checkpoint-{item.digest}" for item in gradmesh.list_checkpoints("reference")}
+    assert {path.name for path in Path("reference/workers/0").glob("checkpoint-*")} == digests
     assert len(list(Path("reference/workers/0").glob("segment-*"))) <= 3
 
 

@@ -21,7 +21,7 @@ def test_extension_survives_a_stop_and_ends_with_equal_weights(workspace):
 
     def is_repeating():
         state = read_durable_state(directory)
-        return state and state.version.header.progress.repeated_rounds
+        return state and state.head.ledger.extension_rounds
 
     wait_until(is_repeating, "the extension")
 

@@ -35,7 +35,8 @@ class WorkerSummary(Struct, kw_only=True):
     """One member.
 
     Attributes:
-        round: None if the worker of a deployment is unreachable or recovering.
+        round: None if the worker of a deployment is unreachable or recovering, or if the worker of
+            a run has lost every record of its round.
         pid: None unless the worker is running as part of a local run.
         applied_weight: As in `MemberStatus`. None before the first round.
         debt: As in `MemberStatus`.
@@ -95,6 +96,8 @@ def get_job_status(path: Path) -> JobStatus:
         if worker := workers.get(member.index):
             worker.applied_weight, worker.debt = member.applied_weight, member.debt
             worker.effective_weight = member.effective_weight
+            if worker.round == 0 and member.commit_index and worker.loss is None:
+                worker.round = None
     return JobStatus(
         job_id=manifest.job_id,
         total_rounds=manifest.job.training.rounds,
