@@ -149,7 +149,7 @@ def run_variant(worker_count, round_count, name):
     for position in range(SAMPLE_ROUNDS, round_count + 1, SAMPLE_ROUNDS):
         while (worker.get_position() or 0) < position:
             simulator.step()
-        model = worker.core.relay.version.state.model
+        model = worker.learner.get_parameters()
         errors.append(np.linalg.norm(model - optimum) / np.linalg.norm(optimum))
     lost_count = node_type.push_counts["sent"] - node_type.push_counts["received"]
     return errors, lost_count / simulator.queue.now, simulator.audit().passed

@@ -12,6 +12,8 @@ from gradmesh.client.states import read_durable_state
 from gradmesh.provisioning.kit import read_membership
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.provisioning.topology import parse_address
+from gradmesh.storage.disk import DirectoryReader
+from gradmesh.storage.segments import scan_log
 from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
 
 # A share has two bytes for each parameter.
@@ -106,5 +108,7 @@ def test_a_sparse_model_has_a_short_log_that_resumes_and_exports(workspace):
 
     assert workspace.read_weights()[:3] == pytest.approx([0.5, 0.5, 0], abs=0.01)
     assert workspace.run_json("audit", "run")["relative_error"] == 0
-    # One unpacked model has this size.
-    assert sum(p.stat().st_size for p in workspace.path.glob("run/workers/0/segment-*")) < 2**22
+    # One unpacked sum has 2 MiB.
+    segments = scan_log(DirectoryReader(workspace.path / "run/workers/0")).segments
+    byte_count = sum(segment.end_offset for segment in segments)
+    assert byte_count < 2**17 * len(read_durable_state(workspace.path / "run/workers/0").entries)

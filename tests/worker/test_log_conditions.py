@@ -15,7 +15,7 @@ from tests.worker.jobs import provision_weight_job, wait_for_status
 from tests.worker.test_restored_amendments import stop_workers
 from tests.workspace import ENDLESS_ROUNDS, wait_until
 
-START_SECONDS = 1
+START_SECONDS = 2
 NETWORK = f"[network]\nstart_timeout_seconds = {START_SECONDS}\n"
 
 
@@ -72,7 +72,7 @@ def test_lost_machines_do_not_start_the_job_again(workspace):
     workers = [start_worker(workspace, index) for index in (1, 2)]
 
     wait_for_status(workspace, lambda status: status.term.required_workers == (0,))
-    time.sleep(3 * START_SECONDS)
+    time.sleep(2 * START_SECONDS)
     assert not read_progress(Path("state/1")).round
     workers.append(start_worker(workspace, 0))
     status = wait_for_status(workspace, lambda status: status.workers[1].round is not None)

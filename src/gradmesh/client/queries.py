@@ -32,12 +32,13 @@ _STRAGGLER_SECONDS = 0.5
 class QueryResult:
     """`failures` has a message for each worker that could not be reached.
 
-    Those in `timed_out_indexes` may still be running.
+    Those in `timed_out_indexes` may still be running. The others are in `refused_indexes`.
     """
 
     answers: list[Answer] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     timed_out_indexes: list[int] = field(default_factory=list)
+    refused_indexes: list[int] = field(default_factory=list)
 
 
 def query_workers(
@@ -111,6 +112,8 @@ async def _query_batch(
             result.failures.append(str(error))
             if isinstance(error, LinkTimeoutError):
                 result.timed_out_indexes.append(index)
+            else:
+                result.refused_indexes.append(index)
         except msgspec.DecodeError as error:
             result.failures.append(f"Worker {index} sent an invalid answer: {error}.")
 

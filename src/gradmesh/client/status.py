@@ -193,8 +193,8 @@ def _add_published_rounds(
     if not workers.keys() <= cluster.membership.members.keys():
         cluster = update_membership(cluster)
     addresses = cluster.get_addresses()
-    answers = poll_workers(cluster.kit, addresses, Query(attachment="none")).answers
-    rounds = {s.index: s.round for s in (*statuses, *(answer.status for answer in answers))}
+    result = poll_workers(cluster.kit, addresses, Query(attachment="none"))
+    rounds = {s.index: s.round for s in (*statuses, *(answer.status for answer in result.answers))}
     # Otherwise the workers that answered may be cut off, with an outdated log.
     if 2 * len(rounds) > len(addresses):
         for member in (
@@ -202,9 +202,14 @@ def _add_published_rounds(
         ):
             if member.index not in addresses:
                 rounds[member.index] = max(rounds.get(member.index) or 0, member.round)
+    view = select_view(statuses, cluster)
+    lacks_quorum = view is not None and view.term.wait_reason == "quorum"
     for index, worker in workers.items():
         if index in addresses or worker.state != "unreachable":
             worker.round = rounds.get(index)
+        # Without a quorum, no new entry shows who has left.
+        if index in result.refused_indexes and lacks_quorum:
+            worker.state = "unreachable"
 
 
 def _merge_recovering_states(
