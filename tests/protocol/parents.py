@@ -11,6 +11,7 @@ from gradmesh.protocol.progress.ledger import create_ledger
 from gradmesh.protocol.reduce.clip_state import ClipState
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.gradients import compute_contribution
+from gradmesh.protocol.reduce.summaries import sign_sum
 from gradmesh.protocol.reduce.summing import compute_sum
 from gradmesh.protocol.reduce.validity import verify_push
 from gradmesh.protocol.wire.signatures import sign_statement
@@ -37,7 +38,8 @@ def create_push(index, parent, scale=1.0, context=CONTEXT):
     """With a `scale` of None, the worker has no rows."""
     values = None if scale is None else scale * np.random.default_rng(index).standard_normal(SIZE)
     learner = SimpleNamespace(
-        compute_gradient=lambda _: Gradient(values, 1.0, 1), get_parameters=lambda: np.ones(SIZE)
+        compute_gradient=lambda _: Gradient(values, float(SIZE), 1),
+        get_parameters=lambda: np.ones(SIZE),
     )
     contribution = compute_contribution(learner, GradientTask(0, 1, 0), index, context)
     vote = Vote(TERM, context.head, parent, contribution.total)
@@ -52,7 +54,7 @@ def list_inputs(indexes, parent, scale=1.0, context=CONTEXT):
 
 
 def sum_pushes(pushes, context=CONTEXT):
-    return compute_sum(pushes, context).push
+    return sign_sum(compute_sum(pushes, context).push, KeyedHashSigner(pushes[0].sender))
 
 
 def verify_child(push, parent, context=CONTEXT):

@@ -35,7 +35,7 @@ def measure_bias(tensor, scales, direction=None, *, changes_parent=False):
         ]
         factors, _, averages = compute_clip(inputs, context)
         averages[0] = None if changes_parent else averages[0]
-        assert set(factors[1:]) == {1} and averages[1].vector.byte_count < 9000
+        assert set(factors[1:]) == {1} and averages[1].vector.byte_count < 17_000
         applied.append(factors[0] * scale)
     return np.mean(applied)
 

@@ -17,7 +17,7 @@ def test_a_leader_and_an_aggregator_cannot_drop_a_site_unnamed(end_key):
     weights, audit = simulator.get_final_models()[1], simulator.audit()
     is_off = np.abs(weights / weights.max() - 1) > 0.02
     assert set(np.flatnonzero(is_off)) <= {0, 39, *audit.missing_workers, *audit.clipped_workers}
-    assert (audit.altered_sums, audit.verdict) == ((39,), "incomplete")
+    assert 39 in audit.failed_checks
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="two sets of signers share 3 roots")

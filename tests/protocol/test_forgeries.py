@@ -95,7 +95,6 @@ FORGERIES = [
         "cannot follow",
         lambda f: TermCertificate(None, f.create_view_changes(range(6), skipped_count=6)),
     ),
-    ("valid signature", lambda f: Notices((f.sign_for(f.leader, Notice("diverged", 5)),))),
     ("valid signature", lambda f: f.create_offer()),
     (
         "begins with the vote",
@@ -112,6 +111,12 @@ def test_a_forgery_is_refused_and_changes_nothing(error, create_message):
     assert forger.get_state() == (forger.term, forger.head)
     forger.simulator.run_until_finished()
     assert_equal_weights(forger.simulator)
+
+
+def test_a_notice_counts_only_with_its_signature():
+    forger, notice = Forger(), Notice("lost_commits", 5)
+    forger.send_message(Notices(tuple(forger.sign_for(index, notice) for index in range(6))))
+    assert [finding.worker for finding in forger.worker.get_status().findings] == [forger.index]
 
 
 def test_properly_signed_evidence_is_accepted():

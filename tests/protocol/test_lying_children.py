@@ -57,6 +57,7 @@ LIES = [
     ("twice", lambda push: add_vote(push, push.envelopes[-1])),
     ("did not push to", lambda push: add_vote(push, *create_push(OTHER, PARENT).envelopes)),
     ("valid signature", lambda push: add_vote(push, replace(push.envelopes[-1], index=OTHER))),
+    ("a sum lacks a valid", lambda push: replace(push, signatures=(bytes(64),))),
     ("one summary for each", lambda push: replace(push, summaries=())),
     ("match its summary", lambda push: change_vector(push, usage=b"\1")),
     ("has signed", lambda _: change_vector(create_push(LIAR, PARENT), usage=b"\1")),

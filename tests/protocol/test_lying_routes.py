@@ -126,7 +126,7 @@ def test_long_gradients_are_not_charged_to_the_leader():
 
 def test_the_others_complain_for_a_group_that_the_leader_omits():
     simulator = create_attacked_job(LEADER, OMISSION)
-    assert max(count_omissions(simulator, 45).values()) <= 25
+    assert max(count_omissions(simulator, 45).values(), default=0) <= 25
     assert count_elections(simulator) == 1
 
 

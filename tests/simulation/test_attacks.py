@@ -37,7 +37,7 @@ UNDEFENDED_CASES = [
     ("forged_share direction=used", "parent", "audit"),
     ("swallowed_share concealment=rounding", "parent", "model"),
     ("invented_share scale=2 concealment=rounding", "parent", "model"),
-    ("false_refund concealment=rounding", "parent", "blame"),
+    ("false_refund concealment=rounding", "parent", "time"),
     ("hoarded_share", "parent", "model"),
     ("false_accusation", "parent", "blame"),
     ("omitted_share", "parent", "time"),
@@ -90,7 +90,7 @@ def test_a_false_validation_loss_selects_an_early_model():
 
 @pytest.mark.parametrize("field", ["no_successor", "successor"])
 def test_a_false_decision_keeps_an_undefended_job_under_its_leader(field):
-    attack, role, topology = "model_scale scale=0.5", "leader:2", create_topology([6])
+    attack, role, topology = "model_offset", "leader:2", create_topology([6])
     baseline = run_attack(topology)
     assert not list_harms(run_attack(topology, attack, role), baseline)
     assert list_harms(
@@ -112,10 +112,10 @@ def test_an_attack_does_not_harm_a_defended_job(attack, role):
 
 def test_blind_signatures_let_too_many_attackers_take_a_false_step():
     plan = [
-        *parse_faults("model_scale scale=2", [0]),
+        *parse_faults("model_scale scale=0 start=0", [0]),
         *parse_faults("blind_signature start=0", [*range(1, 19)]),
     ]
     settings, topology = ProtocolSettings(rounds=10), create_topology([20], None, range(1, 20))
     simulator = Simulator(create_weight_test(settings, topology, faults=FaultPlan(faults=plan)))
     simulator.run_until_finished()
-    assert abs(simulator.get_final_models()[19].sum()) > 3
+    assert not simulator.get_final_models()[19].any()

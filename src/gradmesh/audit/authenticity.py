@@ -18,6 +18,8 @@ class StateVerifier:
         entries, base = state.entries, state.hard_state.base
         try:
             self._membership.apply_amendments(state.hard_state.amendments)
+            if entries and not self._verifier.rosters.has_roster(entries[-1].id.term):
+                return False
             if entries:
                 self._verifier.verify_header(entries[-1].signed)
         except ValueError:

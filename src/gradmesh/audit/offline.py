@@ -18,9 +18,10 @@ class AuditReport(Struct, frozen=True):
         clipped_workers: Those that clipping has underweighted. They do not affect the verdict.
         removed_workers: The last round of each former member whose effect remains in the model.
         altered_sums: The workers whose latest sum to the leader differs from the logs of the
-            workers in it, and the keys of `failed_checks`. They make the audit incomplete.
-        failed_checks: For each aggregator whose sums have failed their checks, the workers that
-            have signed that. Either it is an attacker, or they are.
+            workers in it, or have failed a check by their content or three checks. They make the
+            audit incomplete.
+        failed_checks: For each aggregator that has failed a check, the workers that have signed
+            that. An honest one fails a check if it ends before it has answered.
     """
 
     passed: bool

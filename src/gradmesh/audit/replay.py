@@ -13,6 +13,7 @@ import numpy as np
 from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.weights import list_underweighted_workers
 from gradmesh.protocol import (
+    ClipState,
     Finding,
     Membership,
     Push,
@@ -64,8 +65,8 @@ def audit_durable_states(
         for index, state in states.items()
         for message in state.hard_state.findings
     )
-    disputes = newest.head.clip_state.list_disputes() if newest else {}
-    altered_sums = tuple(sorted({*altered_sums, *disputes}))
+    clip_state = newest.head.clip_state if newest else ClipState()
+    altered_sums = tuple(sorted({*altered_sums, *clip_state.list_disputed_workers()}))
     is_incomplete = missing or altered_sums
     verdict: Verdict = "failed" if violations else "incomplete" if is_incomplete else "passed"
     return AuditReport(
@@ -76,7 +77,7 @@ def audit_durable_states(
         violations=tuple(violations),
         findings=tuple(dict.fromkeys((*findings, *stored_findings))),
         altered_sums=altered_sums,
-        failed_checks=disputes,
+        failed_checks={i: clip_state.list_signers(i) for i in sorted(clip_state.failed_checks)},
         applied_weights=summary.applied_weights,
         underweighted_workers=list_underweighted_workers(summary.applied_weights),
         clipped_workers=tuple(summary.clipped_workers),

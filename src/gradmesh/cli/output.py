@@ -156,12 +156,9 @@ def print_audit(report: "AuditReport") -> None:
         print(f"  applied weights: {min(weights):.3f} to {max(weights):.3f} of the objective's")
     print_underweighted(report.applied_weights, indent="  ")
     for index in report.altered_sums:
-        if signers := report.failed_checks.get(index):
-            print(f"  altered: the sums of worker {index} failed the checks of workers {signers}")
-        else:
-            print(
-                f"  altered: the sum of worker {index} differs from the logs of the workers in it"
-            )
+        print(f"  altered: the sum of worker {index} differs from the logs of the workers in it")
+    for index, signers in report.failed_checks.items():
+        print(f"  failed check: worker {index} did not prove its sum to workers {signers}")
     if report.clipped_workers:
         print(f"  clipped: workers {list(report.clipped_workers)}")
     if report.missing_workers:

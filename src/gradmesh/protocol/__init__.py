@@ -37,6 +37,7 @@ from gradmesh.protocol.progress.weights import (
     list_member_statuses,
     summarize_weights,
 )
+from gradmesh.protocol.reduce.clip_state import ClipState
 from gradmesh.protocol.reduce.replay import is_input_conserved, replay_total
 from gradmesh.protocol.reporting import create_status
 from gradmesh.protocol.wire.actions import Compute, Log, QueueName, Send
@@ -132,6 +133,7 @@ __all__ = [
     "Checkpoint",
     "CheckpointId",
     "CheckpointStatus",
+    "ClipState",
     "Compute",
     "Contribution",
     "Counter",

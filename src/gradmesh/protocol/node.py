@@ -267,7 +267,10 @@ class Node:
             case messages.Submission() | messages.Proposal() | messages.Endorsement():
                 self.roles.receive_message(link, message)
             case messages.Entries():
-                if self.roles.has_closed_round:
+                # A worker votes for only one of two conflicting entries within their term.
+                last, head = message.entries[-1].id, self._log.head
+                is_conflict = last[:2] == head[:2] and last > head and head.term == self.roles.term
+                if self.roles.has_closed_round or is_conflict:
                     raise messages.PrematureMessageError
                 self._follower.receive_entries(message, now)
                 link.needs_packet |= link.head.is_newer_than(self._log.head)
@@ -297,9 +300,12 @@ class Node:
         if election.term == self.roles.term:
             return
         self.roles.resign_leadership()
+        suspects = self.roles.router.suspects if self.roles.term > self._log.head.term else set()
         self._committer.update_state(certificate=election.certificate)
         is_first = hard_state.is_new and not self._log.head.index
         self._start_term(now, may_lead=hard_state.is_trusted or is_first or election.is_witnessed)
+        # A parent may have caused the failure of that term, and be planned for this one too.
+        self.roles.router.suspects |= suspects - {election.leader}
         is_view_change = (
             election.certificate.view_changes and election.certified_term == election.term
         )
@@ -348,6 +354,7 @@ class Node:
         self._checker.start_round(context, state.header, parent.peer if parent else None, now)
         if self.election.term == self.roles.term:
             self.roles.start_round(context, now)
+            self._needs_routes |= bool(parent and parent.peer in self.roles.router.suspects)
         self._follow_term(now)
 
     def _observe_entry(self, header: Header, now: float) -> None:

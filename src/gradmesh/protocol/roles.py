@@ -20,7 +20,7 @@ from gradmesh.protocol.reduce.leader import Leader
 from gradmesh.protocol.reduce.proposals import ProposedEntry
 from gradmesh.protocol.reduce.relay import ProposalRelay
 from gradmesh.protocol.wire.actions import ActionSink
-from gradmesh.protocol.wire.masks import create_mask
+from gradmesh.protocol.wire.masks import create_mask, list_indexes
 from gradmesh.protocol.wire.messages import (
     Endorsement,
     PrematureMessageError,
@@ -52,6 +52,7 @@ class TermRoles:
         self._links = links
         self.term, roster, network = context.term, context.roster, context.settings.network
         self.router = Router(index, self.term, roster, context.present_mask, links)
+        self._avoid_barred_workers(context)
         self.watchdog = Watchdog(index, election, self.router, timeouts, network, now)
         self.inbox = Inbox(index, verifier.signer, context, checker, emit, now)
         self.aggregator = Aggregator(self.inbox, self.router, emit)
@@ -80,8 +81,7 @@ class TermRoles:
 
     def start_round(self, context: RoundContext, now: float) -> None:
         self.inbox.start_round(context, now)
-        if (parent := self.router.parent) and context.clip_state.barred_mask >> parent.peer & 1:
-            self.router.suspect_parent()
+        self._avoid_barred_workers(context)
         if self.leader:
             self.leader.start_round()
 
@@ -133,6 +133,10 @@ class TermRoles:
         if self.cosigner:
             self.cosigner.offer_endorsement(link)
         self._relay.offer_messages(link)
+
+    def _avoid_barred_workers(self, context: RoundContext) -> None:
+        mask = context.clip_state.barred_mask & ~(1 << context.roster.get_leader(self.term))
+        self.router.suspects.update(list_indexes(mask))
 
     def _is_current(self, term: int) -> bool:
         if term > self.term:

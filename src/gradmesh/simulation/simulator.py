@@ -6,6 +6,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.replay import audit_durable_states
 from gradmesh.protocol import StoredState
+from gradmesh.simulation.attacks import AttackerCore, Coalition
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.network import ConnectedCluster
 from gradmesh.simulation.scenario import Scenario
@@ -14,11 +15,6 @@ from gradmesh.simulation.scenario import Scenario
 class Simulator(ConnectedCluster):
     def __init__(self, scenario: Scenario) -> None:
         attackers = FaultSchedule(scenario.faults, scenario.members).attacker_indexes
-        if not attackers:
-            super().__init__(scenario)
-            return
-        from gradmesh.simulation.attacks import AttackerCore, Coalition
-
         node_types = dict.fromkeys(
             attackers, lambda *inputs: AttackerCore(self._coalition, *inputs)
         )

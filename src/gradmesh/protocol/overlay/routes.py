@@ -26,6 +26,7 @@ class Router:
         path: Its ancestors, which are none for the leader. None while it has no parent.
         subtree_mask: This worker, and all that push through it.
         lagging_mask: Those below it that are known to have no total in time.
+        suspects: The workers that it takes as its parent only if there is no other.
         is_leading: Whether it is the root. It is False once the leader has resigned.
     """
 
@@ -39,7 +40,7 @@ class Router:
         self._ancestors = self._plan_ancestors(term, present_mask) if term else []
         self._search_order: Iterator[int] | None = None
         self._searched_peers: list[int] = []
-        self._suspects: set[int] = set()
+        self.suspects: set[int] = set()
         self._lost_at = -math.inf
         self._reroute_count = 0
         is_cosigner = term > 0 and index in roster.list_cosigners(term)
@@ -85,7 +86,7 @@ class Router:
         """Look for another parent, and return False if there can be no better one."""
         if self.parent is None or self.parent.peer == self._roster.get_leader(self._term):
             return False
-        self._suspects.add(self.parent.peer)
+        self.suspects.add(self.parent.peer)
         return True
 
     def prepare_term(self, next_term: int, present_mask: int) -> None:
@@ -103,7 +104,7 @@ class Router:
 
     @property
     def _is_settled(self) -> bool:
-        return self.is_leading or not (self.parent is None or self.parent.peer in self._suspects)
+        return self.is_leading or not (self.parent is None or self.parent.peer in self.suspects)
 
     def _plan_ancestors(self, term: int, present_mask: int) -> list[int]:
         if self._index not in self._roster.members:
@@ -117,8 +118,8 @@ class Router:
         if self.parent and self._get_path(self.parent, now) is None:
             self.parent, self._lost_at = None, now
         if not self._is_settled:
-            other = self._find_planned_parent(now) or self._find_other_parent(now)
-            self.parent = other or self.parent
+            other = self._find_planned_parent(self.suspects, now) or self._find_other_parent(now)
+            self.parent = other or self.parent or self._find_planned_parent(set(), now)
         self.path = self._get_path(self.parent, now) if self.parent else None
 
     def _get_path(self, link: Link, now: float) -> Path:
@@ -134,10 +135,10 @@ class Router:
             return None
         return (link.peer, *path)
 
-    def _find_planned_parent(self, now: float) -> Link | None:
+    def _find_planned_parent(self, suspects: set[int], now: float) -> Link | None:
         """An ancestor that answers has tried those above it, so their timeouts do not add up."""
         for peer in self._ancestors:
-            if peer not in self._suspects and self._links.is_responsive(peer, now):
+            if peer not in suspects and self._links.is_responsive(peer, now):
                 link = self._links.get_link(peer)
                 return link if self._get_path(link, now) else None
         return None
@@ -152,10 +153,10 @@ class Router:
         for link in self._links.live_links:
             is_current = link.state.term == self._term and link.heard_at > self._lost_at
             is_allowed = link.peer in members and (link.is_dialed or own is None)
-            is_better = not (self.parent and link.peer in self._suspects)
+            is_better = not (self.parent and link.peer in self.suspects)
             if is_current and is_allowed and is_better and (path := self._get_path(link, now)):
                 is_remote = own is None or members[link.peer].site != own.site
-                ranks[link] = len(self._suspects.intersection(path)), is_remote, len(path)
+                ranks[link] = len(self.suspects.intersection(path)), is_remote, len(path)
         if not ranks or self._reroute_count >= _MAX_REROUTES_PER_TICK:
             return None
         self._reroute_count += 1

@@ -12,11 +12,12 @@ from gradmesh.protocol.reduce.deadlines import (
     scale_time,
 )
 from gradmesh.protocol.reduce.inbox import Inbox
-from gradmesh.protocol.reduce.summaries import Sum
+from gradmesh.protocol.reduce.summaries import Sum, sign_sum
 from gradmesh.protocol.reduce.summing import compute_sum
 from gradmesh.protocol.reduce.validity import select_pushes
 from gradmesh.protocol.wire.actions import ActionSink, Compute
 from gradmesh.protocol.wire.entries import EntryId
+from gradmesh.protocol.wire.masks import create_mask
 from gradmesh.protocol.wire.messages import Submission
 from gradmesh.protocol.wire.pushes import Push
 
@@ -68,7 +69,10 @@ class Aggregator:
         if is_complete and (is_first or expected_mask & ~self._answered_mask):
             return -math.inf
         if is_first:
-            return find_median_deadline(inbox, expected_mask)
+            # A child can claim a subtree that it does not have.
+            child_mask = expected_mask & create_mask(self._router.children)
+            masks = filter(None, (expected_mask, child_mask))
+            return min((find_median_deadline(inbox, mask) for mask in masks), default=-math.inf)
         limit = self._summed_at + inbox.context.settings.network.link_timeout_seconds
         return min(scale_time(inbox, self._summed_at), limit)
 
@@ -87,7 +91,7 @@ class Aggregator:
 
     def _record_sum(self, parent: int, inputs: list[Push], result: Sum, now: float) -> None:
         self._inbox.history.add_sum(inputs, result)
-        self._finish_sum(parent, result.push, now)
+        self._finish_sum(parent, sign_sum(result.push, self._inbox.signer), now)
 
     def _finish_sum(self, parent: int, push: Push, _: float) -> None:
         self._is_summing, self._parent, self._submission = False, parent, Submission(push)

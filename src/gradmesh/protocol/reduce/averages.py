@@ -15,7 +15,8 @@ from gradmesh.protocol.reduce.blocks import compute_dither, encode_vector
 from gradmesh.protocol.reduce.metric import Folds
 from gradmesh.protocol.wire.pushes import Average
 
-_BITS = 8
+# With 8, the scaled rows of a table leave too few bits for the other values of their block.
+_BITS = 16
 
 
 class AverageUpdate:

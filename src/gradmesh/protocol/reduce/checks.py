@@ -127,14 +127,14 @@ class SumChecker:
             if len(check.inputs) >= min(message.input_count, check.summary.vote_count):
                 self._check = None
                 run = partial(_repeat_sum, check, self._signer)
-                self._emit(Compute("vectors", run, lambda result, _: self.report_failure(result)))
+                self._emit(Compute("vectors", run, lambda result, _: self._report_failure(result)))
 
     def offer_inputs(self, link: Link) -> None:
         for requester, answer in self._answers.items():
             for ordinal, message in answer.messages.items() if answer.link is link else ():
                 link.offer_message(("check", requester, ordinal), answer.entry, message)
 
-    def report_failure(self, failure: FailedCheck | None) -> None:
+    def _report_failure(self, failure: FailedCheck | None) -> None:
         if failure:
             self._failed_check = failure
             problem = "do not give that sum" if failure.is_mismatch else "are missing"
@@ -162,7 +162,7 @@ class SumChecker:
         has_timed_out = now > check.asked_at + self._links.timeout_seconds / 2
         if has_timed_out and check.round_count > _ANSWER_ROUNDS + len(check.inputs):
             self._check = None
-            self.report_failure(FailedCheck(check.parent, check.entry.index))
+            self._report_failure(FailedCheck(check.parent, check.entry.index))
 
     def _forward_input(self, message: CheckInput) -> None:
         answer = self._answers.get(message.requester)

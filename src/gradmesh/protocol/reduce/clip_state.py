@@ -1,7 +1,5 @@
 """What the defence derives from the log. It is equal on all workers that have the same entries."""
 
-from collections.abc import Sequence
-
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
@@ -68,17 +66,21 @@ class ClipState(Struct, frozen=True, omit_defaults=True):
 
     def accepts_failed_check(self, signer: int, check: FailedCheck) -> bool:
         """A worker that is part of a dispute starts no other."""
-        is_in_dispute = any(signer in signers for signers in self.list_disputes().values())
-        known = self.failed_checks.get(check.aggregator, ())
-        return not ((signer, check) in known or _is_disputed(known) or is_in_dispute)
+        disputed = self.list_disputed_workers()
+        is_known = (signer, check) in self.failed_checks.get(check.aggregator, ())
+        is_in_dispute = any(signer in self.list_signers(index) for index in disputed)
+        return not (is_known or is_in_dispute or check.aggregator in disputed)
 
-    def list_disputes(self) -> dict[int, list[int]]:
-        """Return each aggregator that has forged sums, unless the workers in its list have lied."""
-        return {
-            aggregator: sorted({signer for signer, _ in checks})
-            for aggregator, checks in sorted(self.failed_checks.items())
-            if _is_disputed(checks)
-        }
+    def list_signers(self, aggregator: int) -> list[int]:
+        return sorted({signer for signer, _ in self.failed_checks[aggregator]})
+
+    def list_disputed_workers(self) -> list[int]:
+        """Return the aggregators that have forged sums, unless the signers have lied."""
+        return [
+            aggregator
+            for aggregator, checks in self.failed_checks.items()
+            if len(checks) >= _DISPUTED_CHECK_COUNT or any(check.is_mismatch for _, check in checks)
+        ]
 
 
 def read_clip_summary(header: Header) -> ClipSummary | None:
@@ -124,7 +126,3 @@ def _add_failed_check(state: ClipState, signer: int, check: FailedCheck) -> Clip
     return replace(
         state, failed_checks=state.failed_checks | {check.aggregator: checks}, barred=barred
     )
-
-
-def _is_disputed(checks: Sequence[tuple[int, FailedCheck]]) -> bool:
-    return len(checks) >= _DISPUTED_CHECK_COUNT or any(check.is_mismatch for _, check in checks)

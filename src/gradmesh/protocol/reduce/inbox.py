@@ -13,7 +13,7 @@ from gradmesh.protocol.reduce.validity import is_usable_push, list_current_votes
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.entries import EntryId
 from gradmesh.protocol.wire.masks import create_mask
-from gradmesh.protocol.wire.pushes import FailedCheck, Push, Vote
+from gradmesh.protocol.wire.pushes import Push, Vote
 from gradmesh.protocol.wire.signatures import Signer, sign_statement
 from gradmesh.protocol.wire.vectors import Vector
 
@@ -43,7 +43,7 @@ class Inbox:
         now: float,
     ) -> None:
         self._index = index
-        self._signer = signer
+        self.signer = signer
         self._emit = emit
         self._checker = checker
         self.history = SumHistory(index)
@@ -60,9 +60,7 @@ class Inbox:
 
     def start_round(self, context: RoundContext, now: float) -> None:
         self.context, self.started_at = context, now
-        if not self.history.start_round(context):
-            parent = context.clip_state.summaries[self._index].parent
-            self._checker.report_failure(FailedCheck(parent, context.head.index))
+        self.history.start_round(context)
         self._verified = {i: p for i, p in self._verified.items() if is_usable_push(context, p)}
         self._own: tuple[Vote, Vector | None] = _NO_VOTE, None
         self._arrivals = [_Arrival(now, 0)]
@@ -97,7 +95,7 @@ class Inbox:
         """The first is the own one. A worker that has left may be pushing to another parent."""
         (vote, vector), head = self._own, self.context.head
         vote = self._checker.complete_vote(replace(vote, parent=parent))
-        envelope = sign_statement(self._signer, self._index, vote)
+        envelope = sign_statement(self.signer, self._index, vote)
         pushes = (p for i, p in self._verified.items() if p.head == head or i in children)
         inputs = [Push(head, (envelope,), vector), *pushes]
         is_clipping = self.context.roster.is_defended and len(inputs) > 1
@@ -123,7 +121,7 @@ class Inbox:
         errors = {}
         for push in pushes:
             try:
-                verify_push(push, self._index, context, self._signer)
+                verify_push(push, self._index, context, self.signer)
             except ValueError as error:
                 errors[push.sender] = str(error)
         return errors

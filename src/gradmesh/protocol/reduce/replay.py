@@ -4,6 +4,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
+from operator import attrgetter
 from typing import NamedTuple
 
 from gradmesh.kernels.sketches import Sketch
@@ -71,9 +72,10 @@ def _find_vector(
     total: Total, logged: Iterable[Contribution], parameter_count: int
 ) -> Vector | None:
     # A restarted worker may have logged the same vector again, with another duration.
+    get_key = attrgetter("model_number", "checksum", "digest")
     for item in logged:
         with suppress(ValueError):
-            if item.total.checksum == total.checksum and item.vector:
+            if get_key(item.total) == get_key(total) and item.vector:
                 check_share(item.vector.share, parameter_count, tuple(item.vector.share[:1]))
                 return item.vector
     return None

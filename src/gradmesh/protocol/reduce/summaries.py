@@ -9,7 +9,7 @@ from msgspec.structs import astuple, replace
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.wire.entries import EntryId
 from gradmesh.protocol.wire.pushes import Average, Push, SumSummary
-from gradmesh.protocol.wire.signatures import compute_digest
+from gradmesh.protocol.wire.signatures import Signer, compute_digest
 from gradmesh.protocol.wire.vectors import Vector, compute_stripe_digests
 
 # Every header has two digests for each aggregator.
@@ -42,6 +42,22 @@ def summarize_sum(push: Push, averages_digest: bytes) -> SumSummary:
     return SumSummary(
         push.head.index + 1, push.sender, parent, len(push.envelopes), digest, averages_digest
     )
+
+
+def sign_sum(push: Push, signer: Signer) -> Push:
+    """Add the signature on the last summary, so that no ancestor can replace the sum."""
+    own = (
+        signer.sign(SumSummary.__name__, msgpack.encode(summary)) for summary in push.summaries[-1:]
+    )
+    return replace(push, signatures=(*push.signatures, *own))
+
+
+def verify_summaries(push: Push, signer: Signer) -> None:
+    for summary, signature in zip(push.summaries, push.signatures, strict=True):
+        if not signer.verify(
+            summary.aggregator, SumSummary.__name__, msgpack.encode(summary), signature
+        ):
+            raise ValueError(f"a sum lacks a valid signature of worker {summary.aggregator}")
 
 
 def check_summaries(push: Push, context: RoundContext) -> None:
@@ -93,7 +109,7 @@ class SumHistory:
 
     def __init__(self, index: int) -> None:
         self._index = index
-        self._candidates: dict[SumSummary, tuple[Sequence[Push], Mapping[int, Average]]] = {}
+        self._candidates: dict[SumSummary | None, tuple[Sequence[Push], Mapping[int, Average]]] = {}
         self.averages: dict[int, Average] = {}
         self.head = EntryId()
         self.inputs: Sequence[Push] = ()
@@ -102,17 +118,7 @@ class SumHistory:
         for summary in result.push.summaries[-1:]:
             self._candidates[summary] = inputs, result.averages
 
-    def start_round(self, context: RoundContext) -> bool:
-        """Return False if an ancestor has replaced this worker's sum."""
-        candidates, self._candidates, self.head, self.inputs = (
-            self._candidates,
-            {},
-            context.head,
-            (),
-        )
+    def start_round(self, context: RoundContext) -> None:
         summary = context.clip_state.get_summary(context.term, self._index)
-        if not (candidates and summary and summary.entry_index == context.head.index):
-            return True
-        self.inputs, averages = candidates.get(summary, ((), {}))
-        self.averages = {**self.averages, **averages}
-        return summary in candidates
+        self.inputs, averages = self._candidates.get(summary, ((), {}))
+        self.head, self.averages, self._candidates = context.head, {**self.averages, **averages}, {}

@@ -124,7 +124,10 @@ def compute_sum(pushes: Sequence[Push], context: RoundContext) -> Sum:
     envelopes = tuple(envelope for push in pushes for envelope in push.envelopes)
     clips = _list_clips(pushes, numerators)
     summaries = tuple(summary for push in pushes for summary in push.summaries)
-    result = Push(context.head, envelopes, vector, checksum & MASK_64, clips, medians, summaries)
+    signatures = tuple(signature for push in pushes for signature in push.signatures)
+    result = Push(
+        context.head, envelopes, vector, checksum & MASK_64, clips, medians, summaries, signatures
+    )
     averages = {push.sender: item for push, item in zip(summed, next_averages, strict=False)}
     if context.roster.is_defended and len(pushes) > 1:
         digests = pushes[0].average_digests | {i: item.digest for i, item in averages.items()}

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.summaries import verify_summaries
 from gradmesh.protocol.reduce.summing import check_push
 from gradmesh.protocol.wire.pushes import Push, Total, Vote
 from gradmesh.protocol.wire.signatures import Signer, decode_statement, verify_envelope
@@ -56,6 +57,8 @@ def verify_push(push: Push, parent: int, context: RoundContext, signer: Signer) 
             raise ValueError(f"a push has a vote of worker {index}, which is no member")
         if vote.term != context.term and (vote.term or vote.total):
             raise ValueError(f"the vote of worker {index} is for another term")
+        if vote.head.is_newer_than(context.head):
+            raise ValueError(f"the vote of worker {index} is for a later entry than its push")
         if vote.total and not is_usable_total(context, index, vote.total):
             raise ValueError(f"the total of worker {index} is not valid in this round")
         if vote.parent not in parents:
@@ -68,6 +71,7 @@ def verify_push(push: Push, parent: int, context: RoundContext, signer: Signer) 
         raise ValueError("a push has one vote twice")
     if not is_conflict:
         check_push(push, context)
+        verify_summaries(push, signer)
 
 
 def select_pushes(pushes: Sequence[Push]) -> Selection:

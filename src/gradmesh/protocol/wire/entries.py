@@ -22,8 +22,8 @@ class EntryId(NamedTuple):
     digest: Digest = b""
 
     def is_newer_than(self, other: "EntryId") -> bool:
-        """Of two different entries with one term and index, neither is newer."""
-        return self[:2] > other[:2]
+        """Only attackers certify two entries with one term and index. The digest decides."""
+        return self > other if self.term else self[:2] > other[:2]
 
 
 class CheckpointId(NamedTuple):

@@ -15,7 +15,13 @@ from gradmesh.protocol.wire.entries import CheckpointId, EntryId, Hyperparameter
 from gradmesh.protocol.wire.masks import MAX_WORKER_COUNT, PER_WORKER, WorkerIndex, create_mask
 from gradmesh.protocol.wire.medians import WorkerMedians
 from gradmesh.protocol.wire.settings import Count, Counter, Quantity, Unsigned
-from gradmesh.protocol.wire.signatures import Digest, Envelope, compute_digest, decode_statement
+from gradmesh.protocol.wire.signatures import (
+    Digest,
+    Envelope,
+    Signature,
+    compute_digest,
+    decode_statement,
+)
 from gradmesh.protocol.wire.vectors import Vector
 
 # An odd number has an inverse modulo 2**64, so a checksum can be scaled exactly as its vector is.
@@ -145,6 +151,7 @@ class Push(Struct, frozen=True, array_like=True, omit_defaults=True, dict=True):
         clips: Those of all aggregators so far. The product of a total's is its factor in the sum.
         medians: Those of the workers in an aggregator's sum, in a defended job.
         summaries: Those of all aggregators so far, in a defended job. The sender's is the last.
+        signatures: That of each summary's aggregator.
         average: Set by the parent, for those who repeat its sum.
         average_digests: Likewise, in its own push: those of all its averages, by sender.
     """
@@ -156,6 +163,7 @@ class Push(Struct, frozen=True, array_like=True, omit_defaults=True, dict=True):
     clips: Annotated[tuple[Clip, ...], Meta(max_length=2 * MAX_WORKER_COUNT)] = ()
     medians: WorkerMedians | None = None
     summaries: Annotated[tuple[SumSummary, ...], PER_WORKER] = ()
+    signatures: Annotated[tuple[Signature, ...], PER_WORKER] = ()
     average: Average | None = None
     average_digests: dict[WorkerIndex, Digest] = {}
 

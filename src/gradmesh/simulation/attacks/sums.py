@@ -9,7 +9,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.protocol import Push, Vote
 from gradmesh.protocol.reduce.blocks import sketch_vector
-from gradmesh.protocol.reduce.summaries import compute_vector_digest, summarize_sum
+from gradmesh.protocol.reduce.summaries import compute_vector_digest, sign_sum, summarize_sum
 from gradmesh.protocol.reduce.summing import sum_signed_checksums
 from gradmesh.protocol.wire.medians import MAX_MEDIAN, WorkerMedians
 from gradmesh.protocol.wire.pushes import CLIP_DENOMINATOR, Clip, FailedCheck
@@ -37,7 +37,7 @@ _FALSE_TOTAL_FIELDS = {
 def forge_push(attacker: Attacker, push: Push, parent: int) -> Push:
     """Return the push for `parent`, which need not be the attacker's true one."""
     averages_digest = push.summaries[-1].averages_digest if push.summaries else b""
-    push = replace(push, summaries=push.summaries[:-1])
+    push = replace(push, summaries=push.summaries[:-1], signatures=push.signatures[:-1])
     for attack in attacker.attacks if push.sender in push.weights else ():
         if (forged := _forge_sum(attacker, attack, push)) is not push:
             push = _conceal_forgery(attacker, forged, attack)
@@ -56,7 +56,8 @@ def forge_push(attacker: Attacker, push: Push, parent: int) -> Push:
         envelope = replace(envelope, signature=envelope.signature[::-1])
     push = replace(push, envelopes=(envelope, *push.envelopes[1:]))
     if attacker.context.roster.is_defended and len(push.votes) == len(push.envelopes) > 1:
-        return replace(push, summaries=(*push.summaries, summarize_sum(push, averages_digest)))
+        summaries = *push.summaries, summarize_sum(push, averages_digest)
+        return sign_sum(replace(push, summaries=summaries), attacker.signer)
     return push
 
 
