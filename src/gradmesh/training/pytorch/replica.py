@@ -14,8 +14,8 @@ body changes either travels in a `Report`, or is a write that every worker makes
 
 If the job uses gradmesh's own optimizer, the state of that follows, and may also stand alone.
 
-A missing key has the program's initial value. Without `initial_settings`, the schedulers are stepped
-up to `position`, and `settings` has only what the optimizers have changed.
+A missing key has the program's initial value. Without `initial_settings`, the schedulers are
+stepped up to `position`, and `settings` has only what the optimizers have changed.
 """
 
 import math
