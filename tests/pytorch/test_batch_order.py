@@ -66,7 +66,7 @@ class PrefetchingWrapper:
     """Delegates to a loader and reads one batch ahead, as Accelerate's wrapper does."""
 
     def __init__(self, loader, skipped_count=0):
-        self.inner, self.skipped_count = loader, skipped_count
+        vars(self).update(vars(loader), inner=loader, skipped_count=skipped_count)
 
     def __len__(self):
         return len(self.inner) - self.skipped_count

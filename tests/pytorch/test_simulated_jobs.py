@@ -12,6 +12,7 @@ from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import create_settings, find_leader, get_final_state, run_to_position
+from tests.protocol.slow_jobs import create_kill
 from tests.pytorch import test_loop_edits as edits
 from tests.pytorch.single_loop import SingleLoop
 from tests.pytorch.test_optimizer_state import Attribute
@@ -50,13 +51,9 @@ def compute_plain_model(name, size, step_count):
     return module[0].detach().numpy()
 
 
-def create_kill(index, start, end):
-    return {"kind": "kill", "workers": [index], "start": start, "end": end}
-
-
 def create_simulator(create_learner, size, round_count, faults=(), outbound_only=()):
     settings = create_settings(round_count, 64, reroute_rounds=round_count // 5)
-    settings = msgspec.structs.replace(settings, local_steps=1, has_custom_loss=True)
+    settings = msgspec.structs.replace(settings, local_steps=1)
     topology, model = (
         create_topology([size], outbound_only=outbound_only),
         create_learner(0).get_parameters(),

@@ -139,7 +139,7 @@ def _locate_loader(wrapper: object) -> tuple[dict[str, Any], str]:
     """Return the attributes and the name under which the innermost wrapper has its loader."""
     attributes = getattr(wrapper, "__dict__", {})
     for name, value in attributes.items():
-        if isinstance(value, DataLoader):
+        if hasattr(value, "collate_fn") and hasattr(value, "batch_sampler"):
             owner, inner_name = _locate_loader(value)
             return (attributes, name) if owner[inner_name] is value else (owner, inner_name)
     if not issubclass(type(wrapper), DataLoader):
