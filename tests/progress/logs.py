@@ -15,7 +15,8 @@ from gradmesh.protocol import (
     encode_mask,
     summarize_weights,
 )
-from gradmesh.protocol.progress.ledger import advance_ledger, create_ledger
+from gradmesh.protocol.progress.ledger import create_ledger
+from gradmesh.protocol.progress.transitions import advance_ledger
 
 
 class JobLog:

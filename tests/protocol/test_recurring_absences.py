@@ -32,15 +32,22 @@ def get_position(simulator):
     return find_newest_node(simulator).state.plan.position
 
 
-def test_overlapping_absences_share_one_extension():
-    simulator = run_job([create_kill(1, 0.3, 0.5), create_kill(2, 0.4, 0.6)])
-    models = get_model(simulator), get_model(run_job())
-    print(models, get_final_state(simulator).ledger.extension_rounds)
-    np.testing.assert_allclose(*(model / model.max() for model in models), rtol=0.02)
-    losses = (np.square(model - np.eye(len(model))).sum(axis=1) for model in models)
-    np.testing.assert_allclose(*losses, rtol=0.02)
-    assert simulator.audit().verdict == "passed"
-    assert get_final_state(simulator).ledger.extension_rounds < 110
+def assert_unnamed_workers_have_their_losses(simulator, expected_model):
+    losses, expected_losses = (
+        np.square(model - np.eye(len(model))).sum(axis=1)
+        for model in (get_model(simulator), expected_model)
+    )
+    assert np.delete(losses / expected_losses, list(simulator.audit().missing_workers)).max() < 1.02
+
+
+@pytest.mark.parametrize(("length", "expected_missing"), [(0.06, ()), (0.2, (2,))])
+def test_overlapping_absences_share_one_extension(length, expected_missing):
+    faults = [create_kill(1, 0.5 - length, 0.5), create_kill(2, 0.5 - length / 2, 0.5 + length / 2)]
+    simulator = run_job(faults)
+    assert_unnamed_workers_have_their_losses(simulator, get_model(run_job()))
+    assert simulator.audit().missing_workers == expected_missing
+    ledger = get_final_state(simulator).ledger
+    assert 0 < ledger.extension_rounds <= ledger.workers["missed_count"].max()
 
 
 def test_a_hung_worker_does_not_prevent_a_late_repair_for_another():
@@ -119,13 +126,8 @@ def run_with_recurring_partitions(topology, absent_rounds):
 
 
 @pytest.mark.parametrize("topology", ["flat", TWENTY], ids=["undefended", "defended"])
-def test_a_recovered_worker_gets_its_restore_at_the_last_round_without_a_budget(topology):
+def test_a_worker_that_has_stopped_failing_gets_its_repair(topology):
     simulator = run_with_recurring_partitions(topology, 30)
-    assert not simulator.audit().missing_workers
+    assert get_final_state(simulator).plan.get_cursor(4) >= 0.98 * 2 * 150
     expected_model = get_model(run_job([], 150, topology=topology))
-    np.testing.assert_allclose(get_model(simulator), expected_model, rtol=0.02)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/unused-repair-rounds.md")
-def test_a_worker_has_its_weight_after_absences_that_need_over_two_repeats_of_the_job():
-    assert not run_with_recurring_partitions("flat", 90).audit().missing_workers
+    assert_unnamed_workers_have_their_losses(simulator, expected_model)

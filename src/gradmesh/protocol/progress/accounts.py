@@ -2,7 +2,8 @@
 
 A model may never forget a step, and then lacks a worker's *debt*: the learning rate of the steps
 that the worker has missed, less what later steps have repaid. It may also forget quickly, and then
-lacks the worker's *deficits*: its part in moving averages of the latest steps.
+lacks the worker's *deficits*: its part in moving averages of the latest steps. An extension repays a
+debt, but gives all workers more steps, so a *bias* against that worker remains.
 """
 
 import math
@@ -16,7 +17,7 @@ from numpy.typing import NDArray
 from gradmesh.protocol.consensus.members import Amendment
 from gradmesh.protocol.progress.participation import Participation
 from gradmesh.protocol.progress.schedule import compute_factor, sum_remaining_factors
-from gradmesh.protocol.progress.tables import Table, copy_table
+from gradmesh.protocol.progress.tables import Flags, Table, copy_table
 from gradmesh.protocol.wire.entries import RoundSum
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
@@ -25,6 +26,8 @@ RECENT_DISCOUNT = 0.1
 MAX_OWNER_FACTOR = 3.0
 # A step is part of an outage if it lacks more than this fraction of the objective's weight.
 _OUTAGE_FRACTION = 0.1
+# The first gradients dominate an optimizer's moments, and so outweigh their own steps.
+_FIRST_STEP_FACTOR = 3.0
 # At the peak learning rate, `deficit` averages over as many rounds as momentum does, kept between
 # these parts of the job.
 _MEMORY_FRACTIONS = 0.01, 0.1
@@ -37,8 +40,9 @@ ACCOUNT_TYPE = np.dtype(
         ("last_round", "<i8"),  # The round after its latest step, or 0.
         ("absent_count", "<i8"),  # The steps since then.
         ("debt", "<f8"),  # In the unit of `RoundSum.rate`. An extension can make it negative.
-        # The next three omit the part of an absence that `Step.owner_factors` compensate.
+        # The next four omit the part of an absence that `Step.owner_factors` compensate.
         ("missed_factor", "<f8"),  # The sum of the schedule's factors in its absences.
+        ("bias", "<f8"),  # That sum, weighted by the absent part of the objective.
         ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
         ("clipped_weight", "<f8"),  # What the clip has removed, discounted as `deficit` is.
@@ -115,35 +119,22 @@ def record_step(
     is_scheduled = model.position == model.max_position
     accounts["cursor"] += step_counts
     accounts["step_count"] += is_contributing
-    accounts["first_round"][is_contributing & (accounts["last_round"] == 0)] = next_round
+    if np.count_nonzero(accounts["last_round"]) < len(accounts):
+        accounts["first_round"][is_contributing & (accounts["last_round"] == 0)] = next_round
     accounts["last_round"][is_contributing] = next_round
-    shares, owner_factors = is_contributing.astype(np.float64), {}
-    if settings.has_row_owners:
-        shares *= _compute_repayment_factors(model, rate, settings)
-        indexes = np.flatnonzero(workers["is_member"] & workers["is_expected"] & (shares != 1))
-        shard_indexes = workers["shard_index"][indexes].tolist()
-        owner_factors = dict(zip(shard_indexes, shares[indexes].tolist(), strict=True))
-    accounts["debt"] += rate * ((workers["is_expected"] & is_scheduled) - shares)
-    errors = 1.0 - is_contributing
-    if is_absent.any():
-        fractions = _compute_absent_fractions(workers, participation)
-        is_outage = fractions > _OUTAGE_FRACTION
-        had_outage = accounts["had_outage"] & (is_contributing | (accounts["absent_count"] > 0))
-        accounts["had_outage"] = had_outage | is_outage
-        if settings.has_row_owners:
-            # Only the shared parameters shift, and the loss grows with the square of that.
-            errors = np.where(is_absent, 2 * fractions * fractions * is_outage, errors).clip(max=1)
-        # An absent worker's relative error is 1, but that of the present ones can be larger.
-        ratios = np.maximum(1, fractions / np.maximum(1 - fractions, 1e-9))
-        accounts["missed_factor"] += factor * is_absent * errors * ratios
-    accounts["absent_count"] = (accounts["absent_count"] + 1) * is_absent
+    owner_factors = {}
+    if np.count_nonzero(is_absent) or np.count_nonzero(accounts["debt"]) or not is_scheduled:
+        owner_factors = _update_debts(accounts, model, workers, is_contributing, rate, settings)
+    influence = max(factor, _FIRST_STEP_FACTOR / (model.step_count + 1))
+    errors = _record_absences(accounts, workers, participation, influence, settings)
     discount = factor / compute_memory(settings)
-    accounts["clipped_weight"] = _discount_values(accounts["clipped_weight"], discount)
+    _discount_values(accounts["clipped_weight"], discount)
     for index, clip_factor in round_sum.clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
-        accounts["clipped_factor"][index] += factor * (1 - clip_factor)
     for name, weight in ("deficit", discount), ("recent_deficit", max(RECENT_DISCOUNT, discount)):
-        accounts[name] = _discount_values(accounts[name], weight) + weight * errors
+        _discount_values(accounts[name], weight)
+        if errors is not None:
+            accounts[name] += weight * errors
     next_model = ModelProgress(
         accounts.tobytes(),
         position=model.position + 1,
@@ -156,19 +147,55 @@ def record_step(
     return next_model, owner_factors
 
 
-def _compute_repayment_factors(
-    model: ModelProgress, rate: float, settings: ProtocolSettings
-) -> NDArray[np.float64] | float:
-    """Repay the debts that the rest of a running extension leaves."""
-    if not rate:
-        return 1.0
-    before, after = (
-        sum_remaining_factors(settings, p) for p in (model.position, model.max_position)
-    )
-    debts = model.accounts["debt"] - model.peak_rate * (before - after)
-    # Whole multiples leave no rounding error to repay.
-    factors: NDArray[np.float64] = 1 + np.rint(np.maximum(debts, 0) / rate)
-    return np.minimum(factors, MAX_OWNER_FACTOR)
+def _update_debts(
+    accounts: Table,
+    model: ModelProgress,
+    workers: Table,
+    is_contributing: Flags,
+    rate: float,
+    settings: ProtocolSettings,
+) -> dict[int, float]:
+    """Return the `Step.owner_factors` that repay what the rest of a running extension leaves."""
+    factors, owner_factors = is_contributing.astype(np.float64), {}
+    if settings.has_row_owners and rate:
+        extension = sum_remaining_factors(settings, model.position)
+        extension -= sum_remaining_factors(settings, model.max_position)
+        debts = np.maximum(accounts["debt"] - model.peak_rate * extension, 0)
+        # With whole numbers, a remainder of less than half a step ends the repayment.
+        factors *= np.minimum(1 + np.rint(debts / rate), MAX_OWNER_FACTOR)
+        indexes = np.flatnonzero(workers["is_member"] & workers["is_expected"] & (factors != 1))
+        shard_indexes = workers["shard_index"][indexes].tolist()
+        owner_factors = dict(zip(shard_indexes, factors[indexes].tolist(), strict=True))
+    is_charged = workers["is_expected"] & (model.position == model.max_position)
+    accounts["debt"] += rate * (is_charged - factors)
+    return owner_factors
+
+
+def _record_absences(
+    accounts: Table,
+    workers: Table,
+    participation: Participation,
+    factor: float,
+    settings: ProtocolSettings,
+) -> NDArray[np.float64] | None:
+    """Return each worker's error in this step, from 0 to 1, or None if all have contributed."""
+    is_contributing, is_absent, _ = participation
+    if np.count_nonzero(is_contributing) == len(accounts):
+        accounts["absent_count"] = 0
+        return None
+    fractions = _compute_absent_fractions(workers, participation)
+    errors, is_outage = 1 - is_contributing.astype(np.float64), fractions > _OUTAGE_FRACTION
+    had_outage = accounts["had_outage"] & (is_contributing | (accounts["absent_count"] > 0))
+    accounts["had_outage"] = had_outage | is_outage
+    accounts["absent_count"] = (accounts["absent_count"] + 1) * is_absent
+    if settings.has_row_owners:
+        # Only the shared parameters shift, and the loss grows with the square of that.
+        errors = np.where(is_absent, np.minimum(1, 2 * fractions * fractions * is_outage), errors)
+    # An absent worker's relative error is 1, but that of the present ones can be larger.
+    ratios = np.maximum(1, fractions / np.maximum(1 - fractions, 1e-9))
+    accounts["missed_factor"] += factor * is_absent * errors * ratios
+    accounts["bias"] += factor * errors * fractions
+    return errors
 
 
 def _compute_absent_fractions(workers: Table, participation: Participation) -> NDArray[np.float64]:
@@ -182,6 +209,7 @@ def _compute_absent_fractions(workers: Table, participation: Participation) -> N
     return fractions
 
 
-def _discount_values(values: NDArray[np.float64], discount: float) -> NDArray[np.float64]:
+def _discount_values(values: NDArray[np.float64], discount: float) -> None:
     """A subnormal number is slow, and some libraries make the processor flush it to zero."""
-    return values * (values > 1e-9) * (1 - discount)
+    if np.count_nonzero(values):
+        values *= (values > 1e-9) * (1 - discount)

@@ -12,11 +12,11 @@ from gradmesh.protocol.progress.ledger import (
     Ledger,
     RestoreUpdate,
     StepUpdate,
-    advance_ledger,
     create_ledger,
     decode_ledger,
     encode_ledger,
 )
+from gradmesh.protocol.progress.transitions import advance_ledger
 from gradmesh.protocol.reduce.clip_state import (
     ClipState,
     advance_clip_state,

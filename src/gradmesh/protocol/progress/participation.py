@@ -81,8 +81,10 @@ def record_reports(
         has_reported, is_on_time = is_contributing | is_empty, is_on_time | is_empty
         workers["is_empty"] |= is_empty & ~workers["has_rows"]
         workers["is_expected"] &= ~workers["is_empty"]
-    backoffs = workers["backoff"] + (find_awaited_workers(workers, round_number) & ~has_reported)
-    workers["backoff"] = np.minimum(np.maximum(backoffs - is_on_time, 0), _MAX_BACKOFF)
+    if np.count_nonzero(workers["backoff"]) or np.count_nonzero(has_reported) < len(workers):
+        is_late = find_awaited_workers(workers, round_number) & ~has_reported
+        backoffs = workers["backoff"] + is_late - is_on_time
+        workers["backoff"] = np.minimum(np.maximum(backoffs, 0), _MAX_BACKOFF)
     if round_sum.losses:
         workers["loss"][is_contributing] = np.frombuffer(round_sum.losses, "<f4")
     workers["rejected_file_count"][has_reported] = 0
@@ -104,6 +106,8 @@ def record_absences(
 
 def find_awaited_workers(workers: Table, round_number: int) -> Flags:
     """The intervals are aligned, so that all late workers share one wait."""
+    if not np.count_nonzero(workers["backoff"]):
+        return workers["is_member"]
     is_awaited: Flags = workers["is_member"] & (round_number % (1 << workers["backoff"]) == 0)
     return is_awaited
 
@@ -112,7 +116,8 @@ def find_reliable_workers(workers: Table, round_number: int, settings: ProtocolS
     """Select the members that get repairs. One in a crash loop would miss the repair too."""
     is_stable = _find_stable_workers(workers, round_number, settings)
     is_reliable: Flags = is_stable | (workers["failure_count"] <= _MAX_FAILURE_COUNT)
-    return is_reliable & workers["is_member"].astype(np.bool_)
+    is_reliable &= workers["is_member"] & workers["is_expected"]
+    return is_reliable
 
 
 def _find_stable_workers(workers: Table, round_number: int, settings: ProtocolSettings) -> Flags:

@@ -50,8 +50,12 @@ class Claim(NamedTuple):
             has_trained = accounts["last_round"] != saved["last_round"]
             if not 0 < cost <= self.max_rounds or (has_trained & ~is_present).any():
                 continue
-            missed = (accounts["missed_factor"] - saved["missed_factor"])[self.is_claimant]
-            if missed.max(initial=0) > self._compute_tolerated_factor():
+            missed_factor, bias = (
+                (accounts[name] - saved[name]).max(initial=0, where=self.is_claimant)
+                for name in ("missed_factor", "bias")
+            )
+            max_bias = WEIGHT_TOLERANCE * sum_remaining_factors(self.settings, 0)
+            if missed_factor > self._compute_tolerated_factor() or bias > max_bias:
                 return snapshot
             is_claimant = self.is_claimant & (accounts["debt"] > saved["debt"])
             if self._replace(is_claimant=is_claimant)._needs_long_extension():

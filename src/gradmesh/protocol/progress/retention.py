@@ -24,11 +24,14 @@ class Snapshot(Struct, frozen=True, array_like=True):
     certified: CheckpointId | None = None
 
 
-def is_checkpoint_due(snapshots: Iterable[Snapshot], stripe_count: int) -> bool:
+def is_checkpoint_due(
+    snapshots: dict[int, Snapshot], previous_index: int, stripe_count: int
+) -> bool:
     """`stripe_count` is the size of the log since the previous periodic checkpoint."""
-    if stripe_count < _MIN_INTERVAL_STRIPES:
+    previous = snapshots.get(previous_index)
+    if stripe_count < _MIN_INTERVAL_STRIPES or (previous and not previous.certified):
         return False
-    size = max((item.certified.size for item in snapshots if item.certified), default=0)
+    size = max((item.certified.size for item in snapshots.values() if item.certified), default=0)
     return stripe_count * STRIPE_BYTES >= _LOG_SIZE_RATIO * size
 
 

@@ -41,7 +41,8 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     averages = 1 - accounts["deficit"]
     presences = (1 - RECENT_DISCOUNT) ** accounts["absent_count"]
     limits = [averages, presences, 1 - accounts["recent_deficit"], 1 - _compute_debts(model)]
-    unclipped = np.min([*limits, _compute_row_limits(accounts)], axis=0).clip(0, 1)
+    limits += [1 - accounts["bias"] / (model.scheduled_factor or 1), _compute_row_limits(accounts)]
+    unclipped = np.min(limits, axis=0).clip(0, 1)
     retained = (1 - accounts["clipped_weight"] / averages.clip(1e-9)).clip(0, 1)
     # A model that has not converged still lacks what an ended clip has removed.
     retained = retained.clip(
