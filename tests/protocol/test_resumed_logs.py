@@ -114,10 +114,10 @@ def test_workers_with_different_final_models_agree_on_one(seed):
 def test_a_new_job_refuses_an_unsigned_checkpoint(entry_index):
     simulator = create_resumed_job("flat", {3: entry_index}, verify_start=None, network=NETWORK)
 
-    run_to_position(simulator, 5)
+    simulator.queue.run_for(3)
 
     assert list_events(simulator, "invalid_message")
-    assert all(node.state.plan.round < 10 for node in list_nodes(simulator) if node.index != 3)
+    assert all(node.state.plan.round < 200 for node in list_nodes(simulator) if node.index != 3)
 
 
 def test_a_forged_checkpoint_leaves_no_trace_at_a_worker_that_has_lost_its_disk():

@@ -49,4 +49,10 @@ def iterate_unbounded_fields(info, name):
 def test_each_retained_field_has_a_maximum_length():
     """`check_push` checks those that depend on the model."""
     info = inspect.type_info(tuple[Push, PeerState])
-    assert set(iterate_unbounded_fields(info, "")) == {"share", "energies", "usage", "model_share"}
+    assert set(iterate_unbounded_fields(info, "")) == {
+        "share",
+        "energies",
+        "min_energies",
+        "usage",
+        "model_share",
+    }

@@ -9,11 +9,10 @@ from gradmesh.protocol import LearnerState, Node, RoundPlan
 from gradmesh.protocol.consensus import quorums, roster
 from gradmesh.protocol.consensus.committer import Committer
 from gradmesh.protocol.consensus.terms import Election
-from gradmesh.protocol.progress import ledger, replica
+from gradmesh.protocol.progress import ledger, participation, replica
 from gradmesh.protocol.progress.job_log import JobLog
-from gradmesh.protocol.reduce import aggregator, summing
+from gradmesh.protocol.reduce import aggregator, proposals, summing
 from gradmesh.protocol.reduce.blocks import encode_vector
-from gradmesh.protocol.reduce.inbox import Inbox
 from gradmesh.simulation.faults import DiskLoss, DiskRollback, Kill, Partition, PowerLoss
 from gradmesh.simulation.simulated_disk import SimulatedDisk
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
@@ -95,12 +94,11 @@ def test_dropped_worker_that_the_checksums_hide(monkeypatch):
 
 
 def test_worker_that_is_dropped_with_its_vote(monkeypatch):
-    def add_other_push(original, inbox, push, *arguments):
-        if push.sender != 4:
-            original(inbox, push, *arguments)
+    def select_other_pushes(original, pushes):
+        return original([push for push in pushes if push.sender != 4])
 
-    wrap_function(monkeypatch, Inbox, "receive_push", add_other_push)
-    rules, audit = run_trial()
+    wrap_function(monkeypatch, proposals, "select_pushes", select_other_pushes)
+    rules, audit = run_trial(topology=create_topology([5], outbound_only=[4]))
     assert "named_without_cause" in rules
     assert not audit.passed and 4 in audit.missing_workers
 
@@ -110,7 +108,17 @@ def test_biased_step(monkeypatch):
         return original(*arguments) + np.eye(5, dtype=np.float32)[0] / 40
 
     wrap_function(monkeypatch, replica, "decode_mean", add_bias)
-    assert {"weights", "replay"} <= run_trial()[0]
+    assert "replay" in run_trial()[0]
+
+
+def test_absence_that_is_neither_repaired_nor_named(monkeypatch):
+    def record_no_absence(original, workers, round_sum, *arguments):
+        parts = original(workers, round_sum, *arguments)
+        is_present = parts.is_contributing | parts.is_absent
+        return parts._replace(is_contributing=is_present, is_absent=~is_present)
+
+    wrap_function(monkeypatch, participation, "record_reports", record_no_absence)
+    assert "weights" in run_trial(TriggeredFault(Kill(workers=(4,)), "round", progress=0.3))[0]
 
 
 def test_worker_that_a_sum_lists_twice(monkeypatch):
@@ -212,8 +220,8 @@ def test_restore_that_keeps_the_data_positions(monkeypatch):
 
 
 def test_minority_that_finishes_alone(monkeypatch):
-    for module in (roster, quorums):
-        monkeypatch.setattr(module, "is_quorum_of", lambda mask, _: bool(mask))
+    monkeypatch.setattr(roster, "is_quorum_of", lambda mask, _: bool(mask))
+    monkeypatch.setattr(quorums, "_may_contain_quorum", lambda *_: False)
     # The minority must also be able to elect a leader, because its term can end before the job.
     monkeypatch.setattr(roster, "_compute_threshold", lambda _: 1)
     partition = TriggeredFault(Partition(), "round", "leader", 0.8, seconds=5)

@@ -59,8 +59,9 @@ def check_trial(trial: Trial) -> HistoryReport:
     check_replicas(trial.archive, trial.simulator, stalled, report)
     if result := _find_result(trial):
         _check_weights(trial, result, report)
-        _check_repairs(trial, result, report)
-        _check_named_workers(trial, result, report)
+        missed_counts = _count_missed_steps(trial, result)
+        spare_rounds = _check_repairs(trial, result, missed_counts, report)
+        _check_named_workers(trial, result, set() if spare_rounds else set(missed_counts), report)
     return report
 
 
@@ -130,21 +131,28 @@ def _count_missed_steps(trial: Trial, result: _Result) -> Counter[int]:
     return counts
 
 
-def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> None:
-    added_rounds = result.trained.round - trial.case.scenario.settings.rounds
+def _check_repairs(
+    trial: Trial, result: _Result, missed_counts: Counter[int], report: HistoryReport
+) -> int:
+    """Return the number of rounds that further repairs could have added."""
+    rounds, absence = trial.case.scenario.settings.rounds, max(missed_counts.values(), default=0)
+    added_rounds = result.trained.round - rounds
     report.counts["results with a repair"] += added_rounds > 0
-    if added_rounds > (absence := max(_count_missed_steps(trial, result).values(), default=0)):
+    if added_rounds > absence:
         message = f"repairs added {added_rounds} rounds, but no worker missed over {absence}"
         report.add_finding("repair_length", message)
+    return max(0, min(absence, rounds) - added_rounds)
 
 
-def _check_named_workers(trial: Trial, result: _Result, report: HistoryReport) -> None:
+def _check_named_workers(
+    trial: Trial, result: _Result, excused: set[int], report: HistoryReport
+) -> None:
     named = set(result.trained.missing_workers)
     report.counts["results that name a worker"] += bool(named)
     timeout = trial.case.scenario.settings.network.liveness_timeout_seconds
     last = next(item for item in reversed(trial.entries) if item.header.round_sum)
     # An addition applies only to the steps after it.
-    unexplained = named.difference(result.membership.list_added_workers())
+    unexplained = named.difference(excused, result.membership.list_added_workers())
     for time, _, _, indexes in reversed(trial.entries):
         if time <= last.time:
             unexplained -= indexes
