@@ -33,6 +33,7 @@ from gradmesh.protocol.progress.weights import list_member_statuses
 from gradmesh.protocol.reduce.checks import SumChecker
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.contributor import Contributor, Pace
+from gradmesh.protocol.reduce.deadlines import scale_time
 from gradmesh.protocol.reduce.proposals import ProposedEntry
 from gradmesh.protocol.roles import TermRoles
 from gradmesh.protocol.waiting import WaitReport
@@ -423,7 +424,10 @@ class Node:
             if roles.watchdog.must_resign(closed_at, now, can_certify=can_certify):
                 roles.resign_leadership()
         elif arrival := inbox.find_arrival(1 << self.index, 1):
-            roles.watchdog.check_progress(arrival.time, inbox.context.present_mask, now)
+            # The other workers' gradients may have become as slow as this one's.
+            pushed_at = scale_time(inbox, arrival.time)
+            roles.watchdog.check_progress(pushed_at, inbox.context.present_mask, now)
+            roles.watchdog.check_parent(self._log.head, now)
         if self.waits.is_waiting:
             required_mask = decode_mask(self.waits.state.required)
             self.notices.check_remaining_members(

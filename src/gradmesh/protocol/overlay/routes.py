@@ -40,7 +40,8 @@ class Router:
         self._ancestors = self._plan_ancestors(term, present_mask) if term else []
         self._search_order: Iterator[int] | None = None
         self._searched_peers: list[int] = []
-        self.suspects: set[int] = set()
+        absent = {peer for peer in self._ancestors if present_mask and not present_mask >> peer & 1}
+        self.suspects = absent - {roster.get_leader(term)}
         self._lost_at = -math.inf
         self._reroute_count = 0
         is_cosigner = term > 0 and index in roster.list_cosigners(term)

@@ -5,7 +5,7 @@ import math
 from gradmesh.protocol.consensus.terms import Election
 from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.overlay.timeouts import Timeouts
-from gradmesh.protocol.wire.entries import Header
+from gradmesh.protocol.wire.entries import EntryId, Header
 from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.settings import NetworkConfig
 
@@ -33,7 +33,8 @@ class Watchdog:
         self._network = network
         self._omission_count = self._entry_count = 0
         self._has_timed_out = False
-        self._suspected_at = -math.inf
+        self._suspected_at = self._behind_at = -math.inf
+        self._behind_key: object = None
         self._resign_at = now + network.liveness_timeout_seconds
 
     def check_entry(self, header: Header, present_mask: int, *, has_pushed: bool) -> None:
@@ -41,6 +42,9 @@ class Watchdog:
         election, roster = self._election, self._election.roster
         if not roster.is_defended or header.term != election.term:
             return
+        if not self._entry_count:
+            # The workers have dialed, so the leader needs no further time for that.
+            self._resign_at = -math.inf
         self._entry_count += 1
         voter_mask = decode_mask(header.voters)
         if voter_mask >> self._index & 1:
@@ -68,6 +72,16 @@ class Watchdog:
             if parent.state.wait_reason != "recovery":
                 self._record_timeout()
             self._election.request_view_change(present_mask)
+
+    def check_parent(self, head: EntryId, now: float) -> None:
+        """Notice a parent that has a newer entry than `head`, but sends no part of it."""
+        parent = self._router.parent
+        if not (parent and parent.head.is_newer_than(head) and self._election.roster.is_defended):
+            return
+        if self._behind_key != (parent, head):
+            self._behind_key, self._behind_at = (parent, head), now
+        elif now >= max(self._behind_at, parent.receiving_at) + self._network.link_timeout_seconds:
+            self._router.suspect_parent()
 
     def must_resign(self, closed_at: float, now: float, *, can_certify: bool) -> bool:
         """For the leader. `closed_at` is when its disk or its closed round began to hold it up."""
