@@ -425,7 +425,8 @@ class Node:
                 roles.resign_leadership()
         elif arrival := inbox.find_arrival(1 << self.index, 1):
             # The other workers' gradients may have become as slow as this one's.
-            pushed_at = scale_time(inbox, arrival.time)
+            pushed_at = scale_time(inbox, max(arrival.time, self.contributor.finished_at))
+            pushed_at = math.inf if self.contributor.is_computing else pushed_at
             roles.watchdog.check_progress(pushed_at, inbox.context.present_mask, now)
             roles.watchdog.check_parent(self._log.head, now)
         if self.waits.is_waiting:

@@ -80,7 +80,10 @@ class Watchdog:
             return
         if self._behind_key != (parent, head):
             self._behind_key, self._behind_at = (parent, head), now
-        elif now >= max(self._behind_at, parent.receiving_at) + self._network.link_timeout_seconds:
+        elif (
+            now
+            >= max(self._behind_at, parent.receiving_at) + self._network.link_timeout_seconds / 2
+        ):
             self._router.suspect_parent()
 
     def must_resign(self, closed_at: float, now: float, *, can_certify: bool) -> bool:

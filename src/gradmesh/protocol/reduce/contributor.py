@@ -57,7 +57,7 @@ class Contributor:
         self._task_key: Hashable = None
         self._retry_at = math.inf
         self._is_slow = False
-        self.started_at = math.inf
+        self.started_at, self.finished_at = math.inf, -math.inf
         self.expected_seconds: float | None = None
 
     @property
@@ -123,6 +123,7 @@ class Contributor:
         if not task.needs_validation:
             self._step_durations.append((now - self.started_at) / task.step_count)
         self.started_at = self._retry_at = math.inf
+        self.finished_at = now
         if result.total.weight:
             step_seconds = statistics.median_low(self._step_durations or [0.0])
             total = replace(result.total, seconds=step_seconds * self._settings.local_steps)
