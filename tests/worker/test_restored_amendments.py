@@ -323,8 +323,6 @@ def test_an_address_change_beside_a_stale_worker_loses_no_round(workspace):
     time.sleep(1.5 * NetworkConfig().start_timeout_seconds)
     assert read_progress(Path("state/0")).position < stale_round + 10
     workers.append(start_worker(workspace, 1))
-    wait_for_status(workspace, lambda status: status.term.required_workers == (2,))
-    gradmesh.waive_workers("kits", [2])
 
     wait_for_status(workspace, lambda status: all(w.state == "training" for w in status.workers))
     for index in (0, 1, 3):

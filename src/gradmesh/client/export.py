@@ -56,7 +56,12 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
         )
 
     def read_model(store: Store, state: StoredState) -> TrainedModel | None:
-        if not state.committed.plan.round:
+        plan = state.committed.plan
+        # Only a checkpoint is certain to have the job's initial model.
+        digests = {checkpoint.digest for checkpoint in state.head.plan.list_certified_checkpoints()}
+        if not plan.round or (
+            digests.isdisjoint(store.list_checkpoints()) and not state.hard_state.base
+        ):
             return None
         membership = read_membership(
             path, max(state.hard_state.amendments, kit_amendments, key=len)
