@@ -12,7 +12,7 @@ _MAX_LISTED_FILES = 10
 
 
 class RejectionReportingLearner(LearnerWrapper):
-    """Sets `Gradient.rejected_file_count` in the results of `learner`."""
+    """Sets `Gradient.rejected_file_count` and `has_expired_rows` in the results of `learner`."""
 
     def __init__(self, learner: Learner, shard: GrowingShard) -> None:
         super().__init__(learner)
@@ -20,7 +20,12 @@ class RejectionReportingLearner(LearnerWrapper):
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
         gradient = self._learner.compute_gradient(task)
-        return dataclasses.replace(gradient, rejected_file_count=len(self.shard.rejected_files))
+        steps = range(task.step_index, gradient.next_step_index)
+        return dataclasses.replace(
+            gradient,
+            rejected_file_count=len(self.shard.rejected_files),
+            has_expired_rows=gradient.values is not None and self.shard.has_removed_files(steps),
+        )
 
 
 def add_rejected_files(status: WorkerStatus, learner: Learner) -> WorkerStatus:

@@ -2,8 +2,8 @@
 
 A model may never forget a step, and then lacks a worker's *debt*: the learning rate of the steps
 that the worker has missed, less what later steps have repaid. It may also forget quickly, and then
-lacks the worker's *deficits*: its part in moving averages of the latest steps. An extension repays a
-debt, but gives all workers more steps, so a *bias* against that worker remains.
+lacks the worker's *deficits*: its part in moving averages of the latest steps. An extension repays
+a debt, but gives all workers more steps, so a *bias* against that worker remains.
 """
 
 import math

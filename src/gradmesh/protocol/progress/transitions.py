@@ -6,12 +6,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.protocol.consensus.members import Amendment, Membership
-from gradmesh.protocol.consensus.roster import count_attackers
 from gradmesh.protocol.progress import participation, retention, stopping
 from gradmesh.protocol.progress.accounts import ModelProgress, amend_accounts, record_step
 from gradmesh.protocol.progress.ledger import Ledger, RestoreUpdate, StepUpdate
 from gradmesh.protocol.progress.participation import WORKER_TYPE, Participation
-from gradmesh.protocol.progress.repairs import Claim
+from gradmesh.protocol.progress.repairs import RepairPlanner, is_small_job
 from gradmesh.protocol.progress.retention import Snapshot
 from gradmesh.protocol.progress.schedule import is_last_part
 from gradmesh.protocol.progress.tables import Flags, copy_table
@@ -116,28 +115,17 @@ class _TransitionBuilder:
         ledger.remaining_rounds = settings.rounds - position + ledger.expected_repair_rounds
         ledger.needs_validation = is_running and stopping.is_validation_due(settings, position)
         is_synchronous = ledger.needs_validation or is_last_part(settings, position)
-        allows_stale_totals = not (is_synchronous or self._is_small_job())
+        allows_stale_totals = not (is_synchronous or is_small_job(workers))
         ledger.max_total_age = allows_stale_totals * settings.max_total_age
         ledger.worker_bytes = workers.tobytes()
         self._plan_checkpoints()
         return Transition(ledger, self._update, tuple(self._events))
 
-    def _is_small_job(self) -> bool:
-        return not count_attackers(int(np.count_nonzero(self._workers["is_member"])))
+    def _create_planner(self, is_present: Flags) -> RepairPlanner:
+        return RepairPlanner(self._ledger, self._workers, is_present, self._settings)
 
-    def _create_claim(self, is_present: Flags) -> Claim:
-        """All repairs together add at most the longest total absence, and the job's own rounds."""
-        ledger, settings, workers = self._ledger, self._settings, self._workers
-        is_reliable = participation.find_reliable_workers(workers, ledger.round, settings)
-        longest_absence = int(workers["missed_count"].max(initial=0, where=workers["is_member"]))
-        max_rounds = min(longest_absence, settings.rounds) - ledger.repair_rounds
-        is_claimant = is_present & is_reliable
-        return Claim(settings, ledger.model, is_claimant, max_rounds, self._is_small_job())
-
-    def _find_restore(self, claim: Claim, is_present: Flags) -> Snapshot | None:
-        return claim.find_restore(
-            map(self._snapshots.__getitem__, self._ledger.restore_indexes), is_present
-        )
+    def _list_restore_points(self) -> list[Snapshot]:
+        return [self._snapshots[index] for index in self._ledger.restore_indexes]
 
     def _needs_review(self, round_sum: RoundSum) -> bool:
         ledger = self._ledger
@@ -148,10 +136,7 @@ class _TransitionBuilder:
         )
 
     def _count_repair_rounds(self, is_present: Flags) -> int:
-        claim = self._create_claim(is_present)
-        if snapshot := self._find_restore(claim, is_present):
-            return claim.model.step_count - snapshot.model.step_count
-        return claim.count_extension_rounds()
+        return self._create_planner(is_present).plan_repair(self._list_restore_points())[1]
 
     def _plan_last_round(self, compute_seconds: float) -> None:
         """One more round, without a step, shows the last validation and who has returned."""
@@ -161,19 +146,20 @@ class _TransitionBuilder:
         ledger.expected_repair_rounds = self._count_repair_rounds(may_return)
         ledger.has_result = not (self._settings.validation_rounds or ledger.expected_repair_rounds)
         if ledger.expected_repair_rounds:
-            is_required = self._create_claim(may_return & (absent_counts > 0)).is_claimant
+            is_required = self._create_planner(may_return & (absent_counts > 0)).is_claimant
             ledger.required = encode_mask(pack_mask(is_required))
 
     def _repair_absences(self, is_present: Flags) -> bool:
         """Return whether the round's sum is discarded."""
         ledger = self._ledger
-        claim, reason = self._create_claim(is_present), "to restore the workers' weights"
-        if snapshot := self._find_restore(claim, is_present):
+        snapshot, count = self._create_planner(is_present).plan_repair(self._list_restore_points())
+        reason = "to restore the workers' weights"
+        if snapshot:
             # Otherwise the job takes no step until the checkpoint is certified.
             if snapshot.certified:
                 ledger.repair_rounds += self._restore_snapshot(snapshot, reason)
             return True
-        if count := claim.count_extension_rounds():
+        if count:
             ledger.repair_rounds += count
             ledger.restore_indexes = ()
             ledger.model = replace(ledger.model, position=ledger.model.position - count)
@@ -208,21 +194,21 @@ class _TransitionBuilder:
         self._events.append(Log("repeat", message))
 
     def _plan_restore_point(self, is_absent: Flags) -> None:
-        """Retain the models before the first and the two latest departures, until all are back."""
-        ledger = self._ledger
-        if not is_absent.any():
-            ledger.restore_indexes = ()
-            return
-        absent_counts = ledger.model.accounts["absent_count"]
-        step_counts = ledger.model.step_count - absent_counts[is_absent]
-        indexes = [
-            i for i in ledger.restore_indexes if self._snapshots[i].model.step_count in step_counts
-        ]
-        is_new = (
-            not indexes or self._snapshots[indexes[-1]].model.step_count < ledger.model.step_count
-        )
-        is_departing = self._create_claim(is_absent & (absent_counts == 0)).is_claimant
-        if is_new and is_departing.any() and ledger.departure_count < _MAX_DEPARTURE_CHECKPOINTS:
+        """Retain the models before the first and the two latest departures that may need one."""
+        ledger, points, model = self._ledger, self._list_restore_points(), self._ledger.model
+        absent_counts = model.accounts["absent_count"]
+        planner = self._create_planner(is_absent & (absent_counts == 0))
+        needed = planner.select_restore_points(points, self._workers["is_expected"])
+        step_counts = {item.model.step_count for item in needed}
+        step_counts.update((model.step_count - absent_counts[is_absent]).tolist())
+        points = [item for item in points if item.model.step_count in step_counts]
+        indexes = [item.index for item in points]
+        is_new = not points or points[-1].model.step_count < model.step_count
+        if (
+            is_new
+            and planner.is_claimant.any()
+            and ledger.departure_count < _MAX_DEPARTURE_CHECKPOINTS
+        ):
             ledger.departure_count += 1
             indexes = [*indexes[:1], *indexes[1:][-1:], self._plan_parent_checkpoint()]
         ledger.restore_indexes = tuple(indexes)
@@ -253,8 +239,9 @@ class _TransitionBuilder:
             model = replace(
                 model, position=position, max_position=max(position, model.max_position)
             )
-            claim = self._create_claim(parts.is_contributing)._replace(model=model)
-            if not claim.count_extension_rounds():
+            skipping = replace(ledger, model=model)
+            planner = RepairPlanner(skipping, self._workers, parts.is_contributing, self._settings)
+            if not planner.count_extension_rounds(planner.is_claimant):
                 ledger.model = model
                 ledger.round += skipped_rounds
                 ledger.skipped_rounds += skipped_rounds
