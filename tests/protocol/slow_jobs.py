@@ -1,5 +1,7 @@
 """Weight tests that do not converge, so that their models show every missed step."""
 
+import numpy as np
+
 from gradmesh.training.config import TrainingConfig
 from tests.protocol.cluster import run_simulator
 
@@ -29,6 +31,15 @@ def run_job(faults=(), rounds=300, optimizer="sgd", topology="flat", **options):
 
 def get_model(simulator):
     return simulator.get_final_models()[0]
+
+
+def compute_expected_model(intervals, rounds):
+    """Return that of "sgd" if each worker trains from the first to the last round of its pair."""
+    model = np.zeros(len(intervals))
+    for round_number in range(1, rounds + 1):
+        is_present = np.array([first <= round_number <= last for first, last in intervals])
+        model += (is_present / is_present.sum() - model) / rounds
+    return model
 
 
 def create_restart(worker_count, start):

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from gradmesh.protocol import Amendment
-from gradmesh.provisioning.preflight import check_job
 from tests.protocol.private_key_jobs import run_job, write_shards
 
 
@@ -36,8 +35,8 @@ def test_a_returned_worker_has_its_fault_free_loss(
 def test_a_removed_workers_training_remains_until_a_restore(tmp_path, optimizer, early_stopping):
     write_shards(tmp_path, 5)
     training = {"optimizer": optimizer, "rounds": 100, "early_stopping": early_stopping}
-    expected = run_job(tmp_path, training, [{"kind": "kill", "workers": [2], "start": 0.0}])
-    member = check_job(tmp_path / "job.toml").manifest.members[2]
+    member = Member(2, "default")
+    expected = run_job(tmp_path, training, amendments=[(-1, Amendment(1, "remove", member))])
     amendments = [(0.7, Amendment(1, "remove", member)), (0.7, Amendment(2, "restore", member))]
     losses, report = run_job(tmp_path, training, amendments=amendments[:1])
     assert losses[2] < 0.99 * expected.losses[2] and report.extension_rounds == 0

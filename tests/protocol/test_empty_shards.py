@@ -18,7 +18,7 @@ from tests.protocol.cluster import (
     run_simulator,
     run_to_position,
 )
-from tests.protocol.slow_jobs import create_training, get_model, run_job
+from tests.protocol.slow_jobs import compute_expected_model, create_training, get_model, run_job
 
 
 def wrap_gradients(monkeypatch, wrapper):
@@ -67,20 +67,26 @@ def test_a_late_worker_with_an_undescribed_empty_shard_causes_no_restore():
     assert get_final_state(simulator).ledger.extension_rounds == 0
 
 
+def assert_worker_counts_from_its_first_round(simulator):
+    members = simulator.workers[0].get_status().members
+    expected_model = compute_expected_model([(member.first_round, 100) for member in members], 100)
+    np.testing.assert_allclose(get_model(simulator), expected_model, rtol=1e-3)
+    assert simulator.audit().missing_workers == (1,) * (members[1].first_round > 63)
+
+
 @pytest.mark.parametrize("position", [1, 60])
-def test_a_late_worker_that_has_gained_rows_has_its_fault_free_result(position):
+def test_a_late_worker_that_has_gained_rows_counts_from_then_on(position):
     options = {"training": create_training(100), "network": {"start_timeout_seconds": 0.5}}
     simulator = create_simulator("flat", 100, has_rows={1: False}, **options)
     isolate_workers(simulator, [1])
     run_to_position(simulator, position)
     isolate_workers(simulator, [])
     simulator.run_until_finished()
-    np.testing.assert_allclose(get_model(simulator), get_model(run_job([], 100)), rtol=1e-3)
-    assert simulator.audit().verdict == "passed"
+    assert_worker_counts_from_its_first_round(simulator)
 
 
-def test_a_running_worker_that_gains_its_first_rows_has_its_full_weight(monkeypatch):
-    expected_model, positions = get_model(run_job([], 100)), {0}
+def test_a_running_worker_that_gains_its_first_rows_counts_from_then_on(monkeypatch):
+    positions = {0}
 
     def compute_gradient(original, learner, task):
         positions.add(task.position)
@@ -89,8 +95,7 @@ def test_a_running_worker_that_gains_its_first_rows_has_its_full_weight(monkeypa
 
     wrap_gradients(monkeypatch, compute_gradient)
     simulator = run_job([], 100, has_rows={1: False})
-    np.testing.assert_allclose(get_model(simulator), expected_model, rtol=1e-3)
-    assert simulator.audit().verdict == "passed"
+    assert_worker_counts_from_its_first_round(simulator)
 
 
 def test_a_worker_that_has_lost_its_rows_stays_named_after_a_restore(monkeypatch):

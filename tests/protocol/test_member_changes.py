@@ -12,7 +12,7 @@ from tests.protocol.cluster import (
     get_final_state,
     run_simulator,
 )
-from tests.protocol.slow_jobs import (
+from tests.protocol.slow_jobs import compute_expected_model, (
     create_kill,
     create_training,
     get_model,
@@ -22,15 +22,6 @@ from tests.protocol.slow_jobs import (
 
 def create_amendment(version, action, index, **fields):
     return Amendment(version, action, Member(index, "site-0"), **fields)
-
-
-def compute_expected_model(intervals, rounds):
-    """Return that of "sgd" if each worker trains from the first to the last round of its pair."""
-    model = np.zeros(len(intervals))
-    for round_number in range(1, rounds + 1):
-        is_present = np.array([first <= round_number <= last for first, last in intervals])
-        model += (is_present / is_present.sum() - model) / rounds
-    return model
 
 
 def test_an_addition_and_a_removal_repeat_nothing():

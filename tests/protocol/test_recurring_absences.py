@@ -18,7 +18,6 @@ from tests.protocol.cluster import (
     run_until,
 )
 from tests.protocol.slow_jobs import (
-    create_kill,
     create_training,
     get_model,
     run_job,
@@ -38,16 +37,6 @@ def assert_unnamed_workers_have_their_losses(simulator, expected_model):
         for model in (get_model(simulator), expected_model)
     )
     assert np.delete(losses / expected_losses, list(simulator.audit().missing_workers)).max() < 1.02
-
-
-@pytest.mark.parametrize(("length", "expected_missing"), [(0.06, ()), (0.2, (2,))])
-def test_overlapping_absences_share_one_extension(length, expected_missing):
-    faults = [create_kill(1, 0.5 - length, 0.5), create_kill(2, 0.5 - length / 2, 0.5 + length / 2)]
-    simulator = run_job(faults)
-    assert_unnamed_workers_have_their_losses(simulator, get_model(run_job()))
-    assert simulator.audit().missing_workers == expected_missing
-    ledger = get_final_state(simulator).ledger
-    assert 0 < ledger.extension_rounds <= ledger.workers["missed_count"].max()
 
 
 def test_a_hung_worker_does_not_prevent_a_late_repair_for_another():
@@ -131,3 +120,6 @@ def test_a_worker_that_has_stopped_failing_gets_its_repair(topology):
     assert get_final_state(simulator).plan.get_cursor(4) >= 0.98 * 2 * 150
     expected_model = get_model(run_job([], 150, topology=topology))
     assert_unnamed_workers_have_their_losses(simulator, expected_model)
+    assert not simulator.audit().missing_workers
+    if topology == "flat":
+        np.testing.assert_allclose(get_model(simulator), expected_model, rtol=0.02)

@@ -63,6 +63,11 @@ def test_a_defended_job_repairs_an_absence_from_most_of_it(rounds):
     assert_fault_free_result([create_kill(1, 0.0, 0.9)], rounds=rounds, topology=topology)
 
 
+def test_overlapping_absences_share_one_restore():
+    ledger = assert_fault_free_result([create_kill(1, 0.3, 0.5), create_kill(2, 0.4, 0.6)])
+    assert ledger.extension_rounds < 110
+
+
 def test_the_checkpoint_survives_the_restart_of_every_worker():
     restart = {"kind": "kill", "workers": [0, 2, 3, 4, 5], "start": 0.6, "end": 0.6}
     ledger = assert_fault_free_result([create_kill(1, 0.4, 0.7), restart])

@@ -35,12 +35,15 @@ def create_job(compute_loss, faults=(), topology="flat", rounds=ROUNDS, **option
 
         def compute_gradient(task):
             gradient = QuadraticLearner.compute_gradient(learner, task)
+            weight = scenario.objective_weights.get(index, 1.0)
+            gradient = dataclasses.replace(gradient, weight=weight)
             if not task.needs_validation:
                 return gradient
             models.setdefault(task.position, learner.get_parameters().tobytes())
-            loss, reference_loss = compute_loss(index, float(task.position)), None
+            state = simulator.workers[index].node.state
+            position = state.ledger.model.selected_position or task.position
+            plan, loss, reference_loss = state.plan, compute_loss(index, float(position)), None
             if task.reference:
-                plan = simulator.workers[index].node.state.plan
                 positions = {item.index: item.position for item in plan.checkpoints}
                 reference_loss = compute_loss(index, float(positions[plan.reference_index]))
             validation = None if loss is None else Validation(loss, reference_loss)
@@ -180,16 +183,11 @@ def test_a_selection_without_a_dead_worker_names_it(topology, indexes):
     assert simulator.audit().missing_workers == tuple(indexes)
 
 
-def test_a_worker_that_returns_after_the_selection_causes_a_restore():
-    def compute_loss(index, position):
-        # The repair for worker 2 follows the selection, and worker 3 returns during that repair.
-        is_omitted = (index, position) == (2, 40)
-        return None if is_omitted else compute_loss_of_small_shards(index, position)
-
-    simulator, _ = create_job(compute_loss)
+def test_a_worker_that_returns_at_the_last_position_causes_a_restore():
+    simulator, _ = create_job(compute_loss_of_small_shards)
     run_to_position(simulator, 44)
     simulator.inject_fault(kill := Kill(workers=(3,)))
-    run_until(simulator, lambda: simulator.workers[0].node.state.ledger.model.selected_position)
+    run_until(simulator, lambda: simulator.workers[0].get_position() == ROUNDS)
     simulator.remove_fault(kill)
     simulator.run_until_finished()
     ledger = get_final_state(simulator).ledger
@@ -231,8 +229,9 @@ def test_the_loss_of_a_discarded_version_does_not_count_for_a_dead_worker():
     run_to_position(simulator, 43)
     simulator.inject_fault(kill := Kill(workers=(4,)))
     run_to_position(simulator, 65)
-    simulator.inject_fault(Kill(workers=(3,)))
     simulator.remove_fault(kill)
+    run_until(simulator, lambda: simulator.workers[0].node.state.ledger.extension_rounds)
+    simulator.inject_fault(Kill(workers=(3,)))
     run_until(simulator, simulator.workers[0].has_final_model)
     ledger = get_final_state(simulator).ledger
     assert ledger.extension_rounds and not ledger.model.selected_position

@@ -81,13 +81,7 @@ def test_a_worker_that_never_returns_is_named():
     assert simulator.audit().verdict == "incomplete"
 
 
-def test_the_last_part_is_repeated_once_without_a_worker_that_left_in_it():
-    simulator = run_simulator("flat", 300, [{"kind": "kill", "workers": [1], "start": 0.97}])
-    assert 32 <= get_final_state(simulator).ledger.extension_rounds < 64
-    assert simulator.audit().missing_workers == (1,)
-
-
-def test_a_worker_that_exceeds_the_budget_is_named():
+def test_a_worker_that_hardly_progresses_is_named():
     faults, network = (
         [{"kind": "slow", "workers": [1], "speed": 1e-4}],
         {"start_timeout_seconds": 2},
@@ -118,13 +112,15 @@ def test_a_late_amendment_changes_the_objective():
     assert abs(simulator.get_final_models()[0][3]) < 0.02 / 6
 
 
-@pytest.mark.parametrize("start", [0.8, 0.99])
-def test_the_audited_weight_of_a_departed_worker_is_that_of_an_adaptive_optimizer(start):
-    simulator = run_simulator("flat", 200, [{"kind": "kill", "workers": [1], "start": start}])
+def test_the_audited_weight_of_a_departed_worker_is_that_of_an_adaptive_optimizer():
+    simulator = run_simulator("flat", 200, [{"kind": "kill", "workers": [1], "start": 0.8}])
     model, weights = simulator.get_final_models()[0], simulator.audit().applied_weights
     np.testing.assert_allclose(list(weights.values()), model / model.max(), atol=0.02)
 
 
-def test_a_long_job_repeats_its_whole_last_part_after_a_late_departure():
-    simulator = run_simulator("pair", 1500, [{"kind": "kill", "workers": [1], "start": 0.99}])
-    assert get_final_state(simulator).ledger.extension_rounds >= 75
+@pytest.mark.parametrize("start", [0.97, 0.99])
+def test_a_worker_that_leaves_late_is_named_and_keeps_at_least_its_audited_weight(start):
+    simulator = run_simulator("flat", 200, [{"kind": "kill", "workers": [1], "start": start}])
+    model, audit = simulator.get_final_models()[0], simulator.audit()
+    assert audit.missing_workers == (1,) and model[1] / model.max() > audit.applied_weights[1]
+    assert get_final_state(simulator).ledger.extension_rounds == 0

@@ -62,6 +62,7 @@ class ModelProgress(Struct, frozen=True, array_like=True):
         max_position: The highest position so far. A step below it is an extension.
         scheduled_rate: The sum of the rates of all steps but extensions.
         scheduled_factor: The sum of the schedule's factors in those steps.
+        mean_share: The part of a step that a weight of 1 has had, discounted as `deficit` is.
         best_indexes: The checkpoints that may replace the last version. The last is the best one.
             It can follow an earlier one, which it has replaced without some worker's validation.
         selected_position: That of the earlier version that early stopping has returned to.
@@ -73,6 +74,7 @@ class ModelProgress(Struct, frozen=True, array_like=True):
     step_count: int = 0
     scheduled_rate: float = 0.0
     scheduled_factor: float = 0.0
+    mean_share: float = 0.0
     best_indexes: tuple[int, ...] = ()
     selected_position: int | None = None
 
@@ -101,7 +103,7 @@ def amend_accounts(model: ModelProgress, amendment: Amendment, row_count: int) -
         accounts[index] = accounts[amendment.predecessor_index]
         accounts["first_round"][index] = accounts["last_round"][index] = 0
     elif amendment.action == "add":
-        accounts["deficit"][index] = accounts["recent_deficit"][index] = model.step_count > 0
+        accounts["recent_deficit"][index] = model.step_count > 0
     return replace(model, account_bytes=accounts.tobytes())
 
 
@@ -128,13 +130,18 @@ def record_step(
     influence = max(factor, _FIRST_STEP_FACTOR / (model.step_count + 1))
     errors = _record_absences(accounts, workers, participation, influence, settings)
     discount = factor / compute_memory(settings)
+    # A step with fewer workers gives each of them more.
+    mean_share = model.mean_share * (1 - discount) + discount / round_sum.weight
+    discount /= round_sum.weight * mean_share
+    recent_discount = max(RECENT_DISCOUNT, discount)
     _discount_values(accounts["clipped_weight"], discount)
+    _discount_values(accounts["deficit"], discount)
+    _discount_values(accounts["recent_deficit"], recent_discount)
     for index, clip_factor in round_sum.clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
-    for name, weight in ("deficit", discount), ("recent_deficit", max(RECENT_DISCOUNT, discount)):
-        _discount_values(accounts[name], weight)
-        if errors is not None:
-            accounts[name] += weight * errors
+    if errors is not None:
+        accounts["deficit"] += discount * errors * is_absent
+        accounts["recent_deficit"] += recent_discount * errors
     next_model = ModelProgress(
         accounts.tobytes(),
         position=model.position + 1,
@@ -142,6 +149,7 @@ def record_step(
         step_count=model.step_count + 1,
         scheduled_rate=model.scheduled_rate + is_scheduled * rate,
         scheduled_factor=model.scheduled_factor + is_scheduled * factor,
+        mean_share=mean_share,
         best_indexes=model.best_indexes,
     )
     return next_model, owner_factors

@@ -147,7 +147,8 @@ def resume_ledger(
     for index in membership.members:
         participation.add_member(workers, index, membership)
     factor_sum = sum_remaining_factors(settings, 0) - sum_remaining_factors(settings, position)
-    model = ModelProgress(b"", position, position, position, factor_sum, factor_sum)
+    mean_share = (position > 0) / len(membership.members)
+    model = ModelProgress(b"", position, position, position, factor_sum, factor_sum, mean_share)
     accounts = model.copy_accounts(len(workers))
     for index, cursor in (cursors or {}).items():
         accounts["cursor"][index] = cursor

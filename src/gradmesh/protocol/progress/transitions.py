@@ -52,6 +52,7 @@ class _TransitionBuilder:
         self._snapshots = {item.index: item for item in parent.snapshots}
         self._update: StepUpdate | RestoreUpdate | None = None
         self._events: list[Log] = []
+        self._has_slow_worker = False
         self._workers["voted_round"][unpack_mask(header.voters, len(self._workers))] = parent.round
         self._ledger.stripe_count += max(1, len(header.stripe_digests) - 1)
         self._has_new_snapshots = bool(header.certified)
@@ -88,6 +89,7 @@ class _TransitionBuilder:
             message = f"the vector of entry {self._index} is not the sum of the workers' totals"
             self._events.append(Log("audit_alarm", message, is_warning=True))
         parts = participation.record_reports(self._workers, round_sum, ledger.round, settings)
+        self._has_slow_worker = min(round_sum.step_counts.values(), default=2) < 2
         if round_sum.has_expired_rows:
             ledger.restore_indexes = ()
         needs_review = self._needs_review(round_sum)
@@ -115,8 +117,9 @@ class _TransitionBuilder:
         ledger.remaining_rounds = settings.rounds - position + ledger.expected_repair_rounds
         ledger.needs_validation = is_running and stopping.is_validation_due(settings, position)
         is_synchronous = ledger.needs_validation or is_last_part(settings, position)
-        allows_stale_totals = not (is_synchronous or is_small_job(workers))
-        ledger.max_total_age = allows_stale_totals * settings.max_total_age
+        # A small job is reproducible until a worker is too slow even for one minibatch a round.
+        max_age = int(self._has_slow_worker) if is_small_job(workers) else settings.max_total_age
+        ledger.max_total_age = 0 if is_synchronous else min(max_age, settings.max_total_age)
         ledger.worker_bytes = workers.tobytes()
         self._plan_checkpoints()
         return Transition(ledger, self._update, tuple(self._events))
@@ -197,18 +200,18 @@ class _TransitionBuilder:
         """Retain the models before the first and the two latest departures that may need one."""
         ledger, points, model = self._ledger, self._list_restore_points(), self._ledger.model
         absent_counts = model.accounts["absent_count"]
-        planner = self._create_planner(is_absent & (absent_counts == 0))
+        planner = self._create_planner(is_departing := is_absent & (absent_counts == 0))
         needed = planner.select_restore_points(points, self._workers["is_expected"])
         step_counts = {item.model.step_count for item in needed}
         step_counts.update((model.step_count - absent_counts[is_absent]).tolist())
         points = [item for item in points if item.model.step_count in step_counts]
         indexes = [item.index for item in points]
-        is_new = not points or points[-1].model.step_count < model.step_count
-        if (
-            is_new
-            and planner.is_claimant.any()
-            and ledger.departure_count < _MAX_DEPARTURE_CHECKPOINTS
-        ):
+        is_due = bool(is_departing.any())
+        if points:
+            is_due = (
+                bool(planner.is_claimant.any()) and points[-1].model.step_count < model.step_count
+            )
+        if is_due and ledger.departure_count < _MAX_DEPARTURE_CHECKPOINTS:
             ledger.departure_count += 1
             indexes = [*indexes[:1], *indexes[1:][-1:], self._plan_parent_checkpoint()]
         ledger.restore_indexes = tuple(indexes)
