@@ -8,7 +8,7 @@ from torch import nn
 from torch.optim.lr_scheduler import CosineAnnealingLR
 
 from gradmesh.simulation.faults import FaultPlan
-from gradmesh.simulation.scenario import Scenario
+from gradmesh.simulation.scenario import Scenario, Timing
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import create_settings, find_leader, get_final_state, run_to_position
@@ -59,7 +59,9 @@ def create_simulator(create_learner, size, round_count, faults=(), outbound_only
         create_learner(0).get_parameters(),
     )
     plan = msgspec.convert({"faults": list(faults)}, FaultPlan)
-    return Simulator(Scenario(settings, *topology, model, create_learner, faults=plan))
+    # The default restart would outlast these short jobs.
+    options = {"faults": plan, "timing": Timing(restart_seconds=0.001)}
+    return Simulator(Scenario(settings, *topology, model, create_learner, **options))
 
 
 def run_job(*arguments, **options):

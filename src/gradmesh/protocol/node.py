@@ -461,9 +461,10 @@ class Node:
         if not contributor.is_computing:
             replica.poll(now)
         # A training loop takes the model of its first task for the job's current one.
-        router = self.roles.router
-        is_behind = router.parent and router.parent.head.is_newer_than(self._log.head)
-        self._has_joined |= router.path is not None and not is_behind
+        link = self.roles.router.parent
+        self._has_joined |= self.roles.router.is_leading or bool(
+            link and link.state.path is not None and not link.head.is_newer_than(self._log.head)
+        )
         if self._has_joined and replica.is_current and not contributor.is_computing:
             pace = Pace(self._compute_seconds, timeouts.round_seconds)
             if action := contributor.start_gradient(self.roles.inbox.context, pace, now):
