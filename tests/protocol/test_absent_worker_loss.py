@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gradmesh.protocol import Amendment
+from gradmesh.protocol import Amendment, Member
 from tests.protocol.private_key_jobs import run_job, write_shards
 
 

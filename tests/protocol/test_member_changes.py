@@ -12,7 +12,8 @@ from tests.protocol.cluster import (
     get_final_state,
     run_simulator,
 )
-from tests.protocol.slow_jobs import compute_expected_model, (
+from tests.protocol.slow_jobs import (
+    compute_expected_model,
     create_kill,
     create_training,
     get_model,
