@@ -288,7 +288,7 @@ def test_only_a_waiver_that_is_in_force_permits_a_removal(workspace):
     with pytest.raises(gradmesh.InputError, match="cannot remove worker 0"):
         gradmesh.remove_member("kits", 0)
 
-    gradmesh.waive_workers("kits", [0])
+    assert "is pending" in workspace.run("members", "waive", "kits", 0, exit_code=1)
     gradmesh.remove_member("kits", 0)
 
     stop_workers(workspace, [worker])

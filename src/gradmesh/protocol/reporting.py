@@ -53,7 +53,8 @@ def create_status(node: Node) -> WorkerStatus:
         findings=tuple(dict.fromkeys(findings + node.notices.list_findings())),
         term=term,
         model_membership_version=node.committed_version,
-        start_membership_version=node.voter.start_version * (node.reported_round is None),
+        start_membership_version=node.voter.start_version
+        * (node.voter.is_starting or node.reported_round is None),
         final_digest=checkpoints[-1].digest if node.is_finished else b"",
         extension_rounds=state.ledger.extension_rounds,
         remaining_rounds=state.ledger.remaining_rounds,

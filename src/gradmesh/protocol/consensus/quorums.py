@@ -41,7 +41,8 @@ def count_votes(
         if vote.incarnation and (old_mask >> index & 1 or not vote.is_new)
     }
     trusted_mask = voter_mask & ~create_mask(untrusted)
-    start_version = max(untrusted.values(), default=0)
+    intact = [v.start_version for v in votes.values() if v.is_starting and not v.incarnation]
+    start_version = max([*untrusted.values(), *intact], default=0)
     waived_mask = create_mask(
         roster.membership.list_waived_workers(
             committed_term // TERMS_PER_VERSION, votes, start_version

@@ -43,7 +43,7 @@ class Voter:
         self._vote: Vote | None = None
         self._pending: list[_PendingVote] = []
         self._logged: Contribution | None = None
-        self._is_starting = True
+        self.is_starting = True
         self.pushed_head: EntryId | None = None
         self.loss = loss
 
@@ -60,7 +60,7 @@ class Voter:
         if not (header := state.header):
             return False
         if self._vote and self._vote.head == header.parent:
-            self._is_starting &= not state.voter_mask >> self._job_log.owner.index & 1
+            self.is_starting &= not state.voter_mask >> self._job_log.owner.index & 1
         if committer.hard_state.is_trusted:
             return False
         if header.term == self._listing_term:
@@ -89,7 +89,7 @@ class Voter:
             incarnation,
             state.is_new,
             reports,
-            self._is_starting,
+            self.is_starting,
             start_version=self.start_version,
         )
         # A report alone is not worth a second transfer of the vector.
