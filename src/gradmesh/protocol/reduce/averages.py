@@ -11,7 +11,7 @@ import numpy as np
 
 from gradmesh.kernels.bands import Doubles, decode_floats
 from gradmesh.kernels.shares import FIXED_POINT_SCALE
-from gradmesh.protocol.reduce.blocks import compute_dither, encode_vector
+from gradmesh.protocol.reduce.blocks import encode_vector
 from gradmesh.protocol.reduce.metric import Folds
 from gradmesh.protocol.wire.pushes import Average
 
@@ -23,17 +23,24 @@ class AverageUpdate:
     """One round's update of the averages of all inputs.
 
     Attributes:
+        rates: The weight of each push in its next average.
+        losses: The next averages of the training losses.
         decayed: The next averages if nothing of the pushes is applied.
     """
 
     def __init__(
-        self, averages: Sequence[Average | None], pushes: Folds, weights: Doubles, smoothing: float
+        self,
+        averages: Sequence[Average | None],
+        pushes: Folds,
+        weights: Doubles,
+        losses: Doubles,
+        smoothing: float,
     ) -> None:
         self._weights = weights.tolist()
         self._counts = [1 + (average.push_count if average else 0) for average in averages]
         # The first push is its own average, so a child gains nothing by changing its parent.
-        rates = np.maximum(1 / np.array(self._counts), 1 - smoothing)
-        self._increments = pushes.scale_rows(rates)
+        self.rates = rates = np.maximum(1 / np.array(self._counts), 1 - smoothing)
+        self._increments, self.losses = pushes.scale_rows(rates), rates * losses
         previous, decays = Folds(*map(np.zeros_like, pushes)), 1 - rates
         for row, average in enumerate(averages):
             if average:
@@ -43,6 +50,7 @@ class AverageUpdate:
                     average.growth,
                     average.min_energies,
                 )
+                self.losses[row] += decays[row] * average.loss
                 # The radius of a sum falls when it loses workers.
                 decays[row] *= min(1, self._weights[row] / average.weight)
         self.decayed = previous.scale_rows(decays)
@@ -53,21 +61,6 @@ class AverageUpdate:
 
     def encode_averages(self, factors: Doubles) -> list[Average]:
         values, growths, min_energies = self.add_pushes(factors)
-        rows = zip(
-            self._counts,
-            self._weights,
-            values,
-            growths.tolist(),
-            min_energies.tolist(),
-            strict=True,
-        )
-        return [
-            Average(
-                count,
-                weight,
-                encode_vector(row, _BITS, compute_dither(0, count)),
-                growth,
-                tuple(energies),
-            )
-            for count, weight, row, growth, energies in rows
-        ]
+        vectors = [encode_vector(row, _BITS) for row in values]
+        columns = self.losses.tolist(), vectors, growths.tolist(), map(tuple, min_energies.tolist())
+        return list(map(Average, self._counts, self._weights, *columns))

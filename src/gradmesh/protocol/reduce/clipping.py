@@ -144,7 +144,7 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
     )
     relative_scales = expected.scales / expected.scales.min()
     limits, rate = settings.influence.limit * relative_scales, settings.positive_rate
-    medians = _compute_worker_medians(inputs, measured, expected, votes)
+    medians = _compute_worker_medians(inputs, measured, expected, votes, update.losses)
     reports = [job_medians or item.medians for item in inputs]
     radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
 
@@ -155,8 +155,9 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
 
     # A score is convex, so it stays below the line between those for the factors 0 and 1.
     before, after = compute_scores(decayed), compute_scores(measured)
-    headroom = np.maximum(1 - before, 0)
-    factors = np.where(after > 1, headroom / np.maximum(headroom + (after - 1), _TINY), 1.0)
+    # A push within the radius passes also if the radius has fallen below the average.
+    headroom = np.maximum(1 - before, update.rates)
+    factors = headroom / np.maximum(after - before, headroom)
     max_lengths = _compute_max_sum_length(inputs, roster) * limits * expected.allowances
     max_lengths[[len(item.weights) == 1 for item in inputs]] = math.inf
     factors = np.fmin(factors, (max_lengths + _TINY) / (measured.lengths + _TINY))
@@ -193,7 +194,11 @@ def _split_norms(measured: _Measurements, expected: _Expectations) -> tuple[Doub
 
 
 def _compute_worker_medians(
-    inputs: Sequence[ClipInput], measured: _Measurements, expected: _Expectations, votes: Doubles
+    inputs: Sequence[ClipInput],
+    measured: _Measurements,
+    expected: _Expectations,
+    votes: Doubles,
+    losses: Doubles,
 ) -> WorkerMedians:
     products, (_, unexplained) = measured.products, _split_norms(measured, expected)
     norms = unexplained / (expected.weights * expected.scales.min())
@@ -201,7 +206,7 @@ def _compute_worker_medians(
     for index, item in enumerate(inputs):
         if report := item.medians:
             norms[index], growths[index] = _compute_worker_norm(products, report), report.growth
-    losses = [item.loss if item.loss > 0 else math.inf for item in inputs]
+    losses = np.where(losses > 0, losses, math.inf)
     norm, growth, loss = compute_medians(np.array([norms, growths, losses]), votes)
     fraction = norm / (products.compute_norm(products.median_energies) + _TINY)
     values = np.fmin([fraction, growth, loss, *products.median_energies], MAX_MEDIAN).tolist()
@@ -272,8 +277,9 @@ def _measure_inputs(
         shares, units, *layout, calibration.model_share if calibration else None
     )
     pushes, reference = folds.select_rows(slice(count)), folds.select_rows(slice(count, None))
+    losses = np.minimum([item.loss for item in inputs], MAX_MEDIAN)
     update = AverageUpdate(
-        [item.average for item in inputs], pushes, weights, settings.tracking.smoothing
+        [item.average for item in inputs], pushes, weights, losses, settings.tracking.smoothing
     )
     groups = update.add_pushes(np.ones(count)), update.decayed, reference
     folds = Folds(

@@ -113,11 +113,13 @@ class Average(Struct, frozen=True, array_like=True, dict=True):
 
     Attributes:
         weight: That of the totals in the latest of them.
+        loss: The moving average of their median training loss.
         vector: With the next two fields, one row of `reduce.metric.Folds`.
     """
 
     push_count: Count
     weight: Quantity
+    loss: float
     vector: Vector
     growth: float
     min_energies: tuple[float, ...]

@@ -47,7 +47,7 @@ def disguise_direction(
         return direction
     if attack.has_decoy:
         honest = attacker.coalition.average_honest_gradients(task)
-        decoy = decode_values(Vector(calibration.share), direction)
+        decoy = -decode_values(Vector(calibration.share), direction)
         shares = [encode_values(vector).share for vector in (*honest, direction, decoy)]
         votes, layout = np.ones(len(honest)), (tensors, len(direction))
         folds, bases, _ = fold_shares(shares, [1.0] * len(shares), *layout)
