@@ -65,7 +65,7 @@ class Contributor:
         return self.started_at < math.inf
 
     def discard_contributions(self) -> None:
-        """The log has lost entries, so their model numbers may come to mean other models."""
+        """For when the defence starts or ends, and when the log loses the entries of models."""
         self._contributions.clear()
         self._task_key = None
 

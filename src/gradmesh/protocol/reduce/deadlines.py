@@ -75,7 +75,13 @@ class RoundDeadline:
         if not missing_mask:
             # A worker that is not connected may be changing its parent.
             absent_mask = plan.awaited_mask & context.present_mask & ~inbox.answered_mask
-            return scale_time(inbox, self._reported_at) if absent_mask & roster.mask else -math.inf
+            if context.head.term not in (0, context.term):
+                absent_mask &= ~(1 << roster.get_leader(context.head.term))
+            if not absent_mask & roster.mask:
+                return -math.inf
+            self._slack_from = scale_time(inbox, self._reported_at)
+            slack_seconds = self._slack_seconds * bool(absent_mask & ~subtree.connected_mask)
+            return max(self._slack_from, self._reported_at + slack_seconds)
         is_fresh = plan.min_model_number == plan.model_number
         factor = _FRESH_DEADLINE_FACTOR if is_fresh else DEADLINE_FACTOR
         self._slack_from = scale_time(inbox, self._reported_at, factor)
