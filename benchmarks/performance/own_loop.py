@@ -71,7 +71,8 @@ def main():
         listener.close()
     with tempfile.TemporaryDirectory() as name:
         (job_path := Path(name, "job.toml")).write_text(
-            f'[model]\nkind = "external"\n[training]\nrounds = {arguments.rounds}\nlocal_steps = 1\n'
+            f'[model]\nkind = "external"\n[training]\nrounds = {arguments.rounds}\n'
+            "local_steps = 1\n"
             f'[[sites]]\nname = "local"\nworkers = {arguments.workers}\naddresses = {addresses}\n'
         )
         provision_job(job_path, Path(name, "kits"))

@@ -45,9 +45,9 @@ class OptimizerState:
             **{f"optimizer/{index}/": item for index, item in enumerate(self._optimizers)},
             **{f"parameter/{index}/": item for index, item in parameters.items()},
         }
-        self._initial = {
-            key: value for key, value in self._pack_attributes() if not _has_tensor(value)
-        }
+        initial = dict(self._pack_attributes())
+        self._initial = {key: value for key, value in initial.items() if not _has_tensor(value)}
+        self._tensor_keys = initial.keys() - self._initial.keys()
         self._deviating_keys: set[str] = set()
         self._medians: dict[str, float] = {}
 
@@ -114,7 +114,7 @@ class OptimizerState:
             optimizer.state.update(unpack(state))
             _match_parameter_layouts(optimizer)
         expected, actual = self._initial | content["attributes"], dict(self._pack_attributes())
-        for key in actual | expected:
+        for key in (actual.keys() - self._tensor_keys) | expected.keys():
             attributes, name = self._locate_attribute(key)
             if key not in expected:
                 del attributes[name]
