@@ -316,3 +316,9 @@ def test_added_parameter_outside_the_module_is_refused():
 def test_scheduler_that_the_loop_also_steps_is_refused():
     with pytest.raises(InputError, match="remove the call"):
         Loop("constant", lambda loop, _: loop.scheduler.step()).worker.run_round(0)
+
+
+def test_edit_with_too_many_numbers_is_refused():
+    loop = Loop("constant", lambda own, _: own.sgd.param_groups[0].update(mean=torch.ones(2**16)))
+    with pytest.raises(InputError, match="above the limit of 65,536"):
+        loop.worker.run_round(0)

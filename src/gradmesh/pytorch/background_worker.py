@@ -79,10 +79,14 @@ class BackgroundWorker:
 
     def run_calls(self, learner: LoopLearner) -> LoopCall[TrainedModel]:
         """Execute the core's calls until the worker has exited, and return the job's result."""
-        while callable(event := self._events.get()):
-            self._has_pending_call = True
-            self._results.put((yield from _execute_call(event, learner)))
-            self._has_pending_call = False
+        try:
+            while callable(event := self._events.get()):
+                self._has_pending_call = True
+                self._results.put((yield from _execute_call(event, learner)))
+                self._has_pending_call = False
+        except (KeyboardInterrupt, SystemExit):
+            self.close()
+            raise
         self.close()
         if isinstance(event, Exception):
             raise event

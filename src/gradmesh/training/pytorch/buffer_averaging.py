@@ -17,6 +17,7 @@ from torch import Tensor
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
 from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings
+from gradmesh.training.pytorch.serialization import MAX_NUMBER_COUNT
 
 # A round can reuse the change of a slow worker, and it then compounds.
 _MAX_RELATIVE_CHANGE = 4.0
@@ -24,8 +25,7 @@ _MAX_RELATIVE_CHANGE = 4.0
 _MAX_ENCODED_CHANGE = 32.0
 # The default `eps` of BatchNorm, which hides smaller variances.
 _MIN_VARIANCE = 1e-5
-# Half of what `Hyperparameters.values` can hold.
-_MAX_REMAINDER_COUNT = 2**15
+_MAX_REMAINDER_COUNT = MAX_NUMBER_COUNT // 2
 
 
 class SharedBuffers:

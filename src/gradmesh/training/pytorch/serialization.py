@@ -21,6 +21,8 @@ from gradmesh.arrays import Buffer
 from gradmesh.errors import InputError
 from gradmesh.protocol import Hyperparameters
 
+# What `Hyperparameters.values` can hold.
+MAX_NUMBER_COUNT = 2**16
 _SCALAR_TYPES = {NoneType, bool, int, float, str}
 _SEQUENCE_TYPES = {"list": list, "tuple": tuple, "deque": deque, "size": Size, "set": set}
 _SEQUENCE_NAMES: dict[type, str] = {value: name for name, value in _SEQUENCE_TYPES.items()}
@@ -167,6 +169,11 @@ def extract_numbers(content: object, vector: Sequence[float]) -> Hyperparameters
         return type(number)(0)
 
     structure = _map_numbers(json.dumps(content, sort_keys=True), extract_number)
+    if (count := len(values) + len(vector)) > MAX_NUMBER_COUNT:
+        raise InputError(
+            f"the round's changes of param_groups and loop_state have {count:,} numbers, above the "
+            f"limit of {MAX_NUMBER_COUNT:,}; keep large tensors in buffers or in optimizer.state"
+        )
     return Hyperparameters(json.dumps(structure).encode(), (*values, *vector))
 
 
