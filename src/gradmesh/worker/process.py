@@ -17,7 +17,7 @@ from gradmesh.protocol import (
     create_status,
 )
 from gradmesh.provisioning.kit import Kit, write_manifest
-from gradmesh.storage.counter import TmpfsCounter
+from gradmesh.storage.counter import TmpfsCounter, delete_counter
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
@@ -115,4 +115,7 @@ def run_learner(
             event_log.write_event("start", f"step {step_index}, job {job_id}, log {condition}")
             driver = run_driver(partial(create_driver, components))
         event_log.write_event("exit", f"at round {node.committed_state.plan.round}")
+        if driver.result:
+            # A finished worker never votes again.
+            delete_counter(job_id, index)
     return driver.result
