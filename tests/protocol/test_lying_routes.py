@@ -145,7 +145,6 @@ def test_a_vote_for_an_invented_entry_stops_no_leader():
     assert find_leader(simulator) == ROSTER.get_leader(3) and not count_elections(simulator)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`finished` is not signed")
 def test_a_false_mask_does_not_make_workers_exit_before_a_restarted_one_has_the_model():
     attack = {"kind": "false_state", "field": "finished"}
     network = {"liveness_timeout_seconds": 0.5}

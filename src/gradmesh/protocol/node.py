@@ -7,17 +7,16 @@ the driver performs the actions that `poll` returns. `now` is monotonic time in 
 import math
 from collections.abc import Iterable
 
-from msgspec.structs import replace
-
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
 from gradmesh.protocol.consensus.certificates import Verifier
 from gradmesh.protocol.consensus.members import Membership
 from gradmesh.protocol.consensus.roster import Rosters, format_term
 from gradmesh.protocol.consensus.terms import Election
+from gradmesh.protocol.outbox import Outbox
 from gradmesh.protocol.overlay.checkpoints import CheckpointFiles
 from gradmesh.protocol.overlay.discovery import Discovery
-from gradmesh.protocol.overlay.gossip import offer_term
+from gradmesh.protocol.overlay.gossip import Gossip
 from gradmesh.protocol.overlay.links import Link, LinkTable
 from gradmesh.protocol.overlay.notices import NoticeBoard
 from gradmesh.protocol.overlay.replication import Replicator
@@ -26,14 +25,14 @@ from gradmesh.protocol.progress.completion import Completion
 from gradmesh.protocol.progress.follower import Follower, StartVerifier
 from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.progress.job_state import JobState
-from gradmesh.protocol.progress.replica import MAX_REPLAYED_COUNT, Replica
+from gradmesh.protocol.progress.replica import Replica
 from gradmesh.protocol.progress.stored_state import StoredState
+from gradmesh.protocol.progress.training import Training
 from gradmesh.protocol.progress.voter import Voter
-from gradmesh.protocol.progress.weights import list_member_statuses
 from gradmesh.protocol.reduce.checks import SumChecker
 from gradmesh.protocol.reduce.context import RoundContext
-from gradmesh.protocol.reduce.contributor import Contributor, Pace
-from gradmesh.protocol.reduce.deadlines import scale_time
+from gradmesh.protocol.reduce.contributor import Contributor
+from gradmesh.protocol.reduce.deadlines import Subtree, scale_time
 from gradmesh.protocol.reduce.proposals import ProposedEntry
 from gradmesh.protocol.roles import TermRoles
 from gradmesh.protocol.waiting import WaitReport
@@ -41,7 +40,7 @@ from gradmesh.protocol.wire import messages
 from gradmesh.protocol.wire.actions import Action, Log
 from gradmesh.protocol.wire.entries import TERMS_PER_VERSION, Header
 from gradmesh.protocol.wire.learning import Learner, LearnerState
-from gradmesh.protocol.wire.masks import decode_mask, encode_mask
+from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.messages import Message, Packet, PeerState
 from gradmesh.protocol.wire.records import LogCondition, Store
 from gradmesh.protocol.wire.settings import ProtocolSettings
@@ -49,7 +48,6 @@ from gradmesh.protocol.wire.signatures import Signer
 from gradmesh.protocol.wire.status import WaitReason
 
 TICKS_PER_TIMEOUT = 8
-_MAX_FINDING_COUNT = 4
 
 
 class Node:
@@ -84,9 +82,6 @@ class Node:
         self._log, self._committer = job_log.log, job_log.committer
         self.links = links = LinkTable(incarnation, network.link_timeout_seconds)
         self._files = files = CheckpointFiles(store, links, emit)
-        self._replicator = Replicator(
-            self._log, store, links, files.digests, lambda: self._committer.hard_state.base, emit
-        )
         self._follower = Follower(
             job_log, verifier, store, files, verify_start, emit, self._handle_head
         )
@@ -94,20 +89,28 @@ class Node:
         self.contributor = Contributor(settings, index, learner, self.replica.find_reference)
         loss = state.contributions[-1].total.loss if state.contributions else 0.0
         self.voter = Voter(job_log, condition, incarnation, membership.version, loss)
-        self.completion = Completion(job_log, store, files, network, emit)
         self.discovery = Discovery(index, membership, links)
         self.notices = NoticeBoard(index, signer)
+        self.completion = Completion(job_log, store, files, self.notices, network, emit)
         self._timeouts = Timeouts(network)
         self._checker = SumChecker(index, signer, incarnation, links, emit)
         self.election = Election(
             index, incarnation, verifier, state.hard_state.certificate, network.link_timeout_seconds
         )
-        self.waits = WaitReport(network.liveness_timeout_seconds)
-        self._recovered_round = state.head.plan.round
+        self._training = Training(job_log, self.replica, self.contributor, self._timeouts, emit)
+        self.waits = WaitReport(self.discovery, network.liveness_timeout_seconds)
+        self._outbox = Outbox(
+            links,
+            self._log,
+            Gossip(membership, self.election, network.link_timeout_seconds),
+            self.notices,
+            Replicator(self._log, store, links, files.digests, job_log.get_base, emit),
+            self._checker,
+            self.waits,
+            self._timeouts,
+        )
         self._progressed_at = self._tick_at = now
-        self._compute_seconds = 0.0
-        self._is_stopping = self._is_lagging = self._has_joined = False
-        self._offered_state: object = None
+        self._is_stopping = False
         self._fetch_key: object = None
         # An earlier process may have led this term, so this one does not.
         self._start_term(now, may_lead=False)
@@ -121,7 +124,7 @@ class Node:
         if self._is_stopping:
             return math.inf
         role_deadline = math.inf if self._is_final else self.roles.deadline
-        return min(self._tick_at, self.links.deadline, role_deadline)
+        return min(self._tick_at, self._outbox.deadline, self.election.deadline, role_deadline)
 
     @property
     def state(self) -> JobState:
@@ -170,7 +173,7 @@ class Node:
 
     def read_unapplied_state(self) -> LearnerState | None:
         """Return the state of a finished job, unless the learner has it. This blocks."""
-        if self.replica.is_current and not self.contributor.is_computing:
+        if self._training.is_idle:
             return None
         return self.completion.read_final_state()
 
@@ -179,7 +182,7 @@ class Node:
         self._is_stopping = True
 
     def announce_failure(self, is_divergence: bool) -> None:
-        self.notices.announce_failure("diverged" if is_divergence else "failed")
+        self.notices.announce_state("diverged" if is_divergence else "failed")
 
     def handle_amendments(self, signed_amendments: Iterable[bytes], now: float) -> None:
         """Apply an operator's amendments. Raise ValueError as `apply_amendments` does."""
@@ -237,7 +240,9 @@ class Node:
             self._update_routes(now)
             self._poll_learner(now)
             self._poll_roles(now)
-            self._send_offers(now)
+            self._actions += self._outbox.send_packets(
+                self.roles, self._subtree, self.completion.finished_mask, now
+            )
         if commit := self._committer.poll(now):
             self._actions.append(commit)
         actions = self._actions.copy()
@@ -247,6 +252,13 @@ class Node:
     @property
     def _is_final(self) -> bool:
         return self.committed_state.plan.is_final
+
+    @property
+    def _subtree(self) -> Subtree:
+        router = self.roles.router
+        return Subtree(
+            router.subtree_mask, router.lagging_mask | self._training.is_lagging << self.index
+        )
 
     def _create_context(self) -> RoundContext:
         state, election = self.state, self.election
@@ -338,19 +350,18 @@ class Node:
         )
 
     def _handle_head(self, now: float) -> None:
-        state, inbox = self.state, self.roles.inbox
+        state = self.state
         self._progressed_at, self.waits.is_waiting = now, False
         self.discovery.clear_masks()
-        if self.voter.handle_head():
-            self._check_lost_commits()
+        if finding := self.voter.handle_head(self.membership):
+            self.notices.announce_finding(state.entry.index, finding)
+            self._emit(Log("lost_commits", finding, is_warning=True))
         if state.header and state.entry != self._log.base:
             self._observe_entry(state.header, now)
             self.election.follow_header(self._log.get_item(state.entry.index).signed)
         else:
             for link in self.links.live_links:
                 link.needs_packet = True
-        if not (state.header and state.header.parent == inbox.context.head):
-            self.contributor.discard_contributions()
         context, parent = self._create_context(), self.roles.router.parent
         self._checker.start_round(context, state.header, parent.peer if parent else None, now)
         if self.election.term == self.roles.term:
@@ -367,8 +378,6 @@ class Node:
             )
         roles, has_pushed = self.roles, self.voter.pushed_head == header.parent
         present_mask = decode_mask(header.voters) & ~self.state.clip_state.barred_mask
-        if header.round_sum:
-            self._compute_seconds = header.round_sum.compute_seconds
         if header.term == roles.term:
             if header.round_sum and has_pushed:
                 self._timeouts.record_round(now - roles.inbox.started_at)
@@ -377,25 +386,12 @@ class Node:
                 roles.router.prepare_term(self.election.find_next_term(present_mask), present_mask)
             roles.watchdog.check_entry(header, present_mask, has_pushed=has_pushed)
 
-    def _check_lost_commits(self) -> None:
-        """Compare the disk with the entry before the first one that has a vote of this process."""
-        parent = self.job_log.states.get(self._log.head.index - 1)
-        for member in list_member_statuses(parent.ledger, self.membership) if parent else ():
-            if member.index == self.index and member.round > self._recovered_round:
-                message = (
-                    f"it pushed in round {member.round}, but its log ended in round "
-                    f"{self._recovered_round}"
-                )
-                findings = (*self._committer.hard_state.findings, message)
-                self._committer.update_state(findings=findings[-_MAX_FINDING_COUNT:])
-                self.notices.announce_finding(self._log.head.index, message)
-                self._emit(Log("lost_commits", message, is_warning=True))
-
     def _handle_tick(self, now: float) -> None:
         network, roles, discovery = self.settings.network, self.roles, self.discovery
         tick_seconds = network.liveness_timeout_seconds / TICKS_PER_TIMEOUT
         self._tick_at, self._needs_routes, self._fetch_key = now + tick_seconds, True, None
         self.links.check_links(roles.router.list_kept_links(), now - tick_seconds, now)
+        self.links.mark_due(self.links.live_links)
         roles.router.continue_search()
         self._committer.request_sync()
         if (own_digests := self.replica.list_own_digests()) is not None:
@@ -403,7 +399,7 @@ class Node:
             self._files.delete_checkpoints(needed + own_digests, now)
         is_silent = now >= self._progressed_at + network.liveness_timeout_seconds
         self.waits.is_waiting = is_silent and not self._is_final
-        self.waits.update_state(roles, roles.get_subtree(is_lagging=self._is_lagging), now)
+        self.waits.update_state(roles, self._subtree, now)
         if is_silent:
             discovery.update_masks(self._log.head, is_recovering=self.reported_round is None)
         present_mask = discovery.reachable_mask if is_silent else self.state.voter_mask
@@ -419,7 +415,10 @@ class Node:
     def _check_progress(self, now: float) -> None:
         roles, inbox, roster = self.roles, self.roles.inbox, self.election.roster
         if leader := roles.leader:
-            can_certify = leader.can_certify(roles.router.subtree_mask)
+            # A required worker that runs, but has no path to this leader, may have one to another.
+            stranded_mask = leader.required_mask & self.discovery.reachable_mask
+            connected_mask = roles.router.subtree_mask
+            can_certify = leader.can_certify(connected_mask) and not stranded_mask & ~connected_mask
             closed_at = min(leader.closed_at, self._committer.started_at)
             if roles.watchdog.must_resign(closed_at, now, can_certify=can_certify):
                 roles.resign_leadership()
@@ -450,106 +449,33 @@ class Node:
             if election.proposed_term and not proposed_term:
                 router.prepare_term(election.proposed_term, present_mask)
             self._follow_term(now)
-        self.links.deadline = min(self.links.deadline, election.deadline)
 
     def _poll_learner(self, now: float) -> None:
-        replica, contributor, timeouts = self.replica, self.contributor, self._timeouts
+        router, training = self.roles.router, self._training
         if self._fetch_key != (key := (self._log.head, len(self._files.digests))):
-            self._fetch_key, parent = key, self.roles.router.parent
-            sources = sorted(self.links.live_links, key=lambda link: link is not parent)
+            self._fetch_key = key
+            sources = sorted(self.links.live_links, key=lambda link: link is not router.parent)
             self._follower.poll(sources, now)
-        if not contributor.is_computing:
-            replica.poll(now)
-        # A training loop takes the model of its first task for the job's current one.
-        link = self.roles.router.parent
-        self._has_joined |= self.roles.router.is_leading or bool(
-            link and link.state.path is not None and not link.head.is_newer_than(self._log.head)
-        )
-        if self._has_joined and replica.is_current and not contributor.is_computing:
-            pace = Pace(self._compute_seconds, timeouts.round_seconds)
-            if action := contributor.start_gradient(self.roles.inbox.context, pace, now):
-                self._emit(action)
-        started_at = min(replica.started_at, self._committer.started_at)
-        self._is_lagging = now >= min(
-            started_at + timeouts.compute_stall_seconds(),
-            contributor.started_at + timeouts.compute_stall_seconds(contributor.expected_seconds),
-        )
-        if self._is_final and (replica.is_current or self._is_lagging):
+        is_fetching_base = self._follower.is_fetching_base
+        training.poll(self.roles.inbox.context, router, now, is_fetching_base=is_fetching_base)
+        if self._is_final and (self.replica.is_current or training.is_stalled):
             self.completion.read_result()
-        if self.election.roster.attacker_count:
-            backlog = self._log.head.index - (replica.entry.index if replica.entry else 0)
-            self._is_lagging |= backlog > MAX_REPLAYED_COUNT or self._follower.is_fetching_base
 
     def _poll_roles(self, now: float) -> None:
         roles, context, network = self.roles, self.roles.inbox.context, self.settings.network
         if self._is_final:
-            self._is_stopping = self.completion.may_exit(context.roster.mask, self.links, now)
+            self._is_stopping = self.completion.may_exit(context.roster, self.links, now)
             return
-        if self.index not in context.roster.members:
-            is_confirmed = (
-                self.index
-                not in self._verifier.rosters.get_roster(self.committed_state.entry.term).members
-                and self.index in self.membership.former_members
-            )
+        if self.index in self.membership.former_members:
+            committed_roster = self._verifier.rosters.get_roster(self.committed_state.entry.term)
+            is_confirmed = self.index in committed_roster.membership.former_members
             is_abandoned = now >= self._term_started_at + network.start_timeout_seconds
             self._is_stopping = is_confirmed or (is_abandoned and not self.links.live_links)
-        if context.term and (self._is_lagging or self.contributor.is_ready(context)):
-            contribution = self.contributor.select_contribution(context)
-            self.voter.cast_vote(
-                context.term, context.head, contribution, self.replica.list_reports()
+        if context.term and (self._training.is_lagging or self.contributor.is_ready(context)):
+            contribution, reports = (
+                self.contributor.select_contribution(context),
+                self.replica.list_reports(),
             )
+            self.voter.cast_vote(context.term, context.head, contribution, reports)
         self.voter.release_votes(roles.inbox, now)
-        start_deadline = self._progressed_at + network.start_timeout_seconds
-        roles.poll(now, is_lagging=self._is_lagging, start_deadline=start_deadline)
-
-    def _send_offers(self, now: float) -> None:
-        links, log, router, discovery = self.links, self._log, self.roles.router, self.discovery
-        subtree = self.roles.get_subtree(is_lagging=self._is_lagging)
-        masks = self.completion.finished_mask, discovery.recovering_mask, discovery.reachable_masks
-        revisions = self.election.request_mask, self.notices.revision, len(self._files.digests)
-        key = (
-            self.waits.state,
-            self.roles.term,
-            router.path,
-            subtree,
-            masks,
-            revisions,
-            log.public_head,
-        )
-        if key != self._offered_state:
-            self._offered_state = key
-            self._own_state = replace(
-                self.waits.state,
-                term=self.roles.term,
-                path=router.path,
-                finished=encode_mask(masks[0]),
-                recovering=encode_mask(masks[1]),
-                reachable=masks[2],
-            )
-            links.mark_due(links.live_links)
-        self._replicator.select_source(router.parent, now, is_waiting=self.waits.is_waiting)
-        links.probe_unacknowledged_links(now)
-        for link in list(links.due_links):
-            self._offer_messages(link, subtree.connected_mask, subtree.lagging_mask, now)
-        retry_seconds = self._timeouts.retry_seconds
-        self._actions += links.flush_links(log.public_head, log.committed_index, retry_seconds, now)
-
-    def _offer_messages(self, link: Link, subtree_mask: int, lagging_mask: int, now: float) -> None:
-        state = self._own_state
-        is_live, is_parent = link in self.links.live_links, link is self.roles.router.parent
-        is_dialing = link.is_dialed and self.links.is_responsive(link.peer, now)
-        if not (is_live or is_dialing):
-            return
-        if is_parent:
-            state = replace(
-                state, subtree=encode_mask(subtree_mask), lagging=encode_mask(lagging_mask)
-            )
-        if is_parent or link is self._replicator.source:
-            state = replace(state, is_pulling=True)
-        offer_term(link, self.membership, self.election)
-        link.offer_message("state", state, state)
-        self.notices.offer_notices(link)
-        if is_live and link.state.is_pulling:
-            self._replicator.offer_entries(link)
-        self._checker.offer_inputs(link)
-        self.roles.offer_messages(link)
+        roles.poll(self._subtree, self._progressed_at + network.start_timeout_seconds, now)

@@ -109,9 +109,8 @@ class TermRoles:
         elif self._is_current(max(vote.term for vote in push.votes.values())):
             self.inbox.receive_push(push)
 
-    def poll(self, now: float, *, is_lagging: bool, start_deadline: float) -> None:
+    def poll(self, subtree: Subtree, start_deadline: float, now: float) -> None:
         self.inbox.poll()
-        subtree = self.get_subtree(is_lagging=is_lagging)
         if self.leader:
             self._dialing_mask &= ~subtree.connected_mask if now < self._dialing_until else 0
             subtree = subtree._replace(connected_mask=subtree.connected_mask | self._dialing_mask)
@@ -120,10 +119,6 @@ class TermRoles:
             self.aggregator.poll(subtree, now)
         if self.cosigner:
             self.cosigner.poll(self.inbox.context)
-
-    def get_subtree(self, *, is_lagging: bool) -> Subtree:
-        router = self.router
-        return Subtree(router.subtree_mask, router.lagging_mask | is_lagging << self._index)
 
     def offer_messages(self, link: Link) -> None:
         if self.leader:

@@ -1,5 +1,8 @@
 """Why a job waits, and which workers slow it. The leader decides, and the tree passes that down."""
 
+from msgspec.structs import replace
+
+from gradmesh.protocol.overlay.discovery import Discovery
 from gradmesh.protocol.reduce.deadlines import Subtree
 from gradmesh.protocol.roles import TermRoles
 from gradmesh.protocol.wire.masks import create_mask, decode_mask, encode_mask, list_indexes
@@ -14,7 +17,8 @@ class WaitReport:
         is_waiting: Whether no entry has arrived for a liveness timeout.
     """
 
-    def __init__(self, timeout_seconds: float) -> None:
+    def __init__(self, discovery: Discovery, timeout_seconds: float) -> None:
+        self._discovery = discovery
         self._timeout_seconds = timeout_seconds
         self._slow_times: dict[int, float] = {}
         self.state = PeerState(0)
@@ -50,6 +54,10 @@ class WaitReport:
             )
         else:
             self.state = PeerState(0, wait_reason="quorum" if self.is_waiting else None)
+        recovering = encode_mask(self._discovery.recovering_mask)
+        self.state = replace(
+            self.state, recovering=recovering, reachable=self._discovery.reachable_masks
+        )
         times = self._slow_times | dict.fromkeys(list_indexes(decode_mask(self.state.slow)), now)
         self._slow_times = {
             i: time for i, time in times.items() if now < time + self._timeout_seconds

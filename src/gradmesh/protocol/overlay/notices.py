@@ -34,7 +34,7 @@ class NoticeBoard:
     def announce_finding(self, sequence: int, message: str) -> None:
         self._add_own_notice(Notice("lost_commits", sequence, message[:MAX_NOTICE_LENGTH]))
 
-    def announce_failure(self, kind: NoticeKind) -> None:
+    def announce_state(self, kind: NoticeKind) -> None:
         self._own_kind, held = kind, self._notices.get((self._index, False))
         self._add_own_notice(Notice(kind, held[0].sequence + 1 if held else 0))
 
@@ -49,7 +49,7 @@ class NoticeBoard:
                     self._notices[key] = notice, envelope
                     self.revision += 1
         if (own := self._notices.get((self._index, False))) and own[0].kind != self._own_kind:
-            self.announce_failure(self._own_kind)
+            self.announce_state(self._own_kind)
 
     def _add_own_notice(self, notice: Notice) -> None:
         self.receive_notices([sign_statement(self._signer, self._index, notice)])
@@ -58,6 +58,11 @@ class NoticeBoard:
         if self._notices and link.get_key("notices") != self.revision:
             envelopes = tuple(envelope for _, envelope in self._notices.values())
             link.offer_message("notices", self.revision, Notices(envelopes))
+
+    def find_workers(self, kind: NoticeKind) -> int:
+        return create_mask(
+            i for (i, _), (notice, _) in self._notices.items() if notice.kind == kind
+        )
 
     def list_findings(self) -> list[Finding]:
         return [
@@ -70,16 +75,13 @@ class NoticeBoard:
         self, roster: Roster, running_mask: int, required_mask: int
     ) -> None:
         """Raise the failed workers' error if the others cannot continue without them."""
-        kinds = {
-            i: item[0].kind for (i, is_finding), item in self._notices.items() if not is_finding
-        }
-        failed_mask = create_mask(index for index, kind in kinds.items() if kind != "restarted")
+        failed_mask = self.find_workers("diverged") | self.find_workers("failed")
         failed_mask &= roster.mask & ~running_mask
         mask, indexes = roster.mask & ~failed_mask, list_indexes(failed_mask)
         is_enough = roster.is_quorum(mask) and not failed_mask & required_mask
         if is_enough and any(roster.can_sign(term, mask) for term in range(roster.cycle_length)):
             return
-        if any(kinds[index] == "diverged" for index in indexes):
+        if failed_mask & self.find_workers("diverged"):
             raise DivergenceError(
                 f"training has diverged at workers {indexes}, and the others cannot continue; "
                 "lower training.learning_rate or standardize the features, and start a new job"

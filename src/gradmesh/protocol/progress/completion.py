@@ -4,37 +4,42 @@ import math
 from functools import partial
 
 from gradmesh.arrays import FloatVector
+from gradmesh.protocol.consensus.roster import Roster
 from gradmesh.protocol.overlay.checkpoints import CheckpointFiles
 from gradmesh.protocol.overlay.links import LinkTable
+from gradmesh.protocol.overlay.notices import NoticeBoard
 from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.wire.actions import ActionSink, Compute
 from gradmesh.protocol.wire.checkpoints import read_checkpoint
 from gradmesh.protocol.wire.entries import CheckpointId
 from gradmesh.protocol.wire.learning import LearnerState
+from gradmesh.protocol.wire.masks import pack_mask
 from gradmesh.protocol.wire.records import Store
 from gradmesh.protocol.wire.settings import NetworkConfig
 
 
 class Completion:
-    """`finished_mask` is not signed, so it only shortens the wait for workers without a link."""
+    """`finished_mask` is not signed. So a worker that missed the last round also signs a notice."""
 
     def __init__(
         self,
         job_log: JobLog,
         store: Store,
         files: CheckpointFiles,
+        notices: NoticeBoard,
         network: NetworkConfig,
         emit: ActionSink,
     ) -> None:
         self._job_log = job_log
         self._store = store
         self._files = files
+        self._notices = notices
         self._network = network
         self._emit = emit
         self._is_reading = False
         self._finished_at = math.inf
         self.final_model: FloatVector | None = None
-        self.finished_mask = 0
+        self.finished_mask = self._absent_mask = 0
 
     def read_result(self) -> None:
         """Call it once the committed plan is final, and the learner has followed it or hangs."""
@@ -50,13 +55,15 @@ class Completion:
         checkpoint = self._job_log.committed_state.plan.list_certified_checkpoints()[-1]
         return read_checkpoint(self._store, checkpoint).learner_state
 
-    def may_exit(self, member_mask: int, links: LinkTable, now: float) -> bool:
+    def may_exit(self, roster: Roster, links: LinkTable, now: float) -> bool:
         if self.final_model is None:
             return False
         served_at = max(self._files.served_at.values(), default=-math.inf)
         if now >= self._finished_at + self._network.linger_seconds:
             return now >= served_at + self._network.liveness_timeout_seconds
-        return not member_mask & ~self.finished_mask and all(
+        unproven_mask = self._absent_mask & ~self._notices.find_workers("finished")
+        finished_mask = self.finished_mask & ~(unproven_mask * roster.is_defended)
+        return not roster.mask & ~finished_mask and all(
             link.is_acknowledged and link.is_finished for link in links.live_links
         )
 
@@ -72,4 +79,8 @@ class Completion:
             self._files.delete_checkpoint(checkpoint.digest)
         else:
             self.final_model, self._finished_at = model, now
-            self.finished_mask |= 1 << self._job_log.owner.index
+            ledger, index = self._job_log.committed_state.ledger, self._job_log.owner.index
+            self._absent_mask = pack_mask(ledger.workers["voted_round"] < ledger.round - 1)
+            self.finished_mask |= 1 << index
+            if self._absent_mask >> index & 1:
+                self._notices.announce_state("finished")

@@ -64,6 +64,9 @@ class JobLog:
     def committed_state(self) -> JobState:
         return self.states[self.log.committed_index]
 
+    def get_base(self) -> CheckpointId | None:
+        return self.committer.hard_state.base
+
     def get_entry(self, index: int) -> StoredEntry:
         return cast(StoredEntry, self.log.get_item(index))
 
@@ -128,6 +131,6 @@ class JobLog:
         def publish_round(_: float) -> None:
             self.durable_round = round_number
 
-        if (round_number := self.committed_state.plan.round) > self._pending_round:
+        if (round_number := self.committed_state.signed_round) > self._pending_round:
             self._pending_round = round_number
             self.committer.call_when_synced(publish_round)

@@ -46,6 +46,11 @@ class JobState:
         return self.ledger.plan
 
     @property
+    def signed_round(self) -> int:
+        """Nobody has signed the round at the start of a log."""
+        return self.plan.round if self.header else 0
+
+    @property
     def voter_mask(self) -> int:
         return decode_mask(self.header.voters) if self.header else 0
 

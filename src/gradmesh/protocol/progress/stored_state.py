@@ -56,7 +56,7 @@ class StoredState:
 
     @property
     def published_round(self) -> int:
-        return max(self.hard_state.min_round, self.committed.plan.round)
+        return max(self.hard_state.min_round, self.committed.signed_round)
 
 
 def create_stored_state(

@@ -7,12 +7,16 @@ then has everything that earlier processes of the worker have voted for.
 
 from typing import NamedTuple
 
+from gradmesh.protocol.consensus.members import Membership
 from gradmesh.protocol.progress.job_log import JobLog
+from gradmesh.protocol.progress.weights import list_member_statuses
 from gradmesh.protocol.reduce.inbox import Inbox
 from gradmesh.protocol.wire.entries import CheckpointId, EntryId
 from gradmesh.protocol.wire.pushes import Contribution, Vote
 from gradmesh.protocol.wire.records import LogCondition
 from gradmesh.protocol.wire.vectors import Vector
+
+_MAX_FINDING_COUNT = 4
 
 
 class _PendingVote(NamedTuple):
@@ -39,6 +43,7 @@ class Voter:
         if condition != "intact":
             committer.update_state(is_trusted=False, is_new=condition == "new")
         self._was_trusted = committer.hard_state.is_trusted
+        self._recovered_round = job_log.state.plan.round
         self._listing_term: int | None = None
         self._vote: Vote | None = None
         self._pending: list[_PendingVote] = []
@@ -54,22 +59,22 @@ class Voter:
             committer.synced_count > 0 and committer.durable_state.is_trusted
         )
 
-    def handle_head(self) -> bool:
-        """Return whether the new head is the first entry that lists the incarnation."""
+    def handle_head(self, membership: Membership) -> str | None:
+        """Return a finding if the new head shows that the disk had lost commits."""
         state, committer = self._job_log.state, self._committer
         if not (header := state.header):
-            return False
+            return None
         if self._vote and self._vote.head == header.parent:
             self.is_starting &= not state.voter_mask >> self._job_log.owner.index & 1
         if committer.hard_state.is_trusted:
-            return False
+            return None
         if header.term == self._listing_term:
             committer.update_state(is_trusted=True)
             committer.request_sync()
         elif self._incarnation in header.incarnations:
             is_first, self._listing_term = self._listing_term is None, header.term
-            return is_first
-        return False
+            return self._find_lost_commits(header.parent.index, membership) if is_first else None
+        return None
 
     def cast_vote(
         self,
@@ -111,3 +116,17 @@ class Voter:
             inbox.add_own_vote(vote, vector, now)
             if vote.total:
                 self.pushed_head = vote.head
+
+    def _find_lost_commits(self, index: int, membership: Membership) -> str | None:
+        """Entry `index` precedes the first one that has a vote of this process."""
+        state, committer = self._job_log.states.get(index), self._committer
+        for member in list_member_statuses(state.ledger, membership) if state else ():
+            if member.index == self._job_log.owner.index and member.round > self._recovered_round:
+                message = (
+                    f"it pushed in round {member.round}, but its log ended in round "
+                    f"{self._recovered_round}"
+                )
+                findings = (*committer.hard_state.findings, message)
+                committer.update_state(findings=findings[-_MAX_FINDING_COUNT:])
+                return message
+        return None

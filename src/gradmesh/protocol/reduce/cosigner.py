@@ -50,8 +50,7 @@ class Cosigner:
             return
         self._reply_link = link
         if isinstance(message, Proposal):
-            is_repeated = self._endorsement and self._endorsement.digest == message.header.id.digest
-            self._proposal = self._proposal if is_repeated else message
+            self._proposal = message
             return
         if message.head.is_newer_than(self._input_head):
             self._input_head, self._inputs = message.head, {}
@@ -67,6 +66,8 @@ class Cosigner:
             self._inherited_mask = context.present_mask
         proposal = self._proposal
         if proposal is None or self._is_reviewing:
+            return
+        if self._endorsement and self._endorsement.digest == proposal.header.id.digest:
             return
         is_current = proposal.header.header.parent == self._input_head == context.head
         ordinals = range(proposal.input_count)

@@ -23,7 +23,7 @@ class EntryId(NamedTuple):
 
     def is_newer_than(self, other: "EntryId") -> bool:
         """Only attackers certify two entries with one term and index. The digest decides."""
-        return self > other if self.term else self[:2] > other[:2]
+        return self > other
 
 
 class CheckpointId(NamedTuple):

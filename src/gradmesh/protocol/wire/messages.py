@@ -22,7 +22,7 @@ _MAX_BYTES_PER_PARAMETER = 11
 _MAX_CONTROL_BYTES = 2**25
 
 Path = Annotated[tuple[WorkerIndex, ...], PER_WORKER] | None
-NoticeKind = Literal["diverged", "failed", "restarted", "lost_commits"]
+NoticeKind = Literal["diverged", "failed", "restarted", "finished", "lost_commits"]
 
 
 class PrematureMessageError(Exception):

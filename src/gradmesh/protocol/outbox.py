@@ -1,0 +1,74 @@
+"""Collects what every part of a node offers to each neighbor, and sends it."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from gradmesh.protocol.consensus.log import ReplicatedLog
+from gradmesh.protocol.overlay.gossip import Gossip
+from gradmesh.protocol.overlay.links import Link, LinkTable
+from gradmesh.protocol.overlay.notices import NoticeBoard
+from gradmesh.protocol.overlay.replication import Replicator
+from gradmesh.protocol.overlay.timeouts import Timeouts
+from gradmesh.protocol.reduce.checks import SumChecker
+from gradmesh.protocol.reduce.deadlines import Subtree
+from gradmesh.protocol.roles import TermRoles
+from gradmesh.protocol.waiting import WaitReport
+from gradmesh.protocol.wire.actions import Send
+from gradmesh.protocol.wire.masks import encode_mask
+from gradmesh.protocol.wire.messages import PeerState
+
+
+@dataclass(slots=True)
+class Outbox:
+    """All live links become due when something changes that every neighbor must know."""
+
+    links: LinkTable
+    log: ReplicatedLog
+    gossip: Gossip
+    notices: NoticeBoard
+    replicator: Replicator
+    checker: SumChecker
+    waits: WaitReport
+    timeouts: Timeouts
+    _offered: object = None
+
+    @property
+    def deadline(self) -> float:
+        return min(self.links.deadline, self.gossip.deadline)
+
+    def send_packets(
+        self, roles: TermRoles, subtree: Subtree, finished_mask: int, now: float
+    ) -> Iterator[Send]:
+        links, log, router = self.links, self.log, roles.router
+        finished = encode_mask(finished_mask)
+        state = replace(self.waits.state, term=roles.term, path=router.path, finished=finished)
+        offered = state, subtree, log.public_head, self.notices.revision, self.gossip.poll(now)
+        if offered != self._offered:
+            self._offered = offered
+            links.mark_due(links.live_links)
+        self.replicator.select_source(router.parent, now, is_waiting=self.waits.is_waiting)
+        links.probe_unacknowledged_links(now)
+        for link in list(links.due_links):
+            if link in links.live_links or (link.is_dialed and links.is_responsive(link.peer, now)):
+                self._offer_messages(link, roles, state, subtree)
+        return links.flush_links(
+            log.public_head, log.committed_index, self.timeouts.retry_seconds, now
+        )
+
+    def _offer_messages(
+        self, link: Link, roles: TermRoles, state: PeerState, subtree: Subtree
+    ) -> None:
+        if link is roles.router.parent:
+            connected, lagging = map(encode_mask, subtree)
+            state = replace(state, subtree=connected, lagging=lagging, is_pulling=True)
+        elif link is self.replicator.source:
+            state = replace(state, is_pulling=True)
+        self.gossip.offer_term(link)
+        link.offer_message("state", state, state)
+        self.notices.offer_notices(link)
+        if link.state.is_pulling and link in self.links.live_links:
+            self.replicator.offer_entries(link)
+        self.checker.offer_inputs(link)
+        roles.offer_messages(link)
