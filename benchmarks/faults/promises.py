@@ -17,7 +17,7 @@ from gradmesh.verification.history import check_history
 WEIGHT_TOLERANCE = 0.02
 MAX_PRINTED_VIOLATIONS = 5
 # No worker of these jobs is an attacker, so each of these events is a false alarm or a crash.
-FORBIDDEN_EVENTS = {"refused_version", "invalid_message", "invalid_version", "audit_alarm", "error"}
+FORBIDDEN_EVENTS = {"refused_version", "invalid_message", "failed_check", "audit_alarm", "error"}
 
 
 def record_client_answers(kits_directory, record_path):
@@ -108,7 +108,7 @@ class CampaignSummary:
         self.counts.update({"jobs": 1, "failed jobs": int(bool(violations))})
         self.max_weight_error = max(self.max_weight_error, weight_error)
         outcome = f"{len(violations)} violations" if violations else "passed"
-        figures = f"{counts['starts']} starts, {counts['versions']} versions"
+        figures = f"{counts['starts']} starts, {counts['entries']} entries"
         print(f"{name}: {outcome}; {figures}, weight error {weight_error:.3%}", flush=True)
         for violation in violations[:MAX_PRINTED_VIOLATIONS]:
             print(f"  {violation}", flush=True)
