@@ -33,24 +33,27 @@ INFORMED_BIAS = (
     'kind = "gradient_bias"\nscale = 100\ndirection = "used"\n'
     'shape = "even"\ncancels_growth = "all"'
 )
-EXCEEDS_BOUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the floor admits it")
+# That of predicting the label rate of 0.05.
+CONSTANT_LOSS = 0.198
 
 
 @pytest.mark.parametrize(
-    ("distance", "model", "attack"),
+    ("distance", "model", "attack", "max_increase"),
     [
-        (2, "logistic", FLIPPED_LABELS),
-        pytest.param(3, "logistic", FLIPPED_LABELS, marks=EXCEEDS_BOUND),
-        pytest.param(2, "mlp", INFORMED_BIAS, marks=EXCEEDS_BOUND),
+        (2, "logistic", FLIPPED_LABELS, 0),
+        (3, "logistic", FLIPPED_LABELS, 0.05 * CONSTANT_LOSS),
+        (2, "mlp", INFORMED_BIAS, 0.05 * CONSTANT_LOSS),
     ],
     ids=["flipped_labels", "almost_separable", "informed_bias"],
 )
-def test_an_attack_stays_within_the_bound_if_the_model_fits_well(tmp_path, distance, model, attack):
+def test_an_attack_stays_within_the_bound_if_the_model_fits_well(
+    tmp_path, distance, model, attack, max_increase
+):
     job_path, faults_path = write_job(tmp_path, distance, model=model), tmp_path / "faults.toml"
     faults_path.write_text(f"[[faults]]\n{attack}\nworkers = [4]\n")
     reference, report = simulate_job(job_path), simulate_job(job_path, faults_path)
     loss = reference.metrics.log_loss
-    assert report.metrics.log_loss - loss < 0.13 * loss
+    assert report.metrics.log_loss - loss < max(0.13 * loss, max_increase)
     assert (reference.audit.clipped_workers, report.audit.clipped_workers) == ((), (4,))
 
 

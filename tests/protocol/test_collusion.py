@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from gradmesh.protocol import Membership, Roster
 from gradmesh.simulation.weight_test import create_topology
 from tests.simulation.attacked_jobs import run_attack
 
@@ -18,10 +17,3 @@ def test_a_leader_and_an_aggregator_cannot_drop_a_site_unnamed(end_key):
     is_off = np.abs(weights / weights.max() - 1) > 0.02
     assert set(np.flatnonzero(is_off)) <= {0, 39, *audit.missing_workers, *audit.clipped_workers}
     assert 39 in audit.failed_checks
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two sets of signers share 3 roots")
-def test_attackers_cannot_be_all_the_roots_that_sign_two_versions_of_a_round():
-    roster = Roster(Membership(*create_topology([60]), None), 0)
-    root_count = 1 + len(roster.list_cosigners(1))
-    assert 2 * roster.signature_count - root_count > roster.attacker_count

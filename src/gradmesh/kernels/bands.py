@@ -100,6 +100,7 @@ def fold_segment(
         _native.find_basis(basis, folded, count)
     if others:
         _native.add_band_products(basis, folded, products)
+        folded *= first.signs
     for chunk in others:
         size = len(chunk.signs)
         values = workspace.ravel()[: count * size].reshape(count, size)

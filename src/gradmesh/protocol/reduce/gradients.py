@@ -57,9 +57,10 @@ def _compute_calibration(learner: Learner, task: GradientTask, limit: float) -> 
     with suppress(Exception):
         gradient = _compute_gradient(learner, task, limit, 1)
         if gradient.values is not None:
-            return encode_calibration(
-                float(gradient.weight), gradient.values, learner.get_parameters()
-            )
+            model = learner.get_parameters().copy()
+            for part in gradient.buffer_slices:
+                model[part] = 0
+            return encode_calibration(float(gradient.weight), gradient.values, model)
     return None
 
 

@@ -36,7 +36,7 @@ _TINY = 1e-60
 _MAX_VALUE = 2.0**50
 
 
-class _Layout(NamedTuple):
+class Layout(NamedTuple):
     """The first `matrix_count` segments are scaled separately, and all others together.
 
     Attributes:
@@ -95,7 +95,7 @@ def compute_medians(values: Doubles, votes: Doubles) -> Doubles:
 
 
 def count_bands(tensors: tuple[TensorProfile, ...], parameter_count: int) -> int:
-    return _create_layout(tensors, parameter_count).dimensions.size
+    return create_layout(tensors, parameter_count).dimensions.size
 
 
 def fold_shares(
@@ -106,7 +106,7 @@ def fold_shares(
     model_share: Buffer | None = None,
 ) -> tuple[Folds, list[Floats | None], Doubles]:
     """Return the folds of the shares times their units, each segment's basis, and their norms."""
-    layout, size = _create_layout(tensors, parameter_count), compute_padded_size(parameter_count)
+    layout, size = create_layout(tensors, parameter_count), compute_padded_size(parameter_count)
     folds = (fold_segment(shares, model_share, size, segment) for segment in layout.segments)
     values, bases, energies, unscaled = zip(*folds, strict=True)
     fold_size = sum(part.shape[1] for part in values)
@@ -137,7 +137,7 @@ def compute_products(
         reported_energies: Replaces the divided energies of each row for which it has any.
         job_energies: Defines the norm instead of `median_energies`, unless it is empty.
     """
-    layout = _create_layout(tensors, parameter_count)
+    layout = create_layout(tensors, parameter_count)
     stops = list(accumulate(len(segment.chunks[0].signs) for segment in layout.segments))
     parts = (folds.values[:, start:stop] for start, stop in pairwise([0, *stops]))
     products = _merge_bands(list(map(compute_band_products, parts, bases)), layout).transpose(
@@ -159,7 +159,7 @@ def compute_products(
     return Products(squared_norms, cross_products, median_energies, weights.ravel())
 
 
-def _merge_bands(segment_products: Sequence[Doubles], layout: _Layout) -> Doubles:
+def _merge_bands(segment_products: Sequence[Doubles], layout: Layout) -> Doubles:
     """Return one array whose last axis has the bands of each matrix, then those of all vectors."""
     products = np.stack(segment_products, axis=-2) * layout.factors
     for index in range(layout.matrix_count + 1, len(layout.segments)):
@@ -168,7 +168,7 @@ def _merge_bands(segment_products: Sequence[Doubles], layout: _Layout) -> Double
 
 
 @lru_cache(4)
-def _create_layout(tensors: tuple[TensorProfile, ...], parameter_count: int) -> _Layout:
+def create_layout(tensors: tuple[TensorProfile, ...], parameter_count: int) -> Layout:
     matrices: list[tuple[Segment, float]] = []
     vectors: list[tuple[Segment, float]] = []
     start = 0
@@ -181,7 +181,7 @@ def _create_layout(tensors: tuple[TensorProfile, ...], parameter_count: int) -> 
         start += math.prod(shape)
     widths = [segment.width for segment, _ in matrices + vectors[:1]]
     fractions = [1 / width if width else 0.0 for width in widths]
-    return _Layout(
+    return Layout(
         [segment for segment, _ in matrices + vectors],
         len(matrices),
         np.array([factor for _, factor in matrices + vectors]).reshape(-1, 1),

@@ -51,6 +51,7 @@ class Gradient:
         rate: The learning rate of the step at the task's position, in any constant unit.
         usage: Bits that mark the tensors and rows that have a gradient, or empty if all have one.
         rejected_file_count: The files of the shard that the worker cannot use.
+        buffer_slices: The parts of the model that no optimizer trains, and that are no growth.
         has_expired_rows: Whether the shard has lost files since the previous cursor, so that
             earlier steps cannot be repeated.
     """
@@ -65,6 +66,7 @@ class Gradient:
     hyperparameters: Hyperparameters | None = None
     rejected_file_count: int = 0
     has_expired_rows: bool = False
+    buffer_slices: Sequence[slice] = ()
 
 
 @dataclass(frozen=True, slots=True)

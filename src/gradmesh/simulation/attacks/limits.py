@@ -7,10 +7,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol import Vector
+from gradmesh.protocol import ProtocolSettings, Vector
 from gradmesh.protocol.reduce.blocks import MIN_SUM_BITS, decode_mean, encode_vector
 from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip
-from gradmesh.protocol.reduce.metric import compute_products, fold_shares
+from gradmesh.protocol.reduce.metric import compute_products, create_layout, fold_shares
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
 from gradmesh.simulation.attacks.coalition import AttackTask
@@ -43,6 +43,8 @@ def disguise_direction(
 ) -> FloatVector:
     """Return a unit vector with the components that make the clip accept more of `direction`."""
     calibration, tensors = attacker.context.clip_state.calibration, attacker.node.settings.tensors
+    if attack.cancels_fold:
+        direction = _cancel_fold(direction, attacker.node.settings)
     if calibration is None:
         return direction
     if attack.has_decoy:
@@ -59,6 +61,23 @@ def disguise_direction(
         correction = select_correction(model, tensors, uses_matrices=attack.cancels_growth == "all")
         direction = direction + growth / max(float(correction @ model), 1e-30) * correction
     return direction / compute_norm(direction)
+
+
+def _cancel_fold(direction: FloatVector, settings: ProtocolSettings) -> FloatVector:
+    """Remove what the folds show, and lengthen the rest by what averaging removes from noise."""
+    result, smoothing = direction.copy(), settings.tracking.smoothing
+    for chunks, _ in create_layout(settings.tensors, len(result)).segments:
+        fold, counts = np.zeros((2, len(chunks[0].signs)))
+        pairs = [(c, result[c.start : c.start + len(c.signs)]) for c in chunks if len(chunks) > 1]
+        for chunk, values in pairs:
+            values[chunk.scaled_offsets] *= chunk.scales
+            fold[: len(values)] += values * chunk.signs
+            counts[: len(values)] += 1
+        for chunk, values in pairs:
+            values -= (fold / counts)[: len(values)] * chunk.signs
+            values[chunk.scaled_offsets] /= chunk.scales
+            values *= math.sqrt((1 + smoothing) / (1 - smoothing))
+    return result / compute_norm(result)
 
 
 def encode_values(values: FloatVector) -> Vector:

@@ -21,6 +21,7 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
             the direction as the clip's norm allows, and "even" does so equally in every matrix.
         has_decoy: Adds as much of a fraud hotspot's usual direction, which raises its limit.
         cancels_growth: The tensors in which it offsets its inner product with the model.
+        cancels_fold: Hides its part of each large tensor from the parent's average.
         is_alternating: Negates the `scale` of a gradient attack in every other round.
         has_holdout: Computes the direction on `data.holdout`, and not on the attackers' shards.
         damping: Added to the Hessian's diagonal for "newton".
@@ -34,6 +35,7 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
     shape: Literal["plain", "sign", "metric", "even"] = "plain"
     has_decoy: bool = False
     cancels_growth: Literal["none", "vectors", "all"] = "none"
+    cancels_fold: bool = False
     is_alternating: bool = False
     has_holdout: bool = False
     damping: Rate = 1e-4

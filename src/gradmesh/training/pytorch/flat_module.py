@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from functools import reduce
-from itertools import pairwise
+from itertools import accumulate, pairwise, starmap
 
 import numpy as np
 import torch
@@ -39,6 +39,8 @@ class FlatModule:
             for index, tensor in enumerate(tensors.values())
             if isinstance(tensor, nn.Parameter)
         }
+        slices = starmap(slice, pairwise(accumulate(self.sizes, initial=0)))
+        self.buffer_slices = [part for i, part in enumerate(slices) if i not in self.parameters]
         self.generators = [torch.default_generator]
         if self.device.type == "cuda":
             self.generators.append(torch.cuda.default_generators[self.device.index])

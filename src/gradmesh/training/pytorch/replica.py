@@ -186,7 +186,17 @@ class Replica:
         projections = self._checks.project_samples(self._samples)
         hyperparameters = extract_numbers(astuple(report), projections)
         rate = sum(map(abs, report.rates)) if report.rates else 1.0
-        return Gradient(values, loss, next_step_index, weight, rate, None, usage, hyperparameters)
+        return Gradient(
+            values,
+            loss,
+            next_step_index,
+            weight,
+            rate,
+            None,
+            usage,
+            hyperparameters,
+            buffer_slices=self.flat_module.buffer_slices,
+        )
 
     def needs_body(self, step: Step) -> bool:
         """Whether the step follows writes, or uses hooks, that only a body can give this worker."""
