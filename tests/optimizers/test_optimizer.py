@@ -126,13 +126,6 @@ def test_only_the_default_rate_is_scaled_by_the_width(settings, expected):
     np.testing.assert_allclose([step.mean() for step in steps], expected, rtol=1e-4)
 
 
-def test_one_rounding_unit_after_zeros_moves_a_vector_by_at_most_the_rate():
-    config = create_config(rounds=50, learning_rate=0.01, schedule="constant")
-    optimizer = create_optimizer(config, ParameterLayout([TensorSpec("bias", (1,))]))
-    models = run_steps(optimizer, range(50), lambda model, step: model + 1e-3 * (step == 49))
-    assert models[-1][0] == pytest.approx(-0.01)
-
-
 @pytest.mark.parametrize("rounds", [64, 200])
 def test_logistic_regression_with_60_key_columns_converges(rounds):
     generator, l2 = np.random.default_rng(0), 0.04

@@ -137,7 +137,6 @@ def test_a_short_job_inverts_no_rare_flag(tmp_path):
     assert predict_counts_after_short_job(tmp_path).min() > 0.001 * GROUP_ROW_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The last 20 steps are clipped")
 def test_a_short_job_scores_rare_flags_near_their_positive_rate(tmp_path):
     mean_count = predict_counts_after_short_job(tmp_path).mean()
     assert mean_count == pytest.approx(GROUP_POSITIVE_COUNT, rel=0.25)

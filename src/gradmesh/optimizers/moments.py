@@ -115,16 +115,3 @@ class TableAdam(Adam):
         step, direction = np.zeros_like(gradient), gradient / (divisor + settings.epsilon)
         apply_momentum(step, first, direction, settings.first_decay, -settings.rate)
         return step
-
-
-class ClippedAdam(Adam):
-    """Adam whose steps without momentum, which end a job, are at most the rate.
-
-    After `k` gradients that are exactly zero, as a converged value's rounded ones are, Adam's next
-    step is `sqrt(k)` times the rate. Earlier steps are not clipped, because later ones can undo
-    them, and a clip underweights rare large gradients.
-    """
-
-    def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
-        step = super().compute_step(gradient, settings)
-        return step if settings.first_decay else step.clip(-settings.rate, settings.rate, out=step)

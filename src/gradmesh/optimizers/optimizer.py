@@ -18,7 +18,6 @@ from gradmesh.optimizers.averaging import ModelAverager
 from gradmesh.optimizers.config import TrainingConfig
 from gradmesh.optimizers.moments import (
     Adam,
-    ClippedAdam,
     Momentum,
     StepSettings,
     TableAdam,
@@ -39,12 +38,6 @@ _MOMENTUM_HORIZON_FRACTION = 0.05
 _MIN_FLOOR_FRACTION = 1 / 64
 # A table's rare keys need large steps. So it stays at the least floor, and has a longer memory.
 _TABLE_HORIZON_FACTOR = 10
-_VECTOR_RULES: dict[str, type[UpdateRule]] = {
-    "momentum": Momentum,
-    "adam": Adam,
-    "adamw": Adam,
-    "soap": ClippedAdam,
-}
 
 
 class _Part(NamedTuple):
@@ -202,10 +195,9 @@ class Optimizer:
                 for tile in split_tiles(tensor.reshape(shape)):
                     yield _Part(tile, self._matrix_rule, name)
             else:
-                # The rare rows of a table need their large steps.
-                rule_type = (
-                    TableAdam if is_table and optimizer == "soap" else _VECTOR_RULES[optimizer]
-                )
+                rule_type: type[UpdateRule] = Momentum if optimizer == "momentum" else Adam
+                if is_table and optimizer == "soap":
+                    rule_type = TableAdam
                 for start in range(0, tensor.size, _CHUNK_SIZE):
                     yield _Part(tensor.reshape(-1)[start : start + _CHUNK_SIZE], rule_type, name)
 

@@ -28,6 +28,8 @@ from gradmesh.protocol.wire.status import LIMITED_WEIGHT
 WEIGHT_TOLERANCE = 1 - LIMITED_WEIGHT
 # All repairs together add at most this multiple of the job's rounds.
 _MAX_REPAIR_RATIO = 2
+# A user's schedule may decay far sooner than a linear one, so a small job expects this part of it.
+_UNKNOWN_SCHEDULE_FRACTION = 0.1
 
 
 def is_small_job(workers: Table) -> bool:
@@ -101,9 +103,10 @@ class RepairPlanner:
         )
         tolerated_factor = sum_remaining_factors(settings, saved.position) / 2
         if self._is_small_job:
-            # With early stopping or an unknown schedule, no later step is certain to count.
-            is_certain = bool(settings.rate_factors) and not settings.validation_rounds
-            if missed_factor > is_certain * WEIGHT_TOLERANCE * tolerated_factor:
+            # With early stopping, no later step is certain to count.
+            certainty = 1 if settings.rate_factors else _UNKNOWN_SCHEDULE_FRACTION
+            tolerated_factor *= certainty * (not settings.validation_rounds)
+            if missed_factor > WEIGHT_TOLERANCE * tolerated_factor:
                 return True
             return self.count_extension_rounds(is_claimant) > 0
         # A restore repays no later debts, so a large job prefers an extension for a short absence.
