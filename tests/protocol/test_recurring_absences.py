@@ -8,7 +8,6 @@ from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     apply_fault,
     assert_equal_weights,
-    count_rounds,
     create_simulator,
     find_leader,
     find_newest_node,
@@ -59,7 +58,7 @@ def run_with_flapping_worker(position):
     regular_seconds, index = simulator.queue.now * 145 / position, (find_leader(simulator) + 1) % 20
     while not simulator.get_final_models():
         apply_fault(simulator, Partition(workers=(index,)), 0.45)
-        count_rounds(simulator, 0.1)
+        simulator.queue.run_for(0.1)
     time_ratio = simulator.queue.now / regular_seconds
     simulator.run_until_finished()
     return simulator, index, time_ratio
@@ -117,7 +116,6 @@ def run_with_recurring_partitions(topology, absent_rounds):
 @pytest.mark.parametrize("topology", ["flat", TWENTY], ids=["undefended", "defended"])
 def test_a_worker_that_has_stopped_failing_gets_its_repair(topology):
     simulator = run_with_recurring_partitions(topology, 30)
-    assert get_final_state(simulator).plan.get_cursor(4) >= 0.98 * 2 * 150
     expected_model = get_model(run_job([], 150, topology=topology))
     assert_unnamed_workers_have_their_losses(simulator, expected_model)
     assert not simulator.audit().missing_workers

@@ -28,9 +28,8 @@ MAX_OWNER_FACTOR = 3.0
 _OUTAGE_FRACTION = 0.1
 # The first gradients dominate an optimizer's moments, and so outweigh their own steps.
 _FIRST_STEP_FACTOR = 3.0
-# At the peak learning rate, `deficit` averages over as many rounds as momentum does, kept between
-# these parts of the job.
-_MEMORY_FRACTIONS = 0.01, 0.1
+# The time constant of `deficit` is this part of the job at the peak learning rate.
+_MEMORY_FRACTION = 0.01
 
 ACCOUNT_TYPE = np.dtype(
     [
@@ -45,7 +44,7 @@ ACCOUNT_TYPE = np.dtype(
         ("bias", "<f8"),  # That sum, weighted by the absent part of the objective.
         ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
-        ("clipped_weight", "<f8"),  # What the clip has removed, discounted as `deficit` is.
+        ("clipped_weight", "<f8"),  # A moving average of what the clip has removed.
         ("clipped_factor", "<f8"),  # The same times the schedule's factors, and not discounted.
         ("validation_loss", "<f8"),  # Its latest, and that of the best version on the same rows.
         ("reference_loss", "<f8"),
@@ -62,7 +61,7 @@ class ModelProgress(Struct, frozen=True, array_like=True):
         max_position: The highest position so far. A step below it is an extension.
         scheduled_rate: The sum of the rates of all steps but extensions.
         scheduled_factor: The sum of the schedule's factors in those steps.
-        mean_share: The part of a step that a weight of 1 has had, discounted as `deficit` is.
+        mean_share: The part of a step that a weight of 1 has had, averaged as `clipped_weight` is.
         best_indexes: The checkpoints that may replace the last version. The last is the best one.
             It can follow an earlier one, which it has replaced without some worker's validation.
         selected_position: That of the earlier version that early stopping has returned to.
@@ -93,8 +92,7 @@ class ModelProgress(Struct, frozen=True, array_like=True):
 
 def compute_memory(settings: ProtocolSettings) -> float:
     """Return the time constant of `deficit`, as a sum of the schedule's factors."""
-    min_rounds, max_rounds = (fraction * settings.rounds for fraction in _MEMORY_FRACTIONS)
-    return max(2, min_rounds, min(1 / RECENT_DISCOUNT, max_rounds))
+    return max(2, _MEMORY_FRACTION * settings.rounds)
 
 
 def amend_accounts(model: ModelProgress, amendment: Amendment, row_count: int) -> ModelProgress:
@@ -129,18 +127,20 @@ def record_step(
         owner_factors = _update_debts(accounts, model, workers, is_contributing, rate, settings)
     influence = max(factor, _FIRST_STEP_FACTOR / (model.step_count + 1))
     errors = _record_absences(accounts, workers, participation, influence, settings)
-    discount = factor / compute_memory(settings)
+    memory = compute_memory(settings)
+    # The clip varies from step to step, so its average is as long as that of momentum, if it fits.
+    discount = factor / max(memory, min(1 / RECENT_DISCOUNT, RECENT_DISCOUNT * settings.rounds))
     # A step with fewer workers gives each of them more.
     mean_share = model.mean_share * (1 - discount) + discount / round_sum.weight
     discount /= round_sum.weight * mean_share
     recent_discount = max(RECENT_DISCOUNT, discount)
     _discount_values(accounts["clipped_weight"], discount)
-    _discount_values(accounts["deficit"], discount)
+    _discount_values(accounts["deficit"], factor / memory)
     _discount_values(accounts["recent_deficit"], recent_discount)
     for index, clip_factor in round_sum.clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
     if errors is not None:
-        accounts["deficit"] += discount * errors * is_absent
+        accounts["deficit"] += factor / memory * errors * is_absent
         accounts["recent_deficit"] += recent_discount * errors
     next_model = ModelProgress(
         accounts.tobytes(),

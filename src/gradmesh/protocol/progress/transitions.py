@@ -247,6 +247,7 @@ class _TransitionBuilder:
             if not planner.count_extension_rounds(planner.is_claimant):
                 ledger.model = model
                 ledger.round += skipped_rounds
+                self._workers["missed_round"] += skipped_rounds
                 ledger.skipped_rounds += skipped_rounds
 
     def _take_step(self, round_sum: RoundSum, parts: Participation) -> None:

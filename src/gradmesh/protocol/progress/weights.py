@@ -38,12 +38,12 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     """Cover the amendments of `membership` that the log lacks too."""
     model, workers = _apply_later_amendments(ledger, membership)
     accounts = model.accounts
-    averages = 1 - accounts["deficit"]
+    averages = 1 - accounts["deficit"] * (accounts["absent_count"] == 0)
     presences = (1 - RECENT_DISCOUNT) ** accounts["absent_count"]
     limits = [averages, presences, 1 - accounts["recent_deficit"], 1 - _compute_debts(model)]
     limits += [1 - accounts["bias"] / (model.scheduled_factor or 1), _compute_row_limits(accounts)]
     unclipped = np.min(limits, axis=0).clip(0, 1)
-    retained = (1 - accounts["clipped_weight"] / averages.clip(1e-9)).clip(0, 1)
+    retained = (1 - accounts["clipped_weight"]).clip(0, 1)
     # A model that has not converged still lacks what an ended clip has removed.
     retained = retained.clip(
         max=1 - (accounts["clipped_factor"] / (model.scheduled_factor or 1)).clip(max=1)

@@ -154,6 +154,11 @@ class Leader:
         awaited_mask = context.plan.required_mask | context.present_mask * is_restart
         absent_mask = awaited_mask & context.roster.mask & ~count.waived_mask & ~create_mask(votes)
         self._absent_mask = absent_mask * (is_restart or not log.committed_index)
+        if log.committed_index:
+            # A worker that has returned for its repair votes before it has a total.
+            absent_mask |= (
+                context.plan.required_mask & create_mask(votes) & ~self._inbox.answered_mask
+            )
         if absent_mask and now < start_deadline:
             self.wait_reason = "start" if self._absent_mask else "restart"
             return start_deadline
