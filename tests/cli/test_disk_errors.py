@@ -61,7 +61,7 @@ def test_a_worker_that_cannot_write_its_error_records_its_exit_code(tmp_path, mo
     assert run.process_table.rows[0]["exit_code"] == 1
 
 
-@pytest.mark.parametrize("name", ["segment-00000000.log", "events.jsonl", "shard-identity.json"])
+@pytest.mark.parametrize("name", ["commits-0000000000.log", "events.jsonl", "shard-identity.json"])
 def test_a_failed_read_names_the_file(workspace, name):
     provision_weight_job(workspace, 1, 20)
     Path("state/0").mkdir(parents=True)
@@ -78,9 +78,9 @@ def test_a_failed_commit_names_the_file(tmp_path, monkeypatch, function_name):
     with closing(DirectoryDisk(tmp_path)) as disk:
         monkeypatch.setattr(os, function_name, lambda *_: raise_error(None))
         with pytest.raises(OSError) as error:
-            disk.write("segment-00000000.log", 0, b"record")
-            disk.sync("segment-00000000.log")
-    assert str(tmp_path / "segment-00000000.log") in str(error.value)
+            disk.write("commits-0000000000.log", 0, b"record")
+            disk.sync("commits-0000000000.log")
+    assert str(tmp_path / "commits-0000000000.log") in str(error.value)
 
 
 def test_a_failed_directory_sync_names_the_directory(tmp_path, monkeypatch):

@@ -65,7 +65,7 @@ def test_a_stopped_run_restores_its_exact_state_and_reports_no_lower_round(works
     np.testing.assert_allclose(workspace.read_weights(), expected, rtol=1e-3)
     digests = {f"checkpoint-{item.digest}" for item in gradmesh.list_checkpoints("reference")}
     assert {path.name for path in Path("reference/workers/0").glob("checkpoint-*")} == digests
-    assert len(list(Path("reference/workers/0").glob("segment-*"))) <= 3
+    assert len(list(Path("reference/workers/0").glob("commits-0000*"))) <= 3
 
 
 def test_the_result_says_until_which_round_a_removed_worker_trained(workspace):

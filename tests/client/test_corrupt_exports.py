@@ -16,7 +16,7 @@ def train_job(workspace):
 
 
 def corrupt_log(directory):
-    max(Path(directory).glob("segment-*")).write_bytes(b"corrupt")
+    max(Path(directory).glob("commits-0000*")).write_bytes(b"corrupt")
 
 
 @pytest.mark.parametrize("arguments", [["run"], ["run", "--worker", "0"], ["run/workers/0"]])

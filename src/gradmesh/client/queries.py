@@ -73,13 +73,6 @@ def query_all_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) 
     return result
 
 
-def poll_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> QueryResult:
-    """Ask every worker in `addresses`, but wait only while answers keep arriving."""
-    result = QueryResult()
-    _run_coroutine(_query_batch(kit, addresses, query, result, answer_count=len(addresses)))
-    return result
-
-
 def _run_coroutine(coroutine: Coroutine[None, None, None]) -> None:
     """The caller's thread may already have a running event loop, as in a notebook."""
     with ThreadPoolExecutor(1) as executor:
@@ -93,7 +86,6 @@ async def _query_batch(
     result: QueryResult,
     *,
     needs_all: bool = False,
-    answer_count: int = _FIRST_BATCH_SIZE,
 ) -> None:
     hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(query)
     semaphore = asyncio.Semaphore(_MAX_CONNECTION_COUNT)
@@ -121,8 +113,6 @@ async def _query_batch(
     while pending and not result.answers:
         _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
     with suppress(TimeoutError):
-        async with asyncio.timeout(None if needs_all else _STRAGGLER_SECONDS) as timeout:
-            while pending and (needs_all or len(result.answers) < answer_count):
+        async with asyncio.timeout(None if needs_all else _STRAGGLER_SECONDS):
+            while pending and (needs_all or len(result.answers) < _FIRST_BATCH_SIZE):
                 _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-                if not needs_all:
-                    timeout.reschedule(asyncio.get_running_loop().time() + _STRAGGLER_SECONDS)

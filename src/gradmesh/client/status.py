@@ -13,7 +13,7 @@ from msgspec import Struct
 from gradmesh.client.amendments import list_outdated_workers, update_membership
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.process_table import compute_local_timeout
-from gradmesh.client.queries import poll_workers
+from gradmesh.client.queries import query_all_workers
 from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_files
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state, read_progress
@@ -193,7 +193,11 @@ def _add_published_rounds(
     if not workers.keys() <= cluster.membership.members.keys():
         cluster = update_membership(cluster)
     addresses = cluster.get_addresses()
-    result = poll_workers(cluster.kit, addresses, Query(attachment="none"))
+    skipped = {s.index for s in statuses} | {
+        i for i in workers if workers[i].state == "unreachable"
+    }
+    others = {index: address for index, address in addresses.items() if index not in skipped}
+    result = query_all_workers(cluster.kit, others, Query(attachment="none"))
     rounds = {s.index: s.round for s in (*statuses, *(answer.status for answer in result.answers))}
     # Otherwise the workers that answered may be cut off, with an outdated log.
     if 2 * len(rounds) > len(addresses):

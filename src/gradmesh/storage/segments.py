@@ -30,7 +30,7 @@ _MAGIC = b"GMESHLOG"
 _HEADER_FIELDS = struct.Struct("<8sQQQQ16x")
 HEADER_BYTES = _HEADER_FIELDS.size + 8
 RECORD_PREFIX = struct.Struct("<QQ")
-_NAME_PATTERN = re.compile(r"segment-([0-9]+)\.log")
+_NAME_PATTERN = re.compile(r"commits-([0-9]{10})\.log")
 
 
 class CorruptLogError(GradmeshError):
@@ -86,7 +86,7 @@ class LogScan(NamedTuple):
 
 
 def get_segment_name(number: int) -> str:
-    return f"segment-{number:08}.log"
+    return f"commits-{number:010}.log"
 
 
 def list_segment_numbers(names: Iterable[str]) -> list[int]:

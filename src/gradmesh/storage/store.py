@@ -170,7 +170,9 @@ class DiskStore(ReadOnlyStore):
         """Segments that were set aside are kept until the log is damaged again."""
         names = self._disk.list_names()
         for name in names:
-            is_set_aside = name.startswith("segment-") and name.endswith(_CORRUPT_SUFFIX)
+            is_set_aside = name.endswith(_CORRUPT_SUFFIX) and list_segment_numbers(
+                [name.removesuffix(_CORRUPT_SUFFIX)]
+            )
             if name.endswith(_PARTIAL_SUFFIX) or (self.damage and is_set_aside):
                 self._disk.delete(name)
         # In this order, an interrupted start leaves the damage for the next one to find.
