@@ -35,10 +35,10 @@ def test_a_late_worker_finds_any_restarted_worker_within_its_linger_time():
 
 def test_a_worker_that_never_ran_gets_the_model_of_a_job_that_waited_to_start():
     settings = ProtocolSettings(rounds=3, influence=InfluenceConfig(enabled=False))
-    quorum_size, start_count = 106, 116
-    faults = [{"kind": "kill", "workers": list(range(quorum_size, MEMBER_COUNT))}]
+    minority_size, start_count = 105, 116
+    faults = [{"kind": "kill", "workers": list(range(minority_size, MEMBER_COUNT))}]
     simulator = create_simulator(create_topology([MEMBER_COUNT]), faults=faults, settings=settings)
-    running_indexes = set(range(quorum_size))
+    running_indexes = set(range(minority_size))
     simulator.schedule.is_held_down = lambda index: index not in running_indexes
 
     def start_worker(index):
@@ -48,7 +48,7 @@ def test_a_worker_that_never_ran_gets_the_model_of_a_job_that_waited_to_start():
 
     simulator.queue.run_for(1.5 * settings.network.start_timeout_seconds)
     assert {node.state.entry.index for node in list_nodes(simulator)} == {0}
-    for index in range(quorum_size, start_count):
+    for index in range(minority_size, start_count):
         start_worker(index)
     run_until(simulator, lambda: not list_nodes(simulator), 400)
     assert simulator.read_states().keys() == set(range(start_count))

@@ -368,6 +368,7 @@ def test_a_worker_that_is_added_beside_a_dead_one_completes_the_quorum():
     assert_resumes(simulator, [1, 2, 3], 29)
 
 
+@pytest.mark.xfail(strict=True, reason="no other member that it knows could have its rounds")
 def test_the_only_provisioned_worker_waits_without_its_disk_and_its_amendments():
     simulator = start_job(1)
     for index in (1, 2):

@@ -46,10 +46,10 @@ def test_a_crash_loop_that_aborts_each_transfer_stops_the_others_only_briefly():
 
 
 def test_the_others_keep_their_speed_beside_a_narrow_link_with_recurring_outages():
-    simulator = create_job(2.0, 0.25)
+    simulator = create_job(2.0, 0.25, worker_count=20, rounds=10_000)
     for _ in range(5):
         simulator.queue.run_for(8)
-        apply_fault(simulator, Pause(workers=(3,)), 4)
+        apply_fault(simulator, Pause(workers=(19,)), 4)
     assert simulator.workers[0].node.state.plan.round > 60
 
 

@@ -73,13 +73,16 @@ def test_a_hung_worker_is_awaited_only_once(layout):
     assert simulator.queue.now < regular_seconds + 8
 
 
-def test_a_narrow_link_that_fails_briefly_during_the_wait_for_it_causes_no_omission():
-    simulator = create_job("worker", 1000, vector_seconds=2.0)
+def test_a_narrow_link_that_fails_briefly_during_the_wait_for_it_costs_no_weight():
+    simulator = create_job("worker", 400, vector_seconds=2.0)
     run_to_position(simulator, 12)
     simulator.queue.run_for(0.5)
     apply_fault(simulator, Pause(workers=(3,)), 3)
-    run_to_position(simulator, 20)
-    assert not simulator.list_omissions()
+    simulator.queue.run_for(200)
+    assert list(simulator.omitted_workers.values())[-2:] == [[], []]
+    simulator.limit_links(0.0)
+    finish_job(simulator)
+    assert_equal_weights(simulator)
 
 
 def test_a_small_job_names_the_worker_whose_link_is_nearly_dead():

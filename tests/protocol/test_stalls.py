@@ -129,7 +129,7 @@ def test_slow_workers_in_the_last_rounds_depose_no_leader():
     elections = set(list_events(simulator, "election"))
     simulator.run_until_finished()
     assert set(list_events(simulator, "election")) == elections
-    assert get_final_state(simulator).ledger.extension_rounds == 0
+    assert not simulator.audit().missing_workers
 
 
 def test_the_others_train_during_a_crash_loop_and_the_result_has_equal_weights():

@@ -76,7 +76,10 @@ def test_a_job_finishes_after_every_log_was_corrupted(trigger):
 
 def test_halves_that_start_apart_finish_with_one_model():
     partition = TriggeredFault(Partition(workers=(0, 1, 2)), "start", seconds=5)
-    assert_nothing_lost(create_trial(partition, worker_count=6))
+    report = check_trial(trial := create_trial(partition, worker_count=6))
+    assert report.passed and not report.exemptions and report.counts["finished workers"] == 6
+    # The half with the lowest index is a quorum, and starts after the start timeout.
+    assert_equal_weights(trial.simulator, missing=[3, 4, 5])
 
 
 def test_a_power_loss_names_only_the_disk_that_ignores_syncs(monkeypatch):

@@ -98,7 +98,7 @@ def _get_own_state(node: Node) -> WorkerStateName:
 def _list_members(node: Node) -> tuple[MemberStatus, ...]:
     committed_round, statuses = node.committed_state.plan.round, []
     connected_mask = node.roles.router.subtree_mask | node.discovery.reachable_mask
-    if len(node.discovery.reachable_masks) < MAX_HOP_COUNT:
+    if node.links.live_links and len(node.discovery.reachable_masks) < MAX_HOP_COUNT:
         connected_mask |= node.state.voter_mask | node.waits.slow_mask
     for status in list_member_statuses(node.state.ledger, node.membership):
         index, round_number = status.index, min(status.round, committed_round)

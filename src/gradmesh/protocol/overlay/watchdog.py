@@ -69,6 +69,10 @@ class Watchdog:
         if now >= max(pushed_at, self._suspected_at) + seconds:
             self._suspected_at = now
             self._router.suspect_parent()
+            # No other leader could close the round without more than `f` slow workers either.
+            is_overdue = now >= pushed_at + seconds + self._network.start_timeout_seconds
+            if parent.state.wait_reason == "stragglers" and not is_overdue:
+                return
             if parent.state.wait_reason != "recovery":
                 self._record_timeout()
             self._election.request_view_change(present_mask)

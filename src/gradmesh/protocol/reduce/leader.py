@@ -30,6 +30,8 @@ from gradmesh.protocol.wire.status import WaitReason
 
 # A worker counts as slow once it has been late in this many rounds in a row.
 _LATE_ROUND_COUNT = 4
+# Below the limit at which the workers of a defended job end a term.
+_MAX_EXTRA_ENTRY_COUNT = 30
 
 
 @dataclass(slots=True)
@@ -193,17 +195,27 @@ class Leader:
         self._links.mark_due(self._find_cosigner_links().values())
 
     def _select_next_term(self, votes: dict[int, Vote]) -> int | None:
-        context, first = self._inbox.context, self._first_context
+        """Hand over to a leader that this one can dial, and so remains connected to."""
+        context, first, links = self._inbox.context, self._first_context, self._links
         entry_count = context.head.index + 1 - first.head.index
-        if (
-            entry_count < max(2, context.settings.network.reroute_rounds)
-            or not context.needs_totals
-        ):
+        length = max(2, context.settings.network.reroute_rounds)
+        if entry_count < length or not context.needs_totals:
             return None
         mask = create_mask(index for index, vote in votes.items() if not vote.incarnation)
         mask &= context.present_mask
+        for link in (link for link in links.live_links if link.peer not in votes):
+            if link.state.term < context.term and link.state.subtree:
+                # Its round trip is longer than a term, so it would never find the leader.
+                if entry_count < 2 * length + _MAX_EXTRA_ENTRY_COUNT:
+                    return None
+            elif link.is_dialed and link.state.path is None and link.head.term == context.term:
+                # It follows the log, but can take part only if the others dial it.
+                mask |= (not context.roster.is_defended) << link.peer
         terms = context.roster.list_successor_terms(context.term, first.present_mask)
-        return next((term for term in terms if context.roster.can_sign(term, mask)), None)
+        leaders = {
+            t: context.roster.get_leader(t) for t in terms if context.roster.can_sign(t, mask)
+        }
+        return next((t for t in leaders if links.is_responsive(leaders[t], self.closed_at)), None)
 
     def _finish_entry(self, closed: _ClosedRound, result: ProposedEntry, _: float) -> None:
         if closed is self._closed:

@@ -102,7 +102,10 @@ def _measure_weights(trial: Trial, result: _Result) -> FloatVector:
 
 def _check_weights(trial: Trial, result: _Result, report: HistoryReport) -> None:
     weights = _measure_weights(trial, result)
-    if (error := np.abs(weights - 1).max(initial=0)) <= _WEIGHT_TOLERANCE:
+    # An extension trains the present workers longer, which does not raise their loss.
+    is_extended = result.trained.round > trial.case.scenario.settings.rounds
+    errors = 1 - weights if is_extended else np.abs(1 - weights)
+    if (error := errors.max(initial=0)) <= _WEIGHT_TOLERANCE:
         report.counts["results within 2%"] += 1
         return
     changes = [item for item in result.membership.amendments if item.action != "waive"]
