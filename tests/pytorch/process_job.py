@@ -18,6 +18,7 @@ import torch._dynamo
 from gradmesh.errors import InputError
 from gradmesh.protocol import decode_mask
 from gradmesh.protocol.progress import replica as core_replica
+from gradmesh.provisioning.manifest import Manifest
 from gradmesh.pytorch import MeshOptimizer
 from gradmesh.training.pytorch.replica import Replica
 from tests.pytorch import programs
@@ -36,6 +37,16 @@ def record_contributors(path):
         return create_step(entry, item, *arguments)
 
     create_step, core_replica._create_step = core_replica._create_step, create_recorded_step
+
+
+def forbid_stale_totals():
+    """Plain PyTorch has no equivalent of them, and a busy machine causes some."""
+
+    def create_strict_settings(manifest):
+        return msgspec.structs.replace(create_settings(manifest), max_total_age=0)
+
+    create_settings = Manifest.create_protocol_settings
+    Manifest.create_protocol_settings = create_strict_settings
 
 
 def falsify_reports():
@@ -69,6 +80,7 @@ def run_worker(directory, index, table_name, name, faults, is_killed):
         return programs.create_batch(index, position)
 
     torch.set_num_threads(1)
+    forbid_stale_totals()
     record_contributors(directory / f"steps-{index}")
     if "liar" in faults and index == LIAR_INDEX:
         falsify_reports()
