@@ -89,14 +89,14 @@ def test_leaders_move_to_the_workers_that_all_can_reach(name):
 
 
 @pytest.mark.parametrize("position", range(5, 65, 10))
-def test_the_larger_side_of_a_bridged_partition_trains_and_all_get_its_model(position):
+def test_both_sides_of_a_bridged_partition_train_through_the_bridge(position):
     topology = create_topology([6], outbound_only=[5])
     simulator = create_simulator(topology, 500, network={"reroute_rounds": 10})
     run_to_position(simulator, position)
     block_messages(simulator, lambda dialer, target: dialer != 5 and (dialer < 2) != (target < 2))
     simulator.run_until_finished()
     assert len(simulator.get_final_models()) == 6
-    assert_equal_weights(simulator, missing=[0, 1])
+    assert_equal_weights(simulator)
 
 
 def test_without_a_quorum_all_wait_and_say_so():

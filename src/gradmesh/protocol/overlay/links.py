@@ -171,6 +171,7 @@ class LinkTable:
         self.live_links: dict[Link, None] = {}
         self.due_links: dict[Link, None] = {}
         self.deadline = math.inf
+        self.failure_count = 0
         self.create_key = count().__next__
 
     def get_link(self, peer: int, *, is_dialed: bool = True) -> Link:
@@ -220,6 +221,7 @@ class LinkTable:
         link.retry_at = math.inf
         self.live_links.pop(link, None)
         link.discard_packets()
+        self.failure_count += 1
 
     def probe_unacknowledged_links(self, now: float) -> None:
         if now >= self.deadline:

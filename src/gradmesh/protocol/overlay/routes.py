@@ -24,7 +24,7 @@ class Router:
 
     Attributes:
         path: Its ancestors, which are none for the leader. None while it has no parent.
-        subtree_mask: This worker, and all that push through it.
+        subtree_mask: This worker, and all that push through it, or did in their latest term.
         lagging_mask: Those below it that are known to have no total in time.
         suspects: The workers that it takes as its parent only if there is no other.
         is_leading: Whether it is the root. It is False once the leader has resigned.
@@ -64,7 +64,11 @@ class Router:
             self._search_parents()
         self.children, self.subtree_mask, self.lagging_mask = {}, 1 << self._index, 0
         for link in self._links.live_links:
-            if link.state.subtree and link.state.term == self._term:
+            if (
+                link.state.subtree
+                and link.state.term <= self._term
+                and link.peer not in (self.path or ())
+            ):
                 self.children[link.peer] = link
                 self.subtree_mask |= (mask := decode_mask(link.state.subtree))
                 self.lagging_mask |= mask & decode_mask(link.state.lagging)
@@ -101,6 +105,7 @@ class Router:
         peers = self._role_peers + self._searched_peers
         if not self._is_settled:
             peers += self._ancestors + self._upcoming_peers
+        peers += [peer for peer, link in self.children.items() if link.is_dialed]
         return [*filter(None, [self.parent]), *map(self._links.get_link, peers)]
 
     @property
@@ -147,17 +152,26 @@ class Router:
     def _find_other_parent(self, now: float) -> Link | None:
         """A path that was announced before the own one broke has probably broken with it.
 
-        A removed worker only delivers its vote, and may be unable to dial, so any link serves it.
+        A worker whose dials all fail pushes over a connection that it has accepted.
         """
         members, ranks = self._roster.members, {}
         own = members.get(self._index)
         for link in self._links.live_links:
             is_current = link.state.term == self._term and link.heard_at > self._lost_at
-            is_allowed = link.peer in members and (link.is_dialed or own is None)
             is_better = not (self.parent and link.peer in self.suspects)
-            if is_current and is_allowed and is_better and (path := self._get_path(link, now)):
+            if (
+                is_current
+                and link.peer in members
+                and is_better
+                and (path := self._get_path(link, now))
+            ):
                 is_remote = own is None or members[link.peer].site != own.site
-                ranks[link] = len(self.suspects.intersection(path)), is_remote, len(path)
+                ranks[link] = (
+                    len(self.suspects.intersection(path)),
+                    not link.is_dialed,
+                    is_remote,
+                    len(path),
+                )
         if not ranks or self._reroute_count >= _MAX_REROUTES_PER_TICK:
             return None
         self._reroute_count += 1

@@ -12,6 +12,8 @@ from gradmesh.protocol.wire.settings import NetworkConfig
 # A worker waits longer than its parent does, because the omitting worker may be above both.
 _OMISSIONS_PER_LEVEL = 3
 _SPARE_ENTRY_COUNT = 32
+# A leader that names more slow workers than it may omit gets this much more time.
+_STRAGGLER_FACTOR = 3
 
 
 class Watchdog:
@@ -66,6 +68,8 @@ class Watchdog:
             return
         if parent.state.wait_reason in ("start", "restart", "recovery"):
             seconds += self._network.start_timeout_seconds
+        elif decode_mask(parent.state.slow).bit_count() > self._election.roster.attacker_count:
+            seconds *= _STRAGGLER_FACTOR
         if now >= max(pushed_at, self._suspected_at) + seconds:
             self._suspected_at = now
             self._router.suspect_parent()

@@ -7,8 +7,10 @@ its parent's in a tree of any depth. journal/round-deadline.md compares the alte
 import math
 from typing import NamedTuple
 
+from gradmesh.protocol.overlay.links import LinkTable
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.inbox import Inbox
+from gradmesh.protocol.wire.masks import list_indexes
 
 DEADLINE_FACTOR = 2
 # A worker that keeps up by repeating its total needs this much longer for a fresh one.
@@ -48,8 +50,9 @@ class RoundDeadline:
     that voted in the previous round is awaited beyond the deadline, out of a bounded slack.
     """
 
-    def __init__(self, inbox: Inbox) -> None:
+    def __init__(self, inbox: Inbox, links: LinkTable) -> None:
         self._inbox = inbox
+        self._links = links
         self._network = inbox.context.settings.network
         self._slack_seconds = self._max_slack_seconds = self._network.link_timeout_seconds / 2
         self.start_round()
@@ -62,7 +65,7 @@ class RoundDeadline:
         slack_seconds += _SLACK_FRACTION * (now - self._inbox.started_at)
         self._slack_seconds = min(max(0.0, slack_seconds), self._max_slack_seconds)
 
-    def find_deadline(self, subtree: Subtree) -> float:
+    def find_deadline(self, subtree: Subtree, now: float) -> float:
         """Call it once a quorum has answered."""
         inbox, context = self._inbox, self._inbox.context
         roster, plan = context.roster, context.plan
@@ -75,15 +78,30 @@ class RoundDeadline:
         if not missing_mask:
             # A worker that is not connected may be changing its parent.
             absent_mask = plan.awaited_mask & context.present_mask & ~inbox.answered_mask
-            if context.head.term not in (0, context.term):
-                absent_mask &= ~(1 << roster.get_leader(context.head.term))
-            if not absent_mask & roster.mask:
+            if not (absent_mask := absent_mask & roster.mask):
                 return -math.inf
             self._slack_from = scale_time(inbox, self._reported_at)
-            slack_seconds = self._slack_seconds * bool(absent_mask & ~subtree.connected_mask)
-            return max(self._slack_from, self._reported_at + slack_seconds)
+            if now < self._slack_from or not self._may_run(
+                absent_mask & ~subtree.connected_mask, now
+            ):
+                return self._slack_from
+            return self._reported_at + self._slack_seconds
         is_fresh = plan.min_model_number == plan.model_number
         factor = _FRESH_DEADLINE_FACTOR if is_fresh else DEADLINE_FACTOR
         self._slack_from = scale_time(inbox, self._reported_at, factor)
         is_pause = missing_mask & context.present_mask & ~inbox.voted_mask
         return self._slack_from + (self._slack_seconds if is_pause else 0.0)
+
+    def _may_run(self, mask: int, now: float) -> bool:
+        """Probe the workers in `mask`, and return False once all have refused or are silent."""
+        links, context, may_run = self._links, self._inbox.context, False
+        for peer in list_indexes(mask):
+            accepted, dialed = links.get_link(peer, is_dialed=False), links.get_link(peer)
+            is_silent = accepted.state.subtree and now >= accepted.heard_at + links.timeout_seconds
+            may_run |= links.is_responsive(peer, now) and not is_silent
+            leader = context.roster.get_leader(context.term)
+            if dialed.sent_at < self._slack_from and context.roster.membership.can_dial(
+                leader, peer
+            ):
+                links.request_probe(dialed)
+        return may_run

@@ -71,7 +71,7 @@ class Leader:
         self._index = context.roster.get_leader(context.term)
         self._router = router
         self._cosigners = context.roster.list_cosigners(context.term)
-        self._round_deadline = RoundDeadline(inbox)
+        self._round_deadline = RoundDeadline(inbox, links)
         self._late_masks = deque([0], maxlen=_LATE_ROUND_COUNT)
         self.start_round()
 
@@ -99,7 +99,7 @@ class Leader:
 
     def poll(self, subtree: Subtree, start_deadline: float, now: float) -> None:
         """Required workers that may only be starting are awaited until `start_deadline`."""
-        state = self._inbox.revision, subtree
+        state = self._inbox.revision + self._links.failure_count, subtree
         if self._closed or (state == self._polled_state and now < self.deadline):
             return
         self._polled_state, self.deadline = state, math.inf
@@ -170,7 +170,7 @@ class Leader:
         if not has_enough_totals(context, {i: v.total for i, v in votes.items() if v.total}):
             return math.inf
         self.wait_reason = "stragglers"
-        return self._round_deadline.find_deadline(subtree)
+        return self._round_deadline.find_deadline(subtree, now)
 
     def _needs_no_op(self, votes: dict[int, Vote]) -> bool:
         """The last checkpoint must be committed, then certified, and that committed too."""
