@@ -1,131 +1,161 @@
-"""python -m benchmarks.peers COMMAND. README.md describes the method."""
+"""Time gradmesh and its peers until they reach a target loss. README.md has the method."""
 
-import math
-import os
-import statistics
-from collections import defaultdict
+import argparse
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
-from typing import Annotated
-
-os.environ |= {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 
 import msgspec
-import torch._dynamo  # noqa: F401  # Every optimizer imports it, which takes seconds.
-import typer
 
-from benchmarks.peers import comparison
-from benchmarks.peers.processes import call_in_processes
-from benchmarks.peers.runner import Score, Supervisor, merge_scores, score_workers
-from benchmarks.peers.systems import import_system
-from benchmarks.peers.trial import Trial
-from benchmarks.peers.workloads import Dataset
+from benchmarks.peers.comparison import format_table, search_round_count
+from benchmarks.peers.network import Link, get_site_address
+from benchmarks.peers.results import Result, merge_records
+from benchmarks.peers.runner import create_directories, prepare_trial, run_locally, run_on_host
+from benchmarks.peers.systems import FAULT_TOLERANT_SYSTEMS, SYSTEM_MODULES
+from benchmarks.peers.task import TUNING_SEED
+from benchmarks.peers.trial import Trial, Worker, WorkerRecord
+from benchmarks.peers.workloads import load_workloads
 
-TUNING_SEED = 100
-DEFAULT_SETTINGS = Path(__file__).with_name("settings.toml")
-
-app = typer.Typer(pretty_exceptions_enable=False)
-Directory = Annotated[Path, typer.Argument(help="For data and state. It must be on a disk.")]
-Names = Annotated[str, typer.Option(help="Names separated by commas. By default, all.")]
+_TASK_OPTIONS = {"scale": float, "worker_count": int, "site_count": int, "min_shard_row_count": int}
+_TRIAL_FILE_NAME = "trial.json"
 
 
-@app.command("compare")
-def run_comparison(
-    directory: Directory,
-    workloads: Names = "",
-    scenarios: Names = "",
-    systems: Names = "",
-    seeds: str = "1,2,3",
-    settings: Path = DEFAULT_SETTINGS,
-) -> None:
-    """Run the systems in turn on each seed, and print medians and ranges."""
-    times = defaultdict(list)
-    for name, plan in _select_items(comparison.load_plans(settings), workloads):
-        for problem in _prepare_problems(directory, name, plan, seeds):
-            for scenario, table in _select_items(plan.scenarios, scenarios):
-                for system, values in _select_items(table, systems):
-                    timeout = plan.timeout_seconds
-                    score = comparison.run_trial(problem, scenario, system, values, timeout)
-                    cell = f"{name} {scenario} {system}"
-                    print(f"{cell} seed {problem.dataset.seed}: {_format_score(score)}", flush=True)
-                    times[cell].append(score.seconds or math.inf)
-    for cell, values in times.items():
-        if len(values) > 1:
-            median = statistics.median(values)
-            print(f"{cell}: median {median:.2f} s, range {min(values):.2f} to {max(values):.2f}")
+def create_trial(arguments: argparse.Namespace, system: str, seed: int) -> Trial:
+    workload, options = load_workloads()[arguments.workload], vars(arguments)
+    changes = {name: options[name] for name in _TASK_OPTIONS if options[name] is not None}
+    task = replace(workload.task, seed=seed, **changes)
+    # Another size, or the tuning seed, has another distribution.
+    target_loss = None if changes or seed == TUNING_SEED else workload.target_loss
+    workload = replace(workload, task=task, target_loss=arguments.target_loss or target_loss)
+    settings = workload.get_settings(system, dict(item.split("=") for item in arguments.set))
+    sites = map(task.get_site, range(task.worker_count))
+    hosts = options.get("hosts") or [get_site_address(site) for site in sites]
+    if len(hosts) != task.worker_count:
+        raise ValueError(f"--hosts has {len(hosts)} names, but worker_count={task.worker_count}")
+    if options.get("fault_seconds") and system not in FAULT_TOLERANT_SYSTEMS:
+        raise ValueError(f"--fault-seconds needs one of {FAULT_TOLERANT_SYSTEMS}, not {system}")
+    limits = arguments.threads, arguments.timeout_seconds, options.get("fault_seconds")
+    return Trial(arguments.workload, workload, system, settings, hosts, arguments.port, *limits)
 
 
-@app.command("tune")
-def run_tuning(
-    directory: Directory,
-    workloads: Names = "",
-    scenarios: Names = "",
-    systems: Names = "",
-    trial_count: int = 20,
-    settings: Path = DEFAULT_SETTINGS,
-) -> None:
-    """Search each system's settings on the tuning seed. A star marks each improvement."""
-    for name, plan in _select_items(comparison.load_plans(settings), workloads):
-        (problem,) = _prepare_problems(directory, name, plan, str(TUNING_SEED))
-        for scenario, table in _select_items(plan.scenarios, scenarios):
-            for system, _ in _select_items(table, systems):
-                trials = comparison.tune_settings(problem, scenario, system, trial_count)
-                for values, score, is_best in trials:
-                    fields = " ".join(map(str, msgspec.structs.astuple(values)))
-                    line = f"{name} {scenario} {system} {fields}: {_format_score(score)}"
-                    print(line, "*" * is_best, flush=True)
+def measure_trial(arguments: argparse.Namespace, trial: Trial) -> Result:
+    link = Link(arguments.round_trip_ms / 2000, arguments.link_mbit * 1e6)
+    result = merge_records(trial, run_locally(trial, link, arguments.work_directory))
+    print_json(result)
+    return result
 
 
-@app.command("host")
-def run_host(
-    directory: Directory,
-    workload: str,
-    system: str,
-    hosts: Annotated[str, typer.Option(help="Each worker's IP address, separated by commas.")],
-    trial_directory: Annotated[Path, typer.Option(help="New for each run, or a prepared copy.")],
-    index: Annotated[int | None, typer.Option(help="Without it, only prepare.")] = None,
-    start_time: Annotated[float, typer.Option(help="Unix time, equal on all hosts.")] = 0.0,
-    seed: int = 1,
-    settings: Path = DEFAULT_SETTINGS,
-) -> None:
-    """Run one worker with the "wan" settings on this host's real network, and print its score."""
-    if system == "hivemind":
-        raise typer.BadParameter("hivemind runs only on loopback; name another system")
-    plan, module = comparison.load_plans(settings)[workload], import_system(system)
-    (problem,) = _prepare_problems(directory, workload, plan, str(seed))
-    trial_directory.mkdir(parents=True, exist_ok=True)
-    with comparison.create_snapshot_directory() as snapshots:
-        values, addresses = plan.scenarios["wan"][system], hosts.split(",")
-        trial = Trial(system, "wan", values, problem.dataset, addresses, trial_directory, snapshots)
-        if index is not None:
-            supervisor = Supervisor(trial, [index], sorted(os.sched_getaffinity(0)), None)
-            supervisor.run(plan.timeout_seconds, plan.fault_seconds, start_time)
-            print(msgspec.json.encode(score_workers(trial, [index], problem.target)).decode())
-        elif hasattr(module, "provision_trial"):
-            module.provision_trial(trial)
+def run_once(arguments: argparse.Namespace) -> bool:
+    trial = create_trial(arguments, arguments.system, arguments.seed)
+    return bool(measure_trial(arguments, trial).errors)
 
 
-@app.command("merge")
-def print_merged_score(paths: list[Path]) -> None:
-    """Combine the outputs of `host`, one file for each worker."""
-    scores = [msgspec.json.decode(path.read_bytes(), type=Score) for path in paths]
-    print(f"{len(scores)} workers: {_format_score(merge_scores(scores))}")
+def compare_systems(arguments: argparse.Namespace) -> None:
+    run_trial = partial(measure_trial, arguments)
+    for seed in arguments.seeds:
+        for system in arguments.systems:
+            trial = create_trial(arguments, system, seed)
+            if trial.workload.target_loss is None:
+                raise ValueError(f"{trial.task} has no target: pass --target-loss")
+            *_, result = search_round_count(trial, run_trial, None)
+            if system in FAULT_TOLERANT_SYSTEMS and not (result.errors or arguments.no_faults):
+                list(search_round_count(trial, run_trial, result.round_seconds))
 
 
-def _select_items(table: dict, names: str) -> list[tuple]:
-    return [item for item in table.items() if not names or item[0] in names.split(",")]
+def write_plan(arguments: argparse.Namespace) -> None:
+    trial = create_trial(arguments, arguments.system, arguments.seed)
+    arguments.plan_directory.mkdir(parents=True)
+    with create_directories(arguments.work_directory, arguments.plan_directory) as directories:
+        prepare_trial(trial, directories)
+    (arguments.plan_directory / _TRIAL_FILE_NAME).write_bytes(msgspec.json.encode(trial))
 
 
-def _prepare_problems(
-    directory: Path, workload: str, plan: comparison.WorkloadPlan, seeds: str
-) -> list[comparison.Problem]:
-    datasets = [Dataset(directory.resolve(), workload, int(seed)) for seed in seeds.split(",")]
-    return call_in_processes(lambda dataset: comparison.prepare_problem(dataset, plan), datasets)
+def run_host(arguments: argparse.Namespace) -> bool:
+    trial = load_trial(arguments.plan_directory)
+    if arguments.index not in range(len(trial.hosts)):
+        raise ValueError(f"--index {arguments.index} must be from 0 to {len(trial.hosts) - 1}")
+    with create_directories(arguments.work_directory, arguments.plan_directory) as directories:
+        record = run_on_host(Worker(trial, directories, arguments.index), arguments.start_time)
+    print_json(record)
+    return bool(record.errors)
 
 
-def _format_score(score: Score) -> str:
-    result = "missed" if score.seconds is None else f"{score.seconds:.2f} s"
-    return f"{result} (end {score.last_seconds:.2f} s, {score.excess:+.2%})"
+def merge_files(arguments: argparse.Namespace) -> bool:
+    decoder = msgspec.json.Decoder(WorkerRecord)
+    records = [decoder.decode(path.read_bytes()) for path in arguments.files]
+    result = merge_records(load_trial(arguments.plan_directory), records)
+    print_json(result)
+    return bool(result.errors)
+
+
+def summarize_files(arguments: argparse.Namespace) -> None:
+    lines = b"\n".join(path.read_bytes() for path in arguments.files)
+    print(format_table(msgspec.json.Decoder(Result).decode_lines(lines)))
+
+
+def load_trial(plan_directory: Path) -> Trial:
+    return msgspec.json.decode((plan_directory / _TRIAL_FILE_NAME).read_bytes(), type=Trial)
+
+
+def print_json(value: object) -> None:
+    print(msgspec.json.encode(value).decode(), flush=True)
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    def add_command(name: str, function: object, description: str) -> argparse.ArgumentParser:
+        command = commands.add_parser(name, help=description, description=description)
+        command.set_defaults(function=function)
+        return command
+
+    run = add_command("run", run_once, "Run one schedule on emulated sites")
+    compare = add_command("compare", compare_systems, "Run schedules around the target")
+    prepare = add_command("prepare", write_plan, "Write the plan of a run on many machines")
+    host = add_command("host", run_host, "Run one worker of a plan, and print its record")
+    merge = add_command("merge", merge_files, "Print the result of all workers' records")
+    summarize = add_command("summarize", summarize_files, "Print a table of results")
+    for command in (run, compare, prepare):
+        command.add_argument("workload", choices=load_workloads())
+        command.add_argument("--set", nargs="+", default=[], metavar="SETTING=VALUE")
+        command.add_argument("--target-loss", type=float)
+        command.add_argument("--threads", type=int, default=1, help="for each worker")
+        command.add_argument("--port", type=int, default=7400, help="the first TCP port")
+        command.add_argument("--timeout-seconds", type=float, default=3600)
+        for name, value_type in _TASK_OPTIONS.items():
+            command.add_argument(f"--{name.replace('_', '-')}", type=value_type)
+    for command in (run, prepare):
+        command.add_argument("system", choices=SYSTEM_MODULES)
+        command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--fault-seconds", type=float, help="the duration without faults")
+    for command in (run, compare):
+        command.add_argument("--round-trip-ms", type=float, default=50)
+        command.add_argument("--link-mbit", type=float, default=1000)
+    for command in (run, compare, prepare, host):
+        command.add_argument("--work-directory", type=Path, required=True)
+    for command in (prepare, host, merge):
+        command.add_argument("plan_directory", type=Path)
+    for command in (merge, summarize):
+        command.add_argument("files", type=Path, nargs="+")
+    compare.add_argument("--systems", nargs="+", choices=SYSTEM_MODULES, default=SYSTEM_MODULES)
+    compare.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3])
+    compare.add_argument("--no-faults", action="store_true")
+    prepare.add_argument("--hosts", nargs="+", required=True, help="in the workers' order")
+    host.add_argument("--index", type=int, required=True)
+    host.add_argument("--start-time", type=float, default=0.0, help="a Unix time")
+    return parser
+
+
+def main() -> None:
+    parser = create_parser()
+    arguments = parser.parse_args()
+    try:
+        has_failed = arguments.function(arguments)
+    except (ValueError, OSError) as error:
+        parser.error(str(error))
+    parser.exit(1 if has_failed else 0)
 
 
 if __name__ == "__main__":
-    app()
+    main()

@@ -1,110 +1,177 @@
-"""The PyTorch training step of the peers, and central training, which sets the target."""
+"""The peers' optimizers, without communication. Real workers and the tuner share them."""
 
-import time
-from pathlib import Path
+from collections.abc import Iterable, Sequence
+from typing import Any, NamedTuple
 
-import numpy as np
 import torch
-from torch import nn
-from torch.optim import Optimizer
+from torch import Tensor, nn
+from torch.nn.utils import parameters_to_vector
 
-from benchmarks.peers.trial import Settings, Worker
-from benchmarks.peers.workloads import Dataset
-from gradmesh.data.batch import Batch, concatenate_batches
-from gradmesh.data.sampler import ShardSampler
-from gradmesh.optimizers.schedule import compute_schedule_factor
-from gradmesh.training.config import TrainingConfig
-from gradmesh.training.pytorch.flat_module import FlatModule
+from benchmarks.peers.models import EMBEDDING_SIZE, compute_loss
+from benchmarks.peers.task import Rows
+from benchmarks.peers.workloads import Settings
+
+
+class Update(NamedTuple):
+    """A gradient or a model difference: sorted table row indexes, those rows, and all the rest."""
+
+    indexes: Tensor
+    rows: Tensor
+    dense: Tensor
+
+
+def sum_rows(indexes: Sequence[Tensor], rows: Sequence[Tensor]) -> tuple[Tensor, Tensor]:
+    """Add rows with equal indexes in float32. A mask replaces the sort of `Tensor.coalesce`."""
+    row_count = max((int(part.max()) + 1 for part in indexes if len(part)), default=0)
+    is_used = torch.zeros(row_count, dtype=torch.bool)
+    for part in indexes:
+        is_used.numpy()[part.numpy()] = True
+    unique_indexes = torch.from_numpy(is_used.numpy().nonzero()[0])
+    positions = torch.empty(row_count, dtype=torch.int64)
+    positions[unique_indexes] = torch.arange(len(unique_indexes))
+    total = torch.zeros(len(unique_indexes), EMBEDDING_SIZE)
+    for part, values in zip(indexes, rows, strict=True):
+        destinations = positions.index_select(0, part)[:, None].expand_as(values)
+        total.scatter_add_(0, destinations, values.float())
+    return unique_indexes, total
+
+
+def _select_used_rows(gradient: Tensor) -> tuple[Tensor, Tensor]:
+    if gradient.is_sparse:
+        gradient = gradient.coalesce()
+        return gradient.indices()[0], gradient.values()
+    indexes = gradient.any(dim=1).nonzero()[:, 0]
+    return indexes, gradient.index_select(0, indexes)
+
+
+class RowAdagrad(torch.optim.Optimizer):
+    """Adagrad on the rows in use, without `torch.optim.Adagrad`'s sparse algebra."""
+
+    def __init__(self, parameters: Iterable[Tensor], lr: float, eps: float) -> None:
+        super().__init__(parameters, {"lr": lr, "eps": eps})
+
+    @torch.no_grad()
+    def step(self) -> None:
+        for group in self.param_groups:
+            for table in group["params"]:
+                if not self.state[table]:
+                    self.state[table]["sum"] = torch.zeros_like(table)
+                (indexes, rows), sums = _select_used_rows(table.grad), self.state[table]["sum"]
+                squares = sums.index_select(0, indexes).addcmul_(rows, rows)
+                sums.index_copy_(0, indexes, squares)
+                values = table.index_select(0, indexes)
+                values.addcdiv_(rows, squares.sqrt_().add_(group["eps"]), value=-group["lr"])
+                table.index_copy_(0, indexes, values)
+
+
+def compute_rate_factor(settings: Settings, step_index: int) -> float:
+    """A linear warm-up, a constant rate, and a linear decay to zero."""
+    step_count = settings.round_count * settings.local_step_count
+    warmup_factor = (step_index + 1) / (settings.warmup_fraction * step_count + 1)
+    return min(1.0, warmup_factor, (1 - step_index / step_count) / settings.decay_fraction)
 
 
 class Learner:
-    """The model and its optimizers: fused Adam, and SparseAdam for a sparse table."""
+    """A model and its optimizers. A dense model has a table without rows."""
 
-    def __init__(self, dataset: Dataset, settings: Settings, shards: list[Path]) -> None:
-        torch.set_num_threads(settings.threads)
-        torch.set_flush_denormal(True)
-        self.settings = settings
-        self._schedule = TrainingConfig(
-            rounds=settings.steps,
-            schedule=settings.schedule,
-            warmup_fraction=settings.warmup_fraction,
+    def __init__(self, model: nn.Module, settings: Settings) -> None:
+        self.model, self.settings = model, settings
+        parameters = dict(model.named_parameters())
+        self.table = parameters.pop("table.weight", nn.Parameter(torch.zeros(0, EMBEDDING_SIZE)))
+        self.dense_parameters = list(parameters.values())
+        self.optimizers = self._create_optimizers()
+
+    def compute_gradient(self, batches: Sequence[Rows]) -> Update:
+        self.model.zero_grad()
+        indexes, rows = [], []
+        for batch in batches:
+            (compute_loss(self.model, batch) / len(batches)).backward()
+            if len(self.table):
+                indexes.append(self.table.grad._indices()[0])
+                rows.append(self.table.grad._values())
+                self.table.grad = None
+        dense = parameters_to_vector(parameter.grad for parameter in self.dense_parameters)
+        self.model.zero_grad()
+        return Update(*sum_rows(indexes, rows), dense)
+
+    def apply_gradient(self, gradient: Update, step_index: int) -> None:
+        self.table.grad = torch.sparse_coo_tensor(
+            gradient.indexes[None],
+            gradient.rows,
+            self.table.shape,
+            is_coalesced=True,
+            check_invariants=False,
         )
-        self.module = dataset.trainer.create_module(dataset.trainer.create_parameters(0)).train()
-        self.flat_module = FlatModule(self.module)
-        self._samplers = [
-            ShardSampler(shard, dataset.encoding, settings.batch_size, dataset.shards.index(shard))
-            for shard in shards
-        ]
-        self._read_batch(0)
-        tables = [m.weight for m in self.module.modules() if isinstance(m, nn.Embedding)]
-        dense = [p for p in self.module.parameters() if p not in set(tables)]
-        l2 = dataset.workload.model.l2 or 0.0
-        groups = [
-            {"params": [p for p in dense if p.dim() > 1], "weight_decay": l2},
-            {"params": [p for p in dense if p.dim() == 1]},
-        ]
-        options = {"lr": settings.learning_rate, "eps": settings.epsilon}
-        options["betas"] = (settings.momentum, settings.beta2)
-        self.optimizers: list[Optimizer] = [torch.optim.Adam(groups, fused=True, **options)]
-        if tables:
-            self.optimizers.append(torch.optim.SparseAdam(tables, **options))
+        for parameter, values in self.split_dense_vector(gradient.dense):
+            parameter.grad = values
+        self.step_optimizers(step_index)
 
-    def compute_gradients(self, step_index: int, module: nn.Module | None = None) -> None:
-        batch = self._read_batch(step_index)
-        self.module.zero_grad()
-        inputs = torch.tensor(batch.numeric), torch.tensor(batch.categorical, dtype=torch.int64)
-        logits = (module or self.module)(*inputs)[:, 0]
-        labels = torch.tensor(batch.labels)
-        nn.functional.binary_cross_entropy_with_logits(logits, labels).backward()
-
-    def set_learning_rate(self, position: int) -> None:
-        factor = compute_schedule_factor(self._schedule, position)
+    def step_optimizers(self, step_index: int) -> None:
+        factor = compute_rate_factor(self.settings, step_index)
         for optimizer in self.optimizers:
-            is_table = isinstance(optimizer, torch.optim.SparseAdam)
-            rate = self.settings.learning_rate * (
-                self.settings.table_rate_factor if is_table else 1
-            )
-            for group in optimizer.param_groups:
-                group["lr"] = rate * factor
-
-    def run_step(self, step_index: int, module: nn.Module | None = None) -> None:
-        self.compute_gradients(step_index, module)
-        self.set_learning_rate(step_index)
-        for optimizer in self.optimizers:
+            optimizer.param_groups[0]["lr"] = factor * optimizer.defaults["lr"]
             optimizer.step()
+            optimizer.zero_grad()
 
-    def _read_batch(self, step_index: int) -> Batch:
-        batches = [sampler.read_batch(step_index) for sampler in self._samplers]
-        return batches[0] if len(batches) == 1 else concatenate_batches(batches)
+    def split_dense_vector(self, vector: Tensor) -> list[tuple[Tensor, Tensor]]:
+        """Return each dense parameter with its view of `vector`."""
+        parts = vector.split([parameter.numel() for parameter in self.dense_parameters])
+        pairs = zip(self.dense_parameters, parts, strict=True)
+        return [(parameter, part.view_as(parameter)) for parameter, part in pairs]
+
+    def get_state(self) -> list[dict[str, Any]]:
+        return [item.state_dict() for item in (self.model, *self.optimizers)]
+
+    def load_state(self, state: list[dict[str, Any]]) -> None:
+        for item, values in zip((self.model, *self.optimizers), state, strict=True):
+            item.load_state_dict(values)
+
+    def _create_optimizers(self) -> list[torch.optim.Optimizer]:
+        settings, parameters = self.settings, self.dense_parameters
+        optimizers: list[torch.optim.Optimizer] = []
+        if settings.muon_rate:
+            matrices = [item for item in parameters if item.squeeze().ndim == 2]
+            parameters = [item for item in parameters if item.squeeze().ndim != 2]
+            optimizers.append(torch.optim.Muon(matrices, settings.muon_rate, 0, settings.momentum))
+        betas = settings.momentum, settings.beta2
+        optimizers.append(torch.optim.Adam(parameters, settings.dense_rate, betas, fused=True))
+        if len(self.table):
+            types = {"adagrad": RowAdagrad, "adam": torch.optim.SparseAdam}
+            options = {"lr": settings.table_rate, "eps": settings.table_epsilon}
+            optimizers.append(types[settings.table_optimizer]([self.table], **options))
+        return optimizers
 
 
-class ShardLearner(Learner):
-    """The learner of one worker process."""
+class OuterOptimizer:
+    """DiLoCo's Nesterov step on the sites' mean model difference, for the table's rows in use.
 
-    def __init__(self, worker: Worker) -> None:
-        dataset = worker.trial.dataset
-        super().__init__(dataset, worker.trial.settings, [dataset.shards[worker.index]])
-        self.worker = worker
-        self._vector = self.flat_module.create_vector()
-        self.flat_module.bind_vector(self._vector)
+    Rates of 1 without momentum give local SGD. The table has no momentum, which would make its
+    step dense, and its own rate, because most of its rows change at only one site.
+    """
 
-    def run_step(self, step_index: int, module: nn.Module | None = None) -> None:
-        start = time.thread_time()
-        super().run_step(step_index, module)
-        self.worker.apply_slowdown(time.thread_time() - start)
+    def __init__(self, learner: Learner) -> None:
+        self._learner = learner
+        dense = parameters_to_vector(learner.dense_parameters).detach()
+        table = learner.table.detach().clone()
+        self.state = {"table": table, "dense": dense, "velocity": torch.zeros_like(dense)}
 
-    def get_vector(self) -> np.ndarray:
-        """Return the parameters, without a copy."""
-        return self.flat_module.store_vector(self._vector)
+    @torch.no_grad()
+    def compute_difference(self, used_indexes: Sequence[Tensor]) -> Update:
+        indexes = torch.cat(list(used_indexes)).unique()
+        rows = self._learner.table.index_select(0, indexes)
+        rows -= self.state["table"].index_select(0, indexes)
+        dense = parameters_to_vector(self._learner.dense_parameters) - self.state["dense"]
+        return Update(indexes, rows, dense)
 
-    def record_model(self, *, is_final: bool) -> None:
-        if is_final or self.worker.is_snapshot_due:
-            self.worker.save_snapshot(self.get_vector())
-
-
-def compute_central_loss(dataset: Dataset, settings: Settings) -> float:
-    """Train one model on a minibatch from every shard in each step. Return its held-out loss."""
-    learner = Learner(dataset, settings, dataset.shards)
-    for step_index in range(settings.steps):
-        learner.run_step(step_index)
-    return dataset.compute_holdout_loss(learner.flat_module.create_vector())
+    @torch.no_grad()
+    def apply_difference(self, mean: Update) -> None:
+        settings = self._learner.settings
+        rows = self.state["table"].index_select(0, mean.indexes)
+        rows.add_(mean.rows, alpha=settings.outer_table_rate)
+        for table in (self.state["table"], self._learner.table):
+            table.index_copy_(0, mean.indexes, rows)
+        velocity = self.state["velocity"].mul_(settings.outer_momentum).add_(mean.dense)
+        step = mean.dense.add(velocity, alpha=settings.outer_momentum)
+        self.state["dense"].add_(step, alpha=settings.outer_rate)
+        for parameter, values in self._learner.split_dense_vector(self.state["dense"]):
+            parameter.copy_(values)

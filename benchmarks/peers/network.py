@@ -10,6 +10,7 @@ import fcntl
 import heapq
 import multiprocessing
 import os
+import random
 import select
 import struct
 import subprocess
@@ -34,8 +35,10 @@ _libc = ctypes.CDLL(None, use_errno=True)
 class Link:
     """The properties of each direction between each pair of sites."""
 
-    delay_seconds: float = 0.0
-    bits_per_second: float = float("inf")
+    delay_seconds: float
+    bits_per_second: float
+    loss_rate: float = 0.0
+    duplicate_rate: float = 0.0
 
 
 def get_site_address(site: int) -> str:
@@ -43,35 +46,31 @@ def get_site_address(site: int) -> str:
 
 
 class Network:
-    """Moves the calling process into new namespaces. Without `link` there is only a loopback.
+    """Moves the calling process into new namespaces.
 
     Attributes:
         isolated_site: Its `value` is the site whose packets are dropped, or -1.
+        sent_bytes: The IP bytes that each site has sent to other sites.
     """
 
-    def __init__(self, site_count: int, link: Link | None) -> None:
+    def __init__(self, site_count: int, link: Link) -> None:
         self.isolated_site = multiprocessing.RawValue("i", -1)
+        self.sent_bytes = multiprocessing.RawArray("q", site_count)
         self._link = link
         self._namespaces: list[int] = []
         self._devices: list[int] = []
-        for site in range(site_count if link else 1):
+        for site in range(site_count):
             _check_result(_libc.unshare(_CLONE_NEWNET))
             self._namespaces.append(os.open("/proc/self/ns/net", os.O_RDONLY))
             subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-            if link:
-                self._devices.append(_create_device(site))
-
-    @property
-    def forwarder_count(self) -> int:
-        return len(self._devices)
+            self._devices.append(_create_device(site))
 
     def enter_site(self, site: int) -> None:
-        _check_result(_libc.setns(self._namespaces[site if self._link else 0], _CLONE_NEWNET))
-        os.environ["GLOO_SOCKET_IFNAME"] = _DEVICE_NAME if self._link else "lo"
+        _check_result(_libc.setns(self._namespaces[site], _CLONE_NEWNET))
 
     def forward_packets(self, source: int) -> None:
         """Forward what `source` sends, until the process is killed."""
-        link, device = self._link, self._devices[source]
+        link, device, generator = self._link, self._devices[source], random.Random(source)
         busy_until = [0.0] * len(self._devices)
         in_flight: list[tuple[float, int, bytes]] = []
         while True:
@@ -82,9 +81,13 @@ class Network:
                 is_routable = packet[0] >> 4 == 4 and site < len(self._devices)
                 is_connected = is_routable and self.isolated_site.value not in (source, site)
                 if is_connected and busy_until[site] - now < _MAX_QUEUE_SECONDS:
+                    self.sent_bytes[source] += len(packet)
                     start = max(now, busy_until[site])
                     busy_until[site] = start + 8 * len(packet) / link.bits_per_second
-                    heapq.heappush(in_flight, (busy_until[site] + link.delay_seconds, site, packet))
+                    delivery = busy_until[site] + link.delay_seconds, site, packet
+                    draw = generator.random()
+                    for _ in range((draw >= link.loss_rate) + (draw >= 1 - link.duplicate_rate)):
+                        heapq.heappush(in_flight, delivery)
             while in_flight and in_flight[0][0] <= time.monotonic():
                 _, site, packet = heapq.heappop(in_flight)
                 os.write(self._devices[site], packet)

@@ -4,57 +4,42 @@ import ctypes
 import multiprocessing
 import os
 import signal
-from collections.abc import Callable, Sequence
-from contextlib import suppress
-from multiprocessing.connection import Connection
-from multiprocessing.process import BaseProcess
+import traceback
+from collections.abc import Callable, Iterable
+from concurrent.futures import ProcessPoolExecutor
+from resource import struct_rusage
 from typing import Any
 
-_context = multiprocessing.get_context("fork")
 _PR_SET_PDEATHSIG = 1
 
 
-def start_process(function: Callable[..., object], *arguments: object) -> BaseProcess:
-    """Start `function` in a process group of its own."""
-    process = _context.Process(target=_run_in_group, args=(function, arguments))
-    process.start()
-    return process
-
-
-def kill_process(process: BaseProcess) -> None:
-    """Send SIGKILL to `process` and to the processes that it started."""
-    with suppress(ProcessLookupError):
-        os.killpg(process.pid, signal.SIGKILL)
-    process.kill()
-
-
-def call_in_processes(function: Callable[[Any], Any], items: Sequence[Any]) -> list[Any]:
-    """Map `function` over `items`, each in a fork, so the caller never starts a thread pool."""
-    pipes = []
-    for item in items:
-        receiver, sender = _context.Pipe(duplex=False)
-        process = _context.Process(target=_send_result, args=(function, item, sender))
-        process.start()
-        sender.close()
-        pipes.append((process, receiver))
+def start_process(function: Callable[..., object], *arguments: object) -> int:
+    """Call `function` in a fork with its own process group, and return the process ID."""
+    if process_id := os.fork():
+        os.setpgid(process_id, process_id)
+        return process_id
     try:
-        return [receiver.recv() for _, receiver in pipes]
-    finally:
-        for process, _ in pipes:
-            process.join()
-
-
-def _run_in_group(function: Callable[..., object], arguments: Sequence[object]) -> None:
-    _exit_with_parent()
-    os.setpgrp()
-    function(*arguments)
-    # Some peers leave threads and processes that delay a normal exit.
+        _exit_with_parent()
+        function(*arguments)
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
     os._exit(0)
 
 
-def _send_result(function: Callable[[Any], Any], item: object, sender: Connection) -> None:
-    _exit_with_parent()
-    sender.send(function(item))
+def kill_process(process_id: int) -> struct_rusage:
+    """Send SIGKILL to the group of a `start_process` child, and return the child's usage."""
+    os.killpg(process_id, signal.SIGKILL)
+    return os.wait4(process_id, 0)[2]
+
+
+def map_in_processes(function: Callable[[Any], Any], items: Iterable[Any]) -> list[Any]:
+    """Map in forks, so that the caller starts no thread pool and keeps its network namespace."""
+    items = list(items)
+    process_count = min(len(items), len(os.sched_getaffinity(0)))
+    context = multiprocessing.get_context("fork")
+    with ProcessPoolExecutor(process_count, context, _exit_with_parent) as executor:
+        return list(executor.map(function, items))
 
 
 def _exit_with_parent() -> None:

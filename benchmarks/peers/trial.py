@@ -1,145 +1,131 @@
-"""The description of one run, and what the systems' worker processes share."""
+"""One run of one system, and the instrumentation that is common to all systems' workers."""
 
-import os
+import resource
 import time
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass, field
 from pathlib import Path
 
-import numpy as np
-from msgspec import Struct
+import msgspec
+from torch import Tensor, nn
 
-from benchmarks.peers.workloads import SITE_COUNT, Dataset
-from gradmesh.arrays import FloatVector, view_bytes
-from gradmesh.chunks import Chunks, list_buffers
-from gradmesh.optimizers.config import OptimizerName, ScheduleName
-from gradmesh.packing import pack_payload, unpack_payload
-
-SLOW_SPEED = 1 / 3
-_POLL_SECONDS = 0.002
-
-
-class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The tuned values of one system. All have a warm-up and `schedule`.
-
-    Attributes:
-        steps: The length of the schedule, in steps of one worker. For hivemind, whose workers have
-            no common step count, in milliseconds.
-        period: The steps between two exchanges. For hivemind, between two epochs.
-        threads: PyTorch's thread count.
-        optimizer, share_bits: For gradmesh only. The other systems use Adam.
-        table_rate_factor: Multiplies the learning rate of the large model's table.
-    """
-
-    learning_rate: float
-    epsilon: float
-    batch_size: int
-    steps: int
-    period: int = 1
-    threads: int = 1
-    optimizer: OptimizerName = "soap"
-    share_bits: int = 8
-    momentum: float = 0.9
-    beta2: float = 0.999
-    warmup_fraction: float = 0.02
-    table_rate_factor: float = 1.0
-    schedule: ScheduleName = "quadratic"
-
-    @property
-    def round_count(self) -> int:
-        return max(1, round(self.steps / self.period))
+from benchmarks.peers.faults import SLOWDOWN_FACTOR, select_slow_workers
+from benchmarks.peers.task import Task
+from benchmarks.peers.workloads import Settings, Workload
 
 
 @dataclass(frozen=True)
 class Trial:
-    """One run of one system.
+    """Worker `i` may listen on `hosts[i]` at `base_port + 1 + i`, and a service at `base_port`.
 
-    Attributes:
-        hosts: The IP address of each worker.
-        directory: On a disk, for state and checkpoints.
-        snapshot_directory: In memory, so that measuring does not compete for the disk.
+    `fault_seconds` is the run's duration without faults, and None turns the faults off.
     """
 
+    workload_name: str
+    workload: Workload
     system: str
-    scenario: str
     settings: Settings
-    dataset: Dataset
     hosts: list[str]
-    directory: Path
-    snapshot_directory: Path
-    base_port: int = 7400
+    base_port: int
+    thread_count: int
+    timeout_seconds: float
+    fault_seconds: float | None = None
 
     @property
-    def worker_count(self) -> int:
-        return self.dataset.workload.worker_count
+    def task(self) -> Task:
+        return self.workload.task
 
-    @property
-    def has_faults(self) -> bool:
-        return self.scenario == "faults"
+    def get_port(self, worker_index: int) -> int:
+        return self.base_port + 1 + worker_index
 
-    @property
-    def start_path(self) -> Path:
-        """Holds the Unix time at which training starts."""
-        return self.snapshot_directory / "start"
 
-    def get_ready_path(self, index: int) -> Path:
-        return self.snapshot_directory / f"ready-{index}"
+@dataclass(frozen=True)
+class Directories:
+    """`data` caches shards, `plan` is copied to every machine, and `state` belongs to one run."""
 
-    def get_site(self, index: int) -> int:
-        return index * SITE_COUNT // self.worker_count
+    data: Path
+    plan: Path
+    state: Path
 
-    def list_snapshots(self, index: int) -> list[tuple[float, Path]]:
-        paths = self.snapshot_directory.glob(f"model-{index}-*.bin")
-        return sorted((float(path.stem.rpartition("-")[2]), path) for path in paths)
+    def get_shard_path(self, task: Task, worker_index: int) -> Path:
+        return self.data / "-".join(map(str, astuple(task))) / f"{worker_index}.parquet"
+
+
+@dataclass
+class WorkerRecord:
+    """Times are Unix times. A gradient is its start time, its duration and its row count."""
+
+    index: int
+    finish_time: float | None = None
+    restart_time: float | None = None
+    model_digest: str | None = None
+    loss: float | None = None
+    written_bytes: int = 0
+    peak_memory_bytes: int = 0
+    cross_site_bytes: int = 0
+    audit_verdict: str | None = None
+    errors: list[str] = field(default_factory=list)
+    gradients: list[tuple[float, float, int]] = field(default_factory=list)
+
+    def add_usage(self, usage: resource.struct_rusage) -> None:
+        self.written_bytes += 512 * usage.ru_oublock
+        self.peak_memory_bytes = max(self.peak_memory_bytes, 1024 * usage.ru_maxrss)
 
 
 class Worker:
-    """One start of one worker process. `attempt` is the number of earlier starts."""
+    """A worker's inputs, and the files in which its processes leave their measurements."""
 
-    def __init__(self, trial: Trial, index: int, attempt: int = 0) -> None:
-        self.trial, self.index, self.attempt = trial, index, attempt
-        self._is_slow = trial.has_faults and index % 10 == 3
-        self._start_time: float | None = None
-        self._next_snapshot_seconds = 0.0
-        self._sleep_debt_seconds = 0.0
+    def __init__(self, trial: Trial, directories: Directories, index: int) -> None:
+        self.trial, self.directories, self.index = trial, directories, index
+        self.shard_path = directories.get_shard_path(trial.task, index)
+        self.directory = directories.state / str(index)
+        self.output_path = self.directory / "output.txt"
+        self.gradients_path = self.directory / "gradients.jsonl"
+        self.audit_path = self.directory / "audit.txt"
+        self.record = WorkerRecord(index)
 
-    @property
-    def elapsed_seconds(self) -> float:
-        return 0.0 if self._start_time is None else time.time() - self._start_time
+    def create_model(self) -> nn.Module:
+        """Return the model, with hooks that log each gradient and delay a slow worker's."""
+        trial, model = self.trial, self.trial.workload.create_model()
+        is_slow = trial.fault_seconds and self.index in select_slow_workers(trial.task)
+        start_time, row_count = 0.0, 0
 
-    @property
-    def is_snapshot_due(self) -> bool:
-        return self._start_time is not None and self.elapsed_seconds >= self._next_snapshot_seconds
+        def start_gradient(_: nn.Module, inputs: tuple[Tensor, ...]) -> None:
+            nonlocal start_time, row_count
+            start_time, row_count = time.time(), len(inputs[0])
 
-    def wait_for_start(self) -> None:
-        """Call this once the data is loaded and the peers are connected. It blocks only once."""
-        if self._start_time is not None:
-            return
-        self.trial.get_ready_path(self.index).touch()
-        while not self.trial.start_path.exists():
-            time.sleep(_POLL_SECONDS)
-        self._start_time = float(self.trial.start_path.read_text())
-        time.sleep(max(0.0, -self.elapsed_seconds))
-        self._next_snapshot_seconds = self.trial.dataset.workload.first_snapshot_seconds
+        def finish_gradient(_: Tensor) -> None:
+            if is_slow:
+                time.sleep((SLOWDOWN_FACTOR - 1) * (time.time() - start_time))
+            with self.gradients_path.open("a") as file:
+                print([start_time, time.time() - start_time, row_count], file=file)
 
-    def apply_slowdown(self, cpu_seconds: float) -> None:
-        """Stretch a computation that took `cpu_seconds`, if this worker is a slow one."""
-        if self._is_slow:
-            self._sleep_debt_seconds += cpu_seconds * (1 / SLOW_SPEED - 1)
-            sleep_start = time.monotonic()
-            time.sleep(max(0.0, self._sleep_debt_seconds))
-            self._sleep_debt_seconds -= time.monotonic() - sleep_start
+        def add_backward_hook(_: nn.Module, inputs: object, output: Tensor) -> None:
+            # A smaller batch is a probe with which gradmesh validates the module.
+            if output.requires_grad and row_count >= trial.settings.minibatch_size:
+                output.register_hook(finish_gradient)
 
-    def save_snapshot(self, parameters: FloatVector) -> None:
-        """Record the model for scoring after the run. The intervals grow geometrically."""
-        seconds, directory = self.elapsed_seconds, self.trial.snapshot_directory
-        self._next_snapshot_seconds = seconds * (1 + self.trial.dataset.workload.snapshot_spacing)
-        partial_path = directory / f"partial-{self.index}.bin"
-        # Eight dense copies of the large model would take fresh pages for most of an interval.
-        values = view_bytes(parameters.astype(np.float32, copy=False))
-        with partial_path.open("wb") as file:
-            file.writelines(list_buffers(pack_payload(Chunks([values]))))
-        os.replace(partial_path, directory / f"model-{self.index}-{seconds:.4f}.bin")
+        model.register_forward_pre_hook(start_gradient)
+        next(model.children()).register_forward_hook(add_backward_hook)
+        return model
 
+    def record_finish(self, finish_time: float) -> None:
+        """Note when this worker had the final model, and its usage before the evaluation."""
+        self.record.finish_time = finish_time
+        for scope in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN):
+            self.record.add_usage(resource.getrusage(scope))
 
-def read_snapshot(path: Path) -> FloatVector:
-    return np.frombuffer(unpack_payload(path.read_bytes()), np.float32).copy()
+    def save_record(self) -> None:
+        (self.directory / "record.json").write_bytes(msgspec.json.encode(self.record))
+
+    def load_record(self) -> WorkerRecord:
+        record, path = WorkerRecord(self.index), self.directory / "record.json"
+        if path.exists():
+            record = msgspec.json.decode(path.read_bytes(), type=WorkerRecord)
+        else:
+            output = self.output_path.read_text(errors="replace")[-1000:]
+            record.errors.append(f"worker {self.index} did not finish: {output}")
+        if self.gradients_path.exists():
+            record.gradients = msgspec.json.Decoder().decode_lines(self.gradients_path.read_bytes())
+        if self.audit_path.exists():
+            record.audit_verdict = self.audit_path.read_text().rstrip().rpartition("\n")[2]
+        return record

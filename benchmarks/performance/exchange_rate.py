@@ -19,11 +19,19 @@ DDP_ROUNDS = 500
 
 
 def run_ddp_worker(index, arguments, directory):
-    """Time backward passes with the ring all-reduce, and with the peer comparison's hook."""
+    """Time backward passes with the ring all-reduce, and with a gather and a scatter."""
     import torch
     import torch.distributed as dist
 
-    from benchmarks.peers.systems.distributed import gather_mean
+    def gather_mean(tensor):
+        count, is_root = arguments.workers, index == 0
+        parts = [torch.empty_like(tensor) for _ in range(count)] if is_root else None
+        dist.gather(tensor, parts, dst=0)
+        means = [torch.stack(parts).mean(dim=0)] * count if is_root else None
+        dist.scatter(tensor, means, src=0)
+        future = torch.futures.Future()
+        future.set_result(tensor)
+        return future
 
     torch.set_num_threads(1)
     address = f"file://{directory}/store"
