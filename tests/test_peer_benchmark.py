@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from threadpoolctl import threadpool_limits
 
 pytest.importorskip("torch")
 
@@ -24,6 +25,12 @@ TASK = Task(scale=0.001, worker_count=4, site_count=2, min_shard_row_count=30_00
 WORKLOAD = replace(load_workloads()["reduced"], task=TASK)
 TASK_OPTIONS = "--scale 0.001 --worker-count 4 --site-count 2 --min-shard-row-count 30000"
 BENCHMARK = f"{sys.executable} -m benchmarks.peers"
+
+
+@pytest.fixture(autouse=True)
+def limit_threads():
+    with threadpool_limits(1):
+        yield
 
 
 @pytest.fixture(scope="module")

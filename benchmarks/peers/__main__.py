@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+from threadpoolctl import threadpool_limits
 
 from benchmarks.peers.comparison import format_table, search_round_count
 from benchmarks.peers.network import Link, get_site_address
@@ -150,6 +151,7 @@ def create_parser() -> argparse.ArgumentParser:
 def main() -> None:
     parser = create_parser()
     arguments = parser.parse_args()
+    threadpool_limits(1)
     try:
         has_failed = arguments.function(arguments)
     except (ValueError, OSError) as error:
