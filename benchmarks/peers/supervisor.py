@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from resource import struct_rusage
 
 import torch
+import torch._dynamo  # Otherwise each fork imports it for its first optimizer, in seconds.
 from threadpoolctl import threadpool_limits
 from xxhash import xxh3_64
 
