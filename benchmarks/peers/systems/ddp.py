@@ -7,7 +7,7 @@ import torch.distributed as dist
 from torch import nn
 
 from benchmarks.peers.models import compute_loss
-from benchmarks.peers.systems.exchange import create_gloo_group
+from benchmarks.peers.systems.exchange import create_gloo_options
 from benchmarks.peers.systems.peer import ShardLearner, join_peers, run_service, wait_for_peers
 from benchmarks.peers.trial import Worker
 
@@ -18,11 +18,10 @@ def train_model(worker: Worker) -> nn.Module:
     trial, batch_count = worker.trial, worker.trial.settings.batch_count
     learner, store = ShardLearner(worker), join_peers(worker)
     # init_process_group cannot select the address on which gloo listens.
-    group, backend_type = (
-        dist.ProcessGroup(store, worker.index, trial.task.worker_count),
-        dist.ProcessGroup.BackendType.GLOO,
-    )
-    backend = create_gloo_group(store, worker, range(group.size()), trial.timeout_seconds)
+    group = dist.ProcessGroup(store, worker.index, trial.task.worker_count)
+    backend_type = dist.ProcessGroup.BackendType.GLOO
+    options = create_gloo_options(worker, trial.timeout_seconds)
+    backend = dist.ProcessGroupGloo(store, worker.index, group.size(), options)
     group._set_default_backend(backend_type)
     group._register_backend(torch.device("cpu"), backend_type, backend)
     module = nn.parallel.DistributedDataParallel(

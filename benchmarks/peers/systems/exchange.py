@@ -42,13 +42,11 @@ class _Sum(NamedTuple):
     update: Update
 
 
-def create_gloo_group(
-    store: dist.Store, worker: Worker, members: Sequence[int], timeout_seconds: float
-) -> dist.ProcessGroupGloo:
+def create_gloo_options(worker: Worker, timeout_seconds: float) -> dist.ProcessGroupGloo._Options:
     options = dist.ProcessGroupGloo._Options()
     options._devices = [dist.ProcessGroupGloo.create_device(worker.trial.hosts[worker.index])]
     options._timeout = timedelta(seconds=timeout_seconds)
-    return dist.ProcessGroupGloo(store, members.index(worker.index), len(members), options)
+    return options
 
 
 class Exchange:
@@ -63,8 +61,7 @@ class Exchange:
         timeout_seconds: float,
     ) -> None:
         task, settings = worker.trial.task, worker.trial.settings
-        self._group = create_gloo_group(store, worker, members, timeout_seconds)
-        self._rank, self._hop_count = self._group.rank(), settings.hop_count
+        self._rank, self._hop_count = members.index(worker.index), settings.hop_count
         groups = groupby(range(len(members)), lambda rank: task.get_site(members[rank]))
         self._sites = [list(ranks) for _, ranks in groups]
         self._site = next(ranks for ranks in self._sites if self._rank in ranks)
@@ -73,6 +70,7 @@ class Exchange:
         self._stripes = extent.split(task.site_size * settings.stripes_per_worker)
         self._buffers: dict[tuple[int, int], Tensor] = {}
         self._executor = ThreadPoolExecutor(len(self._stripes))
+        self._pairs = self._connect_pairs(store, create_gloo_options(worker, timeout_seconds))
 
     def compute_mean(self, update: Update | None) -> Update:
         """Return the mean of the updates that are not None, with equal bits on every member."""
@@ -101,9 +99,27 @@ class Exchange:
         count = max(1, total.contributor_count)
         return Update(indexes.long(), rows.float().div_(count), dense.float().div_(count))
 
+    def _get_owners(self, stripe: int) -> list[int]:
+        return [site[stripe % len(site)] for site in self._sites]
+
+    def _connect_pairs(
+        self, store: dist.Store, options: dist.ProcessGroupGloo._Options
+    ) -> dict[int, dist.ProcessGroupGloo]:
+        """Create a group with each neighbor, concurrently. A larger group connects serially."""
+        groups = [self._site, *map(self._get_owners, range(len(self._stripes)))]
+        neighbors = {rank for ranks in groups if self._rank in ranks for rank in ranks}
+        neighbors.remove(self._rank)
+
+        def connect_pair(rank: int) -> tuple[int, dist.ProcessGroupGloo]:
+            pair_store = dist.PrefixStore(str(sorted([rank, self._rank])), store.clone())
+            return rank, dist.ProcessGroupGloo(pair_store, int(self._rank > rank), 2, options)
+
+        with ThreadPoolExecutor(len(neighbors) + 1) as executor:
+            return dict(executor.map(connect_pair, neighbors))
+
     def _reduce_stripe(self, stripe: int, own: _Sum) -> _Sum:
         """All receives start first: gloo sends only after the receiver's notification arrives."""
-        extent, owners = self._stripes[stripe], [site[stripe % len(site)] for site in self._sites]
+        extent, owners = self._stripes[stripe], self._get_owners(stripe)
         is_split = self._hop_count == 2
         extents = extent.split(len(owners)) if is_split else [extent] * len(owners)
         position = owners.index(self._rank)
@@ -141,7 +157,11 @@ class Exchange:
         self, ranks: Sequence[int], stripe: int, phase: int, message: Tensor
     ) -> list[dist.Work]:
         tag = stripe * len(_PHASES) + phase
-        return [self._group.send([message], rank, tag) for rank in ranks if rank != self._rank]
+        return [
+            self._pairs[rank].send([message], int(rank > self._rank), tag)
+            for rank in ranks
+            if rank != self._rank
+        ]
 
     def _start_receive(
         self, rank: int, stripe: int, phase: int, extent: _Extent
@@ -151,7 +171,7 @@ class Exchange:
         if (rank, tag) not in self._buffers:
             self._buffers[rank, tag] = _allocate_message(len(extent.rows), len(extent.dense))
         buffer = self._buffers[rank, tag]
-        work = self._group.recv([buffer], rank, tag)
+        work = self._pairs[rank].recv([buffer], int(rank > self._rank), tag)
 
         def finish_receive() -> _Sum:
             work.wait()
@@ -164,11 +184,12 @@ class Exchange:
             self._close_connections()
 
     def _close_connections(self) -> None:
-        """Fail the other members at once. gloo closes all connections when a wait times out."""
+        """Fail the other members at once. gloo closes a connection when a wait times out."""
         unused_tag = len(self._stripes) * len(_PHASES)
-        for rank in set(range(self._group.size())) - {self._rank}:
+        for rank, pair in self._pairs.items():
             with suppress(RuntimeError):
-                self._group.recv([torch.empty(1)], rank, unused_tag).wait(timedelta(milliseconds=1))
+                work = pair.recv([torch.empty(1)], int(rank > self._rank), unused_tag)
+                work.wait(timedelta(milliseconds=1))
 
 
 def _split_sum(value: _Sum, extents: Sequence[_Extent]) -> list[_Sum]:
