@@ -2,7 +2,7 @@
 
 The goals were 3x the best peer under faults, 2x over slow links, and parity on loopback. **The small model meets
 the second on emulated links and ties on loopback. The other goals are not met.**
-`benchmarks/peers/README.md` has the method and the results on the reporting seeds.
+`benchmarks/peers/README.md` of commit 5882aca has the method and the results on the reporting seeds. `peer-tuning.md` describes its replacement.
 
 ## Tuning (seed 100, single runs, two trials at a time on 16 cores each)
 
