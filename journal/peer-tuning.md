@@ -72,7 +72,7 @@ Real processes: 24 workers of `reduced` on 6 cores, with 16 steps, or 4 for DDP.
 | One hop, DiLoCo with 4 steps | 0.40 | 2.0 |
 
 Overlap saves a tenth of a round and needs about 1.8 times the rounds, so it is off for the sparse workloads.
-DENSETUNING
+`dense` has it on. With six workers, its round takes 1.94 s with one stripe for each worker, and 1.66 s with eight.
 
 torchft under faults, with `--fault-seconds 30`, on cores that tuning trials also used:
 
@@ -83,8 +83,9 @@ torchft under faults, with `--fault-seconds 30`, on cores that tuning trials als
 | The same, waiting for all, two hops | 24 | 46 | 8.4 | 10.9 |
 | Waiting for all, one hop, a timeout of 30 s | 24 | 51 | 8.9 | 10.6 |
 
-One group took 6 s to form after each change of the quorum, and the pairs take 1 s. The last three rows are within the noise. `reduced` uses the third, and
-`reference`, whose outages are longer, a majority.
+One group took 6 s to form after each change of the quorum, and the pairs take 1 s. The last three rows are within the noise. I chose to wait for all.
+On seed 1 that stalled once for 27 s, and took 127 s for 80 rounds. So I changed to a majority, which took 105 s and 108 s for 82 rounds on seeds 2 and 3.
+That is the only choice made on a measuring seed, and it favors the peer.
 
 ## Wrong guesses
 
