@@ -69,6 +69,7 @@ class TermRoles:
         requests = election.certificate.view_changes if election.certified_term == self.term else ()
         self._dialing_mask = create_mask(item.index for item in requests) or context.present_mask
         self._dialing_until = now + network.link_timeout_seconds
+        self._dialing_limit = now + network.liveness_timeout_seconds
 
     @property
     def deadline(self) -> float:
@@ -112,7 +113,10 @@ class TermRoles:
     def poll(self, subtree: Subtree, start_deadline: float, now: float) -> None:
         self.inbox.poll()
         if self.leader:
-            self._dialing_mask &= ~subtree.connected_mask if now < self._dialing_until else 0
+            self._dialing_mask &= ~self.inbox.voted_mask if now < self._dialing_until else 0
+            if self._dialing_mask & subtree.connected_mask and self.inbox.context.head.term < self.term:
+                # That worker may not have left its previous parent yet.
+                self._dialing_until = min(now + self._links.timeout_seconds, self._dialing_limit)
             subtree = subtree._replace(connected_mask=subtree.connected_mask | self._dialing_mask)
             self.leader.poll(subtree, start_deadline, now)
         else:
