@@ -114,7 +114,10 @@ class TermRoles:
         self.inbox.poll()
         if self.leader:
             self._dialing_mask &= ~self.inbox.voted_mask if now < self._dialing_until else 0
-            if self._dialing_mask & subtree.connected_mask and self.inbox.context.head.term < self.term:
+            if (
+                self._dialing_mask & subtree.connected_mask
+                and self.inbox.context.head.term < self.term
+            ):
                 # That worker may not have left its previous parent yet.
                 self._dialing_until = min(now + self._links.timeout_seconds, self._dialing_limit)
             subtree = subtree._replace(connected_mask=subtree.connected_mask | self._dialing_mask)

@@ -30,8 +30,6 @@ from gradmesh.protocol.wire.status import WaitReason
 
 # A worker counts as slow once it has been late in this many rounds in a row.
 _LATE_ROUND_COUNT = 4
-# Below the limit at which the workers of a defended job end a term.
-_MAX_EXTRA_ENTRY_COUNT = 30
 
 
 @dataclass(slots=True)
@@ -203,14 +201,6 @@ class Leader:
             return None
         mask = create_mask(index for index, vote in votes.items() if not vote.incarnation)
         mask &= context.present_mask
-        for link in (link for link in links.live_links if link.peer not in votes):
-            if link.state.term < context.term and link.state.subtree:
-                # Its round trip is longer than a term, so it would never find the leader.
-                if entry_count < 2 * length + _MAX_EXTRA_ENTRY_COUNT:
-                    return None
-            elif link.is_dialed and link.state.path is None and link.head.term == context.term:
-                # It follows the log, but can take part only if the others dial it.
-                mask |= (not context.roster.is_defended) << link.peer
         terms = context.roster.list_successor_terms(context.term, first.present_mask)
         leaders = {
             t: context.roster.get_leader(t) for t in terms if context.roster.can_sign(t, mask)
