@@ -23,7 +23,6 @@ class AverageUpdate:
     """One round's update of the averages of all inputs.
 
     Attributes:
-        rates: The weight of each push in its next average.
         losses: The next averages of the training losses.
         decayed: The next averages if nothing of the pushes is applied.
     """
@@ -39,7 +38,7 @@ class AverageUpdate:
         self._weights = weights.tolist()
         self._counts = [1 + (average.push_count if average else 0) for average in averages]
         # The first push is its own average, so a child gains nothing by changing its parent.
-        self.rates = rates = np.maximum(1 / np.array(self._counts), 1 - smoothing)
+        rates = np.maximum(1 / np.array(self._counts), 1 - smoothing)
         self._increments, self.losses = pushes.scale_rows(rates), rates * losses
         previous, decays = Folds(*map(np.zeros_like, pushes)), 1 - rates
         for row, average in enumerate(averages):

@@ -156,7 +156,7 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
     # A score is convex, so it stays below the line between those for the factors 0 and 1.
     before, after = compute_scores(decayed), compute_scores(measured)
     # A push within the radius passes also if the radius has fallen below the average.
-    headroom = np.maximum(1 - before, update.rates)
+    headroom = np.maximum(1 - before, 1 - settings.tracking.smoothing)
     factors = headroom / np.maximum(after - before, headroom)
     max_lengths = _compute_max_sum_length(inputs, roster) * limits * expected.allowances
     max_lengths[[len(item.weights) == 1 for item in inputs]] = math.inf
