@@ -15,12 +15,12 @@ import statistics
 import sys
 from pathlib import Path
 
-from benchmarks.attacks.data import FRAUD_RATES, LONG_TASK, SEPARABLE_TASK
+from benchmarks.attacks.data import FRAUD_RATES, LONG_TASK, SMALL_TASKS
 from benchmarks.attacks.placement import PLACEMENTS
 from benchmarks.attacks.suite import GROUPS, list_cases
 from benchmarks.attacks.trials import WEIGHT_TEST, Trial, run_trials
 
-DATA_NAMES = (LONG_TASK, SEPARABLE_TASK, WEIGHT_TEST, *FRAUD_RATES)
+DATA_NAMES = (LONG_TASK, *SMALL_TASKS, WEIGHT_TEST, *FRAUD_RATES)
 
 
 def parse_arguments():

@@ -20,7 +20,6 @@ from gradmesh.provisioning.preflight import check_job
 
 LONG_TASK = "long"
 LONG_TASK_ROUNDS = 256
-SEPARABLE_TASK = "separable"
 LOOP_MODEL = "loop"
 LOOP_TABLE = '[model]\nfactory = "benchmarks.attacks.loop_model:create_trainer"\nl2 = 5e-4\n'
 HOLDOUT_ROW_COUNT = 100_000
@@ -129,17 +128,37 @@ def write_transactions(directory, name, worker_count, seed):
     pq.write_table(pa.concat_tables(holdout_parts), directory / "holdout.parquet")
 
 
-def write_separable_task(directory, worker_count, seed):
+def sample_separable_rows(row_count, index, generator):
     """A twentieth of the rows are frauds, whose mean is 2.5 in four of eight features."""
+    labels = generator.random(row_count) < 0.05
+    columns = {f"value_{i}": generator.normal(2.5 * labels * (i < 4)) for i in range(8)}
+    return pa.table(columns | {"label": labels})
+
+
+def sample_own_keys(row_count, index, generator):
+    """Every row has one of 40 keys that no other worker has, and that mostly decide its label."""
+    keys, values = generator.integers(40, size=row_count), generator.normal(size=row_count)
+    labels = generator.normal(-1.5, 1.5, 40)[keys] + values > generator.logistic(size=row_count)
+    return pa.table(
+        {"key": np.char.add(f"w{index}-", keys.astype(str)), "value": values, "label": labels}
+    )
+
+
+SMALL_TASKS = {"separable": sample_separable_rows, "own_keys": sample_own_keys}
+
+
+def write_small_task(directory, name, worker_count, seed):
     (directory / "shards").mkdir(parents=True)
-    generator = np.random.default_rng(DATA_SEED_OFFSET + seed)
-    sizes = {f"shards/{index:04}": 3000 for index in range(worker_count)}
-    for name, size in (
-        sizes | {"holdout": HOLDOUT_ROW_COUNT // worker_count * worker_count}
-    ).items():
-        labels = generator.random(size) < 0.05
-        columns = {f"value_{i}": generator.normal(2.5 * labels * (i < 4)) for i in range(8)}
-        pq.write_table(pa.table(columns | {"label": labels}), directory / f"{name}.parquet")
+    generator, holdout_size = (
+        np.random.default_rng(DATA_SEED_OFFSET + seed),
+        HOLDOUT_ROW_COUNT // worker_count,
+    )
+    tables = [SMALL_TASKS[name](4000 + holdout_size, i, generator) for i in range(worker_count)]
+    for index, table in enumerate(tables):
+        pq.write_table(table[holdout_size:], directory / "shards" / f"{index:04}.parquet")
+    pq.write_table(
+        pa.concat_tables(t[:holdout_size] for t in tables), directory / "holdout.parquet"
+    )
 
 
 def format_job(name, worker_count, model, seed, has_early_stopping):
@@ -180,8 +199,8 @@ def load_task(root, commit, name, worker_count, model, seed, has_early_stopping=
             shutil.rmtree(directory, ignore_errors=True)
             if name == LONG_TASK:
                 write_long_task(directory, worker_count, seed)
-            elif name == SEPARABLE_TASK:
-                write_separable_task(directory, worker_count, seed)
+            elif name in SMALL_TASKS:
+                write_small_task(directory, name, worker_count, seed)
             else:
                 write_transactions(directory, name, worker_count, seed)
         if not plan_path.exists():

@@ -64,12 +64,10 @@ GROUPS = {
     ),
     "oracle": list_cases(sweep_directions(f"{OVERSHOOT} has_holdout=true", *LOSS_DIRECTIONS)),
     "victim": list_cases(
-        sweep_key(
-            "gradient_offset scale=0.95 has_holdout=true",
-            "direction",
-            "ascent",
-            "newton shape=even",
-        ),
+        [
+            "gradient_offset scale=0.95 has_holdout=true direction=ascent",
+            f"{OVERSHOOT} has_holdout=true direction=ascent shape=metric",
+        ],
         has_victim=True,
     ),
     "aggregators": list_cases(

@@ -90,7 +90,7 @@ def test_a_false_validation_loss_selects_an_early_model():
 
 @pytest.mark.parametrize("field", ["no_successor", "successor"])
 def test_a_false_decision_keeps_an_undefended_job_under_its_leader(field):
-    attack, role, topology = "model_offset", "leader:2", create_topology([6])
+    attack, role, topology = "model_scale scale=0.5", "leader:2", create_topology([6])
     baseline = run_attack(topology)
     assert not list_harms(run_attack(topology, attack, role), baseline)
     assert list_harms(

@@ -45,7 +45,7 @@ ACCOUNT_TYPE = np.dtype(
         ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
         ("clipped_weight", "<f8"),  # A moving average of what the clip has removed.
-        ("clipped_factor", "<f8"),  # The same times the schedule's factors, and not discounted.
+        ("clipped_rate", "<f8"),  # The same in the unit of `debt`, and not discounted.
         ("validation_loss", "<f8"),  # Its latest, and that of the best version on the same rows.
         ("reference_loss", "<f8"),
         ("is_compared", "?"),  # Whether those two count.
@@ -139,6 +139,7 @@ def record_step(
     _discount_values(accounts["recent_deficit"], recent_discount)
     for index, clip_factor in round_sum.clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
+        accounts["clipped_rate"][index] += round_sum.rate * (1 - clip_factor)
     if errors is not None:
         accounts["deficit"] += factor / memory * errors * is_absent
         accounts["recent_deficit"] += recent_discount * errors

@@ -46,7 +46,7 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     retained = (1 - accounts["clipped_weight"]).clip(0, 1)
     # A model that has not converged still lacks what an ended clip has removed.
     retained = retained.clip(
-        max=1 - (accounts["clipped_factor"] / (model.scheduled_factor or 1)).clip(max=1)
+        max=1 - (accounts["clipped_rate"] / (model.scheduled_rate or 1)).clip(max=1)
     )
     indexes = np.flatnonzero(workers["is_member"] & ~workers["is_empty"]).tolist()
     # A clip that applies to all workers alike changes no weight.

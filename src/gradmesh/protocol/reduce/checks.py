@@ -4,6 +4,7 @@ A worker asks in its vote, once the log has the digest of the sum. The aggregato
 signed inputs, along the path of that vote.
 """
 
+import dataclasses
 import random
 from dataclasses import dataclass, field
 from functools import partial
@@ -83,8 +84,12 @@ class SumChecker:
         has_voted = header.parent == previous.head and bool(voter_mask >> self._index & 1)
         path = _list_sums(context, parent) if has_voted else {}
         if check := self._check:
-            self._update_check(check, path, has_voted, now)
+            self._update_check(
+                check, path if header.term == check.entry.term else {}, has_voted, now
+            )
         if path and header.term == context.term and not self._check:
+            # A view change may have started that term after the previous entry.
+            previous = dataclasses.replace(previous, term=context.term, roster=context.roster)
             self._start_check(previous, context.head, path, now)
         if self._failed_check and not context.clip_state.accepts_failed_check(
             self._index, self._failed_check
