@@ -191,7 +191,7 @@ def test_a_worker_that_returns_at_the_last_position_causes_a_restore():
     simulator.remove_fault(kill)
     simulator.run_until_finished()
     ledger = get_final_state(simulator).ledger
-    assert ledger.extension_rounds > 100
+    assert ledger.extension_rounds == ledger.workers["missed_count"][3] > 0
     assert not ledger.model.selected_position
     assert_equal_weights(simulator)
 

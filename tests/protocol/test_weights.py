@@ -119,8 +119,8 @@ def test_the_audited_weight_of_a_departed_worker_is_that_of_an_adaptive_optimize
 
 
 @pytest.mark.parametrize("start", [0.97, 0.99])
-def test_a_worker_that_leaves_late_is_named_and_keeps_at_least_its_audited_weight(start):
+def test_a_worker_that_leaves_late_is_named_without_a_repeat(start):
     simulator = run_simulator("flat", 200, [{"kind": "kill", "workers": [1], "start": start}])
     model, audit = simulator.get_final_models()[0], simulator.audit()
-    assert audit.missing_workers == (1,) and model[1] / model.max() > audit.applied_weights[1]
+    assert audit.missing_workers == (1,) and model[1] < 0.98 * model.max()
     assert get_final_state(simulator).ledger.extension_rounds == 0

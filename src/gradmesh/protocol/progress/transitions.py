@@ -118,8 +118,10 @@ class _TransitionBuilder:
         ledger.needs_validation = is_running and stopping.is_validation_due(settings, position)
         is_synchronous = ledger.needs_validation or is_last_part(settings, position)
         # A small job is reproducible until a worker is too slow even for one minibatch a round.
-        max_age = int(self._has_slow_worker) if is_small_job(workers) else settings.max_total_age
-        ledger.max_total_age = 0 if is_synchronous else min(max_age, settings.max_total_age)
+        max_age = settings.max_total_age
+        if is_small_job(workers):
+            max_age = self._has_slow_worker * max_age // 2
+        ledger.max_total_age = 0 if is_synchronous else max_age
         ledger.worker_bytes = workers.tobytes()
         self._plan_checkpoints()
         return Transition(ledger, self._update, tuple(self._events))

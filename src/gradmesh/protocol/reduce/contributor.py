@@ -22,7 +22,7 @@ from gradmesh.protocol.wire.pushes import Contribution
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
 # A worker may compute for this much of a typical round longer than most workers do.
-_SLACK_ROUNDS = 0.25
+_SLACK_ROUNDS = 0.1
 _DURATION_SAMPLE_COUNT = 3
 
 
