@@ -22,6 +22,7 @@ class AuditReport(Struct, frozen=True):
             audit incomplete.
         failed_checks: For each aggregator that has failed a check, the workers that have signed
             that. An honest one fails a check if it ends before it has answered.
+        has_unverified_weights: Whether an earlier release may have hidden an absence.
     """
 
     passed: bool
@@ -36,3 +37,4 @@ class AuditReport(Struct, frozen=True):
     altered_sums: tuple[int, ...] = ()
     removed_workers: dict[int, int] = {}
     failed_checks: dict[int, list[int]] = {}
+    has_unverified_weights: bool = False

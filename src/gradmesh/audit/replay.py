@@ -82,6 +82,7 @@ def audit_durable_states(
         underweighted_workers=list_underweighted_workers(summary.applied_weights),
         clipped_workers=tuple(summary.clipped_workers),
         removed_workers=dict(summary.removed_workers),
+        has_unverified_weights=summary.has_unverified_weights,
     )
 
 

@@ -14,7 +14,11 @@ def get_applied_weights(status: WorkerStatus) -> dict[int, float]:
 def get_weight_summary(status: WorkerStatus) -> WeightSummary:
     clipped = {m.index: m.effective_weight for m in status.members if m.is_limited}
     return WeightSummary(
-        get_applied_weights(status), status.missing_workers, clipped, status.removed_workers
+        get_applied_weights(status),
+        status.missing_workers,
+        clipped,
+        status.removed_workers,
+        status.has_unverified_weights,
     )
 
 

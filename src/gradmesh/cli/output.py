@@ -148,12 +148,14 @@ def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -
 
 
 def print_audit(report: "AuditReport") -> None:
-    from gradmesh.worker.events import describe_removed_workers
+    from gradmesh.worker.events import UNVERIFIED_WEIGHTS_MESSAGE, describe_removed_workers
 
     error = "unknown" if report.relative_error is None else f"{report.relative_error:.3g}"
     print(f"audit: {report.verdict}; relative error {error}")
     if weights := report.applied_weights.values():
         print(f"  applied weights: {min(weights):.3f} to {max(weights):.3f} of the objective's")
+    if report.has_unverified_weights:
+        print(f"  {UNVERIFIED_WEIGHTS_MESSAGE}")
     print_underweighted(report.applied_weights, indent="  ")
     for index in report.altered_sums:
         print(f"  altered: the sum of worker {index} differs from the logs of the workers in it")

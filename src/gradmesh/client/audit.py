@@ -198,12 +198,12 @@ def convert_verdict(
 
 
 def add_applied_weights(report: JobAudit, view: WorkerStatus | None) -> JobAudit:
-    weights, _, clipped, removed = get_weight_summary(view) if view else WeightSummary({})
-    underweighted = list_underweighted_workers(weights)
+    summary = get_weight_summary(view) if view else WeightSummary({})
     return replace(
         report,
-        applied_weights=weights,
-        underweighted_workers=underweighted,
-        clipped_workers=tuple(clipped),
-        removed_workers=dict(removed),
+        applied_weights=summary.applied_weights,
+        underweighted_workers=list_underweighted_workers(summary.applied_weights),
+        clipped_workers=tuple(summary.clipped_workers),
+        removed_workers=dict(summary.removed_workers),
+        has_unverified_weights=summary.has_unverified_weights,
     )

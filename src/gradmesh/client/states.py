@@ -7,9 +7,11 @@ from typing import TypeVar
 from gradmesh.audit.authenticity import StateVerifier
 from gradmesh.audit.replay import select_newest_state
 from gradmesh.client.run_directory import RunDirectory
+from gradmesh.migration.context import JobContext
 from gradmesh.migration.state_directories import select_readable_store
+from gradmesh.migration.verification import attach_start_checkpoint, remove_forged_states
 from gradmesh.paths import path_exists
-from gradmesh.protocol import Finding, Membership, Store, StoredState, read_stored_state
+from gradmesh.protocol import Checkpoint, Finding, Membership, Store, StoredState, read_stored_state
 from gradmesh.provisioning.kit import (
     CERTIFICATE_FILE_NAME,
     MANIFEST_FILE_NAME,
@@ -42,9 +44,10 @@ def read_state_directory(
     def convert_store(store: Store) -> ResultType | None:
         if not is_state_directory(directory):
             return None
-        store = select_readable_store(directory, store)
-        settings = read_manifest(directory).create_protocol_settings()
-        state = read_stored_state(store, settings, read_membership(directory, ()))
+        manifest, membership = read_manifest(directory), read_membership(directory, ())
+        context = JobContext(manifest, manifest.create_protocol_settings(), membership)
+        store = select_readable_store(directory, store, context)
+        state = read_stored_state(store, context.settings, membership)
         return convert(store, state) if state else None
 
     try:
@@ -85,11 +88,18 @@ def _read_authentic_states(
 ) -> Iterator[tuple[int, StoredState]]:
     """A forged state counts as an empty one. `membership` gets the states' amendments."""
     signer = CertificateSigner(kit.manifest.job_id, kit.credentials, membership)
-    verifier = StateVerifier(kit.manifest.create_protocol_settings(), membership, signer)
-    for index in sorted(indexes):
-        state = read_durable_state(run.get_state_directory(index), handle_corruption)
-        if state and state.hard_state.owner.index == index and verifier.is_authentic(state):
-            yield index, state
+    context = JobContext(kit.manifest, kit.manifest.create_protocol_settings(), membership)
+    verifier = StateVerifier(context.settings, membership, signer)
+
+    def iterate_states() -> Iterator[tuple[StoredState, Checkpoint | None]]:
+        for index in sorted(indexes):
+            directory = run.get_state_directory(index)
+            pair = read_state_directory(directory, attach_start_checkpoint, handle_corruption)
+            if pair and pair[0].hard_state.owner.index == index and verifier.is_authentic(pair[0]):
+                yield pair
+
+    for state in remove_forged_states(iterate_states(), context, signer):
+        yield state.hard_state.owner.index, state
 
 
 def read_findings(run: RunDirectory, indexes: Iterable[int]) -> tuple[Finding, ...]:

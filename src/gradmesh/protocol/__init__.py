@@ -27,6 +27,7 @@ from gradmesh.protocol.progress.job_state import (
 )
 from gradmesh.protocol.progress.ledger import Ledger, resume_ledger
 from gradmesh.protocol.progress.replica import replay_log
+from gradmesh.protocol.progress.schedule import sum_remaining_factors
 from gradmesh.protocol.progress.stored_state import (
     StoredState,
     create_stored_state,
@@ -220,6 +221,7 @@ __all__ = [
     "replay_log",
     "replay_total",
     "resume_ledger",
+    "sum_remaining_factors",
     "summarize_weights",
     "write_checkpoint",
 ]

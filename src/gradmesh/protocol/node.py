@@ -38,7 +38,7 @@ from gradmesh.protocol.roles import TermRoles
 from gradmesh.protocol.waiting import WaitReport
 from gradmesh.protocol.wire import messages
 from gradmesh.protocol.wire.actions import Action, Log
-from gradmesh.protocol.wire.entries import TERMS_PER_VERSION, Header
+from gradmesh.protocol.wire.entries import Header
 from gradmesh.protocol.wire.learning import Learner, LearnerState
 from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.messages import Message, Packet, PeerState
@@ -137,7 +137,7 @@ class Node:
     @property
     def committed_version(self) -> int:
         """The number of amendments that a quorum has logged."""
-        return self.committed_state.entry.term // TERMS_PER_VERSION
+        return self.committed_state.ledger.membership_version
 
     @property
     def durable_amendments(self) -> tuple[bytes, ...]:

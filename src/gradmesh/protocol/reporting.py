@@ -48,6 +48,7 @@ def create_status(node: Node) -> WorkerStatus:
         ),
         missing_workers=summary.missing_workers if node.is_finished else (),
         removed_workers=dict(summary.removed_workers),
+        has_unverified_weights=summary.has_unverified_weights,
         members=members,
         clock=state.plan.position,
         findings=tuple(dict.fromkeys(findings + node.notices.list_findings())),

@@ -60,11 +60,11 @@ class Disk(ReadableDisk, Protocol):
 
 
 class DirectoryReader:
-    """Reads the files of a directory without a lock. `suffix` is appended to each name."""
+    """Reads the files of a directory without a lock."""
 
-    def __init__(self, path: Path, suffix: str = "") -> None:
+    def __init__(self, path: Path) -> None:
         self.path = path
-        self.get_path: Callable[[str], Path] = lru_cache(lambda name: path / f"{name}{suffix}")
+        self.get_path: Callable[[str], Path] = lru_cache(lambda name: path / name)
 
     def list_names(self) -> list[str]:
         try:

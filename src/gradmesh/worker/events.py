@@ -8,6 +8,9 @@ from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.publication import TrainedModel
 
 # Waiting for gradients is not logged, because it is normal in every long round.
+UNVERIFIED_WEIGHTS_MESSAGE = (
+    "the weights are unverified, because an earlier release did not record every absence"
+)
 _WAIT_MESSAGES: dict[WaitReason | None, str] = {
     "quorum": "no quorum of the members is connected",
     "start": "not all members have started",
@@ -41,6 +44,8 @@ def describe_result(result: TrainedModel) -> Log:
         message = f"the final model lacks data of workers {missing}"
     elif clipped:
         message = f"clipping lowered the weight of workers {list(clipped)}"
+    if result.has_unverified_weights:
+        message += f"; {UNVERIFIED_WEIGHTS_MESSAGE}"
     message = "; ".join([message, *describe_removed_workers(result.removed_workers)])
     return Log("finished", message, is_warning=bool(missing or clipped))
 

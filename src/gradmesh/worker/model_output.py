@@ -23,6 +23,8 @@ def save_trained_model(path: Path, manifest: Manifest, trained: TrainedModel) ->
         "clipped_workers": tuple(trained.clipped_workers),
         "removed_workers": dict(trained.removed_workers),
     }
+    if trained.has_unverified_weights:
+        fields["has_unverified_weights"] = True
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
     metadata["job_id"] = manifest.job_id
     save = save_onnx_model if is_onnx_path(path) else save_model

@@ -7,7 +7,9 @@ from functools import partial
 from pathlib import Path
 
 from gradmesh.arrays import FloatVector
-from gradmesh.migration.state_directories import upgrade_directory
+from gradmesh.migration.context import JobContext
+from gradmesh.migration.state_directories import read_old_version, upgrade_directory
+from gradmesh.migration.verification import StartVerifier
 from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import (
     TICKS_PER_TIMEOUT,
@@ -66,8 +68,10 @@ def run_learner(
     ):
         observer, membership = create_observer(index), kit.create_membership()
         write_manifest(state_directory, kit)
-        upgrade_directory(state_directory, disk)
+        context = JobContext(manifest, settings, membership)
         with explain_amendment_conflict():
+            for event in upgrade_directory(disk, counter, index, context, create_initial_model):
+                write_log(event_log, event)
             recovery = recover_worker(
                 disk,
                 counter,
@@ -87,9 +91,12 @@ def run_learner(
             condition = recovery.get_condition(consume_first_start(kit))
             arguments = (recovery.state, recovery.store, learner, signer, condition)
             incarnation = 1 + secrets.randbelow(2**62 - 1)
+            verifier = StartVerifier(context, recovery.state.hard_state.owner, signer)
+            verify_start = partial(verifier.verify_offer, partial(read_old_version, disk, context))
 
             def create_node(node_type: Callable[..., Node]) -> Node:
-                return node_type(settings, membership, *arguments, incarnation, clock.read_time())
+                now = clock.read_time()
+                return node_type(settings, membership, *arguments, incarnation, now, verify_start)
 
             node = create_node(Node)
             parameter_count = recovery.state.hard_state.owner.parameter_count

@@ -36,6 +36,7 @@ class TrainedModel(Struct, frozen=True):
         missing_workers: The members whose weight is too low through absence.
         clipped_workers: The fraction of its weight that each clipped member has retained.
         removed_workers: The last round of each former member whose training is in the model.
+        has_unverified_weights: Whether an earlier release may have hidden an absence.
     """
 
     model: FloatVector
@@ -46,6 +47,7 @@ class TrainedModel(Struct, frozen=True):
     missing_workers: tuple[int, ...]
     clipped_workers: Mapping[int, float]
     removed_workers: Mapping[int, int] = {}
+    has_unverified_weights: bool = False
 
 
 def describe_model(model: FloatVector, state: JobState, membership: Membership) -> TrainedModel:

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
-from gradmesh.protocol.wire.entries import Entry, EntryId, Header, SignedHeader
+from gradmesh.protocol.wire.entries import TERMS_PER_VERSION, Entry, EntryId, Header, SignedHeader
 from gradmesh.protocol.wire.records import Location, Store, decode_record
 
 # Older entries are read from the disk when a neighbor or the replica needs them.
@@ -51,6 +51,7 @@ class ReplicatedLog:
 
     Attributes:
         public_head: The head, or its parent while the leader syncs an entry that it has created.
+        first_version: The amendments that precede a base of term 0.
     """
 
     def __init__(self, base: EntryId, items: Sequence[LogItem], committed_index: int) -> None:
@@ -58,6 +59,11 @@ class ReplicatedLog:
         self._items = list(items)
         self.head = self.public_head = items[-1].id if items else base
         self.committed_index = committed_index
+        self.first_version = 0
+
+    def get_membership_version(self, index: int) -> int:
+        term = self.get_id(index).term
+        return term // TERMS_PER_VERSION if term else self.first_version
 
     def get_item(self, index: int) -> LogItem:
         assert index > self.base.index

@@ -32,9 +32,10 @@ def count_votes(
 ) -> VoteCount:
     """`votes` are those for the head of `log` in `term`."""
     voter_mask, roster = create_mask(votes), rosters.get_roster(term)
-    committed_term = log.get_id(log.committed_index).term
+    committed_version = log.get_membership_version(log.committed_index)
     # A copy of a kit looks like a first start, so that proves nothing of a long-standing member.
-    old_mask = rosters.get_roster(committed_term).mask if log.committed_index else 0
+    old_roster = rosters.get_roster(committed_version * TERMS_PER_VERSION)
+    old_mask = old_roster.mask if log.committed_index else 0
     untrusted = {
         index: vote.start_version
         for index, vote in votes.items()
@@ -44,12 +45,10 @@ def count_votes(
     intact = [v.start_version for v in votes.values() if v.is_starting and not v.incarnation]
     start_version = max([*untrusted.values(), *intact], default=0)
     waived_mask = create_mask(
-        roster.membership.list_waived_workers(
-            committed_term // TERMS_PER_VERSION, votes, start_version
-        )
+        roster.membership.list_waived_workers(committed_version, votes, start_version)
     )
     required_mask = 0
-    for member_mask in rosters.list_member_masks(log.head.term // TERMS_PER_VERSION, term):
+    for member_mask in rosters.list_member_masks(log.get_membership_version(log.head.index), term):
         if _may_contain_quorum(member_mask & ~trusted_mask, member_mask):
             required_mask |= member_mask & ~voter_mask & ~waived_mask
     return VoteCount(roster.is_quorum(voter_mask), required_mask, waived_mask)

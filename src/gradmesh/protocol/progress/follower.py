@@ -12,7 +12,7 @@ from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.progress.job_state import JobState, decode_job_state
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.checkpoints import Checkpoint, read_checkpoint
-from gradmesh.protocol.wire.entries import TERMS_PER_VERSION, CheckpointId, EntryId
+from gradmesh.protocol.wire.entries import CheckpointId, EntryId
 from gradmesh.protocol.wire.messages import CheckpointOffer, Entries, PrematureMessageError
 from gradmesh.protocol.wire.records import Store
 from gradmesh.protocol.wire.vectors import compute_stripe_digests
@@ -64,7 +64,7 @@ class Follower:
         try:
             entries = message.entries if log.accepts_chain(chain) else ()
         except LogConflictError:
-            self._resolve_conflict(chain[-1].id, now)
+            self._resolve_conflict(chain[-1].id, chain[-1].header.plan.round, now)
             return
         for entry in entries:
             if log.has_entry(entry.header.parent) and not log.has_entry(entry.id):
@@ -84,7 +84,9 @@ class Follower:
         try:
             self._log.check_descendant(entry)
         except LogConflictError:
-            if not self._resolve_conflict(offer.proof.id if offer.proof else entry, now):
+            proof = offer.proof
+            newer, round_number = (proof.id, proof.header.plan.round) if proof else (entry, 0)
+            if not self._resolve_conflict(newer, round_number, now):
                 return
         self._offers[peer] = offer
 
@@ -136,12 +138,14 @@ class Follower:
             self._job_log.replace_log(checkpoint, state)
             self._handle_head(now)
 
-    def _resolve_conflict(self, newer: EntryId, now: float) -> bool:
-        """Give up the own log, and return True, if it has no entry or has been waived."""
+    def _resolve_conflict(self, newer: EntryId, round_number: int, now: float) -> bool:
+        """Give up the own log, and return True, if no entry or round is lost, or after a waiver."""
         log, membership = self._log, self._verifier.rosters.membership
-        committed_term = log.get_id(log.committed_index).term
-        waived_indexes = membership.list_waived_workers(committed_term // TERMS_PER_VERSION)
-        if not committed_term or self._job_log.owner.index in waived_indexes:
+        version = log.get_membership_version(log.committed_index)
+        waived_indexes = membership.list_waived_workers(version)
+        min_round = self._job_log.committer.hard_state.min_round
+        is_superseded = not log.get_id(log.committed_index).term and round_number >= min_round
+        if is_superseded or self._job_log.owner.index in waived_indexes:
             self._job_log.replace_log(None, None)
             self._handle_head(now)
             return True

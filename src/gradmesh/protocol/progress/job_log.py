@@ -43,6 +43,7 @@ class JobLog:
         self.owner = stored.hard_state.owner
         self.states = dict(stored.states)
         self.log = ReplicatedLog(stored.base, stored.entries, stored.committed_index)
+        self.log.first_version = stored.committed.ledger.membership_version
         self.committer = Committer(
             store,
             self.log,
@@ -93,6 +94,7 @@ class JobLog:
         """Begin again after a checkpoint that has `state`, or at the job's initial state."""
         state = state or create_job_state(self._settings, self._membership)
         self.log.clear_entries(state.entry)
+        self.log.first_version = state.ledger.membership_version
         self.states = {state.entry.index: state}
         self.loss_count += 1
         self.committer.void_entries()

@@ -40,6 +40,7 @@ class Ledger(Struct, kw_only=True, dict=True):
         departure_count: The checkpoints that departures have caused since then.
         contributors: Those of the entry, if it is a step.
         has_result: Whether the model is final, certified or not.
+        has_unverified_weights: Whether the log starts after steps whose contributors are unknown.
     """
 
     model: ModelProgress
@@ -66,6 +67,7 @@ class Ledger(Struct, kw_only=True, dict=True):
     required: bytes = b""
     needs_validation: bool = False
     has_result: bool = False
+    has_unverified_weights: bool = False
 
     @property
     def workers(self) -> Table:
@@ -131,16 +133,19 @@ def resume_ledger(
     applied_weights: Mapping[int, float] | None = None,
     clipped_workers: Mapping[int, float] | None = None,
     debts: Mapping[int, float] | None = None,
+    absent_counts: Mapping[int, int] | None = None,
     extension_rounds: int = 0,
     selected_position: int | None = None,
     is_finished: bool = False,
+    has_unverified_weights: bool = False,
 ) -> Ledger:
     """Return the ledger of a log that starts at `entry_index`, after all of `membership`.
 
     Args:
         cursors: A worker whose cursor is above 0 has trained, also if it is no member.
         applied_weights: As in `WeightSummary`, like `clipped_workers`. The default is 1.
-        debts: The part of the learning rate so far that each worker has missed.
+        debts: The part of the learning rate so far that each worker has missed, in any rounds.
+        absent_counts: The length of each absence that has not ended.
         selected_position: That of a finished job's model, if it is an earlier version.
     """
     workers = np.zeros(membership.index_count, WORKER_TYPE)
@@ -157,7 +162,11 @@ def resume_ledger(
     for index, weight in (applied_weights or {}).items():
         accounts["deficit"][index] = max(0, 1 - weight - accounts["clipped_weight"][index])
     for index, debt in (debts or {}).items():
-        accounts["debt"][index], workers["missed_count"][index] = debt * factor_sum, debt * position
+        accounts["debt"][index] = accounts["missed_factor"][index] = debt * factor_sum
+    for index, count in (absent_counts or {}).items():
+        accounts["absent_count"][index] = count
+    accounts["had_outage"] = accounts["debt"] > 0
+    workers["missed_count"] = accounts["had_outage"] * position
     has_trained = accounts["cursor"] > 0
     accounts["first_round"], accounts["last_round"] = has_trained, has_trained * round_number
     accounts["step_count"] = accounts["cursor"] // settings.local_steps
@@ -177,6 +186,7 @@ def resume_ledger(
         required=b"" if is_finished else encode_mask(pack_mask(workers["is_member"])),
         needs_validation=not is_finished and stopping.is_validation_due(settings, position),
         has_result=is_finished,
+        has_unverified_weights=has_unverified_weights,
     )
 
 

@@ -26,12 +26,14 @@ class WeightSummary(NamedTuple):
         missing_workers: Those whose weight is too low through absence or slowness.
         clipped_workers: The fraction of its weight that each clipped member has retained.
         removed_workers: The last round of each former member whose training is in the model.
+        has_unverified_weights: As in `Ledger`.
     """
 
     applied_weights: dict[int, float]
     missing_workers: tuple[int, ...] = ()
     clipped_workers: Mapping[int, float] = {}
     removed_workers: Mapping[int, int] = {}
+    has_unverified_weights: bool = False
 
 
 def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
@@ -58,7 +60,7 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     clipped = {index: value for index, value in fractions.items() if value < LIMITED_WEIGHT}
     last_rounds = (accounts["last_round"] * ~workers["is_member"]).tolist()
     removed = {index: last_round for index, last_round in enumerate(last_rounds) if last_round}
-    return WeightSummary(weights, missing, clipped, removed)
+    return WeightSummary(weights, missing, clipped, removed, ledger.has_unverified_weights)
 
 
 def list_member_statuses(ledger: Ledger, membership: Membership) -> list[MemberStatus]:

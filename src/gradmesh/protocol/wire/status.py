@@ -110,7 +110,7 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         extension_rounds: The rounds that repairs have added so far.
         remaining_rounds: Those that are left, with the repair that the present debts would need.
         removed_workers: As in `WeightSummary`.
-        failed_restore_version: As in `Ledger`.
+        failed_restore_version: As in `Ledger`, like `has_unverified_weights`.
         rejected_file_count: The files of its shard that it does not train on. The driver sets it.
         rejected_files: The path and the cause for the first few of them.
     """
@@ -138,3 +138,4 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     failed_restore_version: int = 0
     rejected_file_count: int = 0
     rejected_files: tuple[str, ...] = ()
+    has_unverified_weights: bool = False
