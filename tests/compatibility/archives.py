@@ -100,5 +100,5 @@ def replace_gossip_state(path, model, **progress):
     files[max(files)].write_bytes(content)
 
 
-def read_files(directory, pattern="commits-*.log"):
+def read_files(directory, pattern="commits-?.log"):
     return {path: path.read_bytes() for path in Path(directory).rglob(pattern)}

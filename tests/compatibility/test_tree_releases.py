@@ -10,6 +10,7 @@ import safetensors.numpy
 
 import gradmesh
 from gradmesh.client.states import read_durable_state
+from gradmesh.worker.event_log import read_event_messages
 from tests.compatibility.archives import TREE_RELEASES, extract_job, read_files
 from tests.workspace import TRAIN
 
@@ -86,10 +87,9 @@ def test_a_finished_run_gives_its_model_to_a_worker_without_a_disk(workspace, re
 def test_a_pending_rollback_returns_to_the_savepoint(workspace):
     report = resume_run(workspace, "absence_run", "0.5.0")
 
-    positions = [
-        s["progress"]["position"] for s in json.loads(Path("states.json").read_text()).values()
-    ]
-    assert report["extension_rounds"] == pytest.approx(max(positions) - min(positions), abs=6)
+    # The stored job has no gradient of worker 3 from position 71 to position 343.
+    [message] = read_event_messages(Path("run/workers/0"), "repeat")
+    assert message.endswith("its position is 71") and report["extension_rounds"] == 343 - 71
 
 
 def test_a_run_that_stopped_during_a_rollback_repeats_only_the_rest(workspace):

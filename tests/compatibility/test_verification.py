@@ -49,7 +49,10 @@ def test_a_signed_version_is_accepted_only_unaltered(workspace, release):
     offer_version(final)
 
     for forged, message in [
-        (replace(version, current=replace(version.current, model=scale_model(version, 2))), "digest"),
+        (
+            replace(version, current=replace(version.current, model=scale_model(version, 2))),
+            "digest",
+        ),
         (replace_header(version, "number", 10**6), "not signed by the roots"),
         (replace_header(version, "cosignatures", []), "not signed by the roots"),
         (replace(version, final_votes=final.final_votes), "no quorum"),

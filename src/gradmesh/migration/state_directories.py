@@ -107,8 +107,8 @@ def _read_old_state(files: CommitFiles, context: JobContext) -> OldState | None:
             old = read_tree_log(first, records)
     except ValueError as error:
         raise CorruptLogError(
-            f"The commit log of an earlier release cannot be converted: {error}. Move the files "
-            "commits-*.log away, so that the worker fetches the model from its peers."
+            f"The commit log of an earlier release cannot be converted: {error}. Move "
+            "commits-0.log and commits-1.log away, so that the worker fetches its peers' model."
         ) from None
     if files.damage:
         findings = (*old.findings, _describe_damage(files))
