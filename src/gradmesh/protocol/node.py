@@ -427,7 +427,7 @@ class Node:
             pushed_at = scale_time(inbox, max(arrival.time, self.contributor.finished_at))
             pushed_at = math.inf if self.contributor.is_computing else pushed_at
             roles.watchdog.check_progress(pushed_at, inbox.context.present_mask, now)
-            roles.watchdog.check_parent(self._log.head, now)
+        roles.watchdog.check_parent(self._log.head, inbox.context.present_mask, now)
         if self.waits.is_waiting:
             required_mask = decode_mask(self.waits.state.required)
             self.notices.check_remaining_members(

@@ -73,26 +73,27 @@ class Watchdog:
         if now >= max(pushed_at, self._suspected_at) + seconds:
             self._suspected_at = now
             self._router.suspect_parent()
-            # No other leader could close the round without more than `f` slow workers either.
-            is_overdue = now >= pushed_at + seconds + self._network.start_timeout_seconds
-            if parent.state.wait_reason == "stragglers" and not is_overdue:
-                return
             if parent.state.wait_reason != "recovery":
                 self._record_timeout()
             self._election.request_view_change(present_mask)
 
-    def check_parent(self, head: EntryId, now: float) -> None:
-        """Notice a parent that has a newer entry than `head`, but sends no part of it."""
+    def check_parent(self, head: EntryId, present_mask: int, now: float) -> None:
+        """Notice a parent that has a newer entry than `head`, but sends it very slowly or not."""
         parent = self._router.parent
-        if not (parent and parent.head.is_newer_than(head) and self._election.roster.is_defended):
+        if not (parent and parent.head.is_newer_than(head)):
             return
         if self._behind_key != (parent, head):
             self._behind_key, self._behind_at = (parent, head), now
-        elif (
-            now
-            >= max(self._behind_at, parent.receiving_at) + self._network.link_timeout_seconds / 2
-        ):
+        network = self._network
+        is_silent = (
+            now >= max(self._behind_at, parent.receiving_at) + network.link_timeout_seconds / 2
+        )
+        if is_silent and self._election.roster.is_defended:
             self._router.suspect_parent()
+        seconds = network.start_timeout_seconds + self._timeouts.leader_seconds
+        if parent.head.index == head.index + 1 and now >= self._behind_at + seconds:
+            self._record_timeout()
+            self._election.request_view_change(present_mask)
 
     def must_resign(self, closed_at: float, now: float, *, can_certify: bool) -> bool:
         """For the leader. `closed_at` is when its disk or its closed round began to hold it up."""

@@ -108,7 +108,8 @@ class SumChecker:
 
     def receive_push(self, push: Push, history: SumHistory) -> None:
         """Answer the requests in the votes of a child's push, or prepare to relay the answers."""
-        link = self._links.get_link(push.sender, is_dialed=False)
+        is_dialed = bool(self._links.get_link(push.sender).state.subtree)
+        link = self._links.get_link(push.sender, is_dialed=is_dialed)
         for requester, vote in push.votes.items():
             known = self._answers.get(requester)
             if (
@@ -125,7 +126,7 @@ class SumChecker:
     def receive_input(self, link: Link, message: CheckInput) -> None:
         check = self._check
         if message.requester != self._index:
-            if link.is_dialed:
+            if not link.state.subtree:
                 self._forward_input(message)
         elif check and (check.parent, check.entry) == (link.peer, message.entry):
             check.inputs[message.ordinal] = message.push
