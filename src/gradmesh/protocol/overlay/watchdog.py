@@ -91,7 +91,8 @@ class Watchdog:
         if is_silent and self._election.roster.is_defended:
             self._router.suspect_parent()
         seconds = network.start_timeout_seconds + self._timeouts.leader_seconds
-        if parent.head.index == head.index + 1 and now >= self._behind_at + seconds:
+        # Only the agreement of several workers shows that the slow link is the leader's.
+        if self._election.roster.view_change_count > 1 and now >= self._behind_at + seconds:
             self._record_timeout()
             self._election.request_view_change(present_mask)
 
