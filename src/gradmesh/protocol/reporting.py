@@ -58,7 +58,8 @@ def create_status(node: Node) -> WorkerStatus:
         * (node.voter.is_starting or node.reported_round is None),
         final_digest=checkpoints[-1].digest if node.is_finished else b"",
         extension_rounds=state.ledger.extension_rounds,
-        remaining_rounds=state.ledger.remaining_rounds,
+        remaining_rounds=state.ledger.remaining_rounds
+        + max(0, state.plan.round - node.job_log.durable_round),
         checkpoints=checkpoints,
         failed_restore_version=committed.ledger.failed_restore_version,
     )

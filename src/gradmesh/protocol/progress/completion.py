@@ -17,6 +17,9 @@ from gradmesh.protocol.wire.masks import pack_mask
 from gradmesh.protocol.wire.records import Store
 from gradmesh.protocol.wire.settings import NetworkConfig
 
+# `status --watch` and `members` must be able to see that the job has finished.
+_MIN_LINGER_TIMEOUTS = 1.5
+
 
 class Completion:
     """`finished_mask` is not signed. So a worker that missed the last round also signs a notice."""
@@ -56,7 +59,9 @@ class Completion:
         return read_checkpoint(self._store, checkpoint).learner_state
 
     def may_exit(self, roster: Roster, links: LinkTable, now: float) -> bool:
-        if self.final_model is None:
+        min_seconds = _MIN_LINGER_TIMEOUTS * self._network.liveness_timeout_seconds
+        min_seconds = min(min_seconds, self._network.linger_seconds)
+        if self.final_model is None or now < self._finished_at + min_seconds:
             return False
         served_at = max(self._files.served_at.values(), default=-math.inf)
         if now >= self._finished_at + self._network.linger_seconds:
