@@ -86,6 +86,16 @@ def test_one_extension_repays_the_debts_of_later_absences_too():
     assert 40 < log.ledger.extension_rounds <= 60 and not count_restores(log)
 
 
+@pytest.mark.parametrize("length", [1, 7, 60])
+@pytest.mark.parametrize("end", [100, 250, 280, 295, 300])
+@pytest.mark.parametrize("has_row_owners", [False, True])
+def test_no_single_absence_names_a_worker_that_has_returned(length, end, has_row_owners):
+    log = JobLog(22, 300, has_row_owners=has_row_owners)
+    log.append_rounds(end - length)
+    log.append_rounds(length, [1, 2])
+    assert not log.finish_job().missing_workers
+
+
 @pytest.mark.parametrize("cause", [None, "expired_rows", "absence", "removal"])
 def test_a_restore_needs_all_who_have_trained_since_with_their_files(cause):
     log = JobLog(has_row_owners=True)

@@ -55,6 +55,9 @@ class RepairPlanner:
         self._is_small_job = is_small_job(workers)
         self._needs_restores = self._is_small_job and not settings.has_row_owners
         self.is_claimant = is_present & find_reliable_workers(workers, ledger.round, settings)
+        self._has_absences = bool(
+            (workers["is_member"] & workers["is_expected"] & ~is_present).any()
+        )
         limit = _MAX_REPAIR_RATIO * settings.rounds
         if not self._needs_restores:
             limit = min(limit, int(workers["missed_count"][workers["is_member"]].max()))
@@ -109,11 +112,12 @@ class RepairPlanner:
             if missed_factor > WEIGHT_TOLERANCE * tolerated_factor:
                 return True
             return self.count_extension_rounds(is_claimant) > 0
-        # A restore repays no later debts, so a large job prefers an extension for a short absence.
+        # A restore repays no later debts, so a large job prefers an extension that is shorter.
+        max_count = min(model.step_count - saved.step_count, settings.rounds - model.position)
         return bool(
             missed_factor > tolerated_factor * (WEIGHT_TOLERANCE if settings.has_row_owners else 1)
             or bias > WEIGHT_TOLERANCE * sum_remaining_factors(settings, 0)
-            or self.count_extension_rounds(is_claimant) > settings.rounds - model.position
+            or model.position - self._find_position(is_claimant, WEIGHT_TOLERANCE) > max_count
         )
 
     def _find_position(self, is_claimant: Flags, tolerance: float) -> int:
@@ -123,10 +127,10 @@ class RepairPlanner:
         debt = accounts["debt"].max(initial=0, where=is_claimant) / model.peak_rate
         excess = debt - tolerance * (model.scheduled_factor + unscheduled)
         factor_sum = (excess + unscheduled) / (MAX_OWNER_FACTOR if settings.has_row_owners else 1)
-        # Under steady churn, some worker has always just returned. So only outages count here.
-        had_outage = is_claimant & accounts["had_outage"]
+        # Under steady churn, some worker has always just returned. Only outages count then.
+        is_recovering = is_claimant & (accounts["had_outage"] | (not self._has_absences))
         deficit, recent_deficit = (
-            _bound_logarithm(accounts[name].max(initial=0, where=had_outage) / tolerance)
+            _bound_logarithm(accounts[name].max(initial=0, where=is_recovering) / tolerance)
             for name in ("deficit", "recent_deficit")
         )
         factor_sum = max(factor_sum * (excess > 0), deficit * compute_memory(settings))

@@ -149,7 +149,9 @@ class _TransitionBuilder:
         absent_counts = ledger.model.accounts["absent_count"]
         may_return = self._workers["is_member"] & (absent_counts * compute_seconds < timeout)
         ledger.expected_repair_rounds = self._count_repair_rounds(may_return)
-        ledger.has_result = not (self._settings.validation_rounds or ledger.expected_repair_rounds)
+        is_open = absent_counts[may_return].any() or ledger.expected_repair_rounds
+        ledger.has_result = not (is_open or self._settings.validation_rounds)
+        self._workers["backoff"] = 0
         if ledger.expected_repair_rounds:
             is_required = self._create_planner(may_return & (absent_counts > 0)).is_claimant
             ledger.required = encode_mask(pack_mask(is_required))
