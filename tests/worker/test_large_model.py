@@ -111,4 +111,4 @@ def test_a_sparse_model_has_a_short_log_that_resumes_and_exports(workspace):
     # One unpacked sum has 2 MiB.
     segments = scan_log(DirectoryReader(workspace.path / "run/workers/0")).segments
     byte_count = sum(segment.end_offset for segment in segments)
-    assert byte_count < 2**17 * len(read_durable_state(workspace.path / "run/workers/0").entries)
+    assert byte_count < 2**17 * sum(len(segment.records) for segment in segments)
