@@ -229,7 +229,7 @@ class LoopLearner:
         )
         for _ in range(_CATCH_UP_COUNT):
             result, *_ = yield from self._run_body(previous, self._seen_settings)
-        if result.is_loader_empty or (position == 1 and self._has_seen_edits(edits)):
+        if result.is_loader_empty:
             return
         settings = apply_difference(self._schedule.get_settings(self._schedule.position), replaced)
         # A counter would take the last probe for the round `index`, so that must have no edit.
@@ -237,13 +237,11 @@ class LoopLearner:
         index = min(indexes, key=self._schedule.edits.__contains__)
         previous_edits = yield from self._repeat_body(previous, settings, index - _CATCH_UP_COUNT)
         outcome = yield from self._run_body(body._replace(position=position), settings)
-        if outcome.edits == previous_edits and not self._has_seen_edits(edits):
+        has_edits = apply_difference(self._seen_settings, edits) == self._seen_settings
+        if outcome.edits == previous_edits and not has_edits:
             raise _create_counter_error(
                 f"the restarted loop lacks the edit of round {position}", edits
             )
-
-    def _has_seen_edits(self, edits: Settings) -> bool:
-        return apply_difference(self._seen_settings, edits) == self._seen_settings
 
     def _repeat_body(self, body: Body, settings: Settings, count: int) -> LoopCall[Settings]:
         _, expected, _ = yield from self._run_body(body, settings)
