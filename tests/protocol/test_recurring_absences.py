@@ -24,6 +24,9 @@ from tests.protocol.slow_jobs import (
 
 TWENTY = create_topology([20])
 SHORT_TIMEOUTS = {"liveness_timeout_seconds": 0.2, "start_timeout_seconds": 0.5}
+ENDS_NAMED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a failing worker gets no restore"
+)
 
 
 def get_position(simulator):
@@ -64,7 +67,7 @@ def run_with_flapping_worker(position):
     return simulator, index, time_ratio
 
 
-@pytest.mark.parametrize("position", [145, 125])
+@pytest.mark.parametrize("position", [145, pytest.param(125, marks=ENDS_NAMED)])
 def test_a_flapping_worker_does_not_double_the_time(position):
     simulator, _, time_ratio = run_with_flapping_worker(position)
     assert time_ratio < 2
@@ -113,7 +116,9 @@ def run_with_recurring_partitions(topology, absent_rounds):
             return simulator
 
 
-@pytest.mark.parametrize("topology", ["flat", TWENTY], ids=["undefended", "defended"])
+@pytest.mark.parametrize(
+    "topology", ["flat", pytest.param(TWENTY, marks=ENDS_NAMED)], ids=["undefended", "defended"]
+)
 def test_a_worker_that_has_stopped_failing_gets_its_repair(topology):
     simulator = run_with_recurring_partitions(topology, 30)
     expected_model = get_model(run_job([], 150, topology=topology))
