@@ -20,7 +20,7 @@ from gradmesh.protocol.progress.job_state import JobState, StoredEntry, encode_j
 from gradmesh.protocol.progress.ledger import RestoreUpdate, StepUpdate
 from gradmesh.protocol.progress.stored_state import StoredState
 from gradmesh.protocol.reduce.blocks import decode_mean
-from gradmesh.protocol.wire.actions import ActionSink, Compute
+from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.checkpoints import Checkpoint, read_checkpoint, write_checkpoint
 from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId
 from gradmesh.protocol.wire.learning import Learner, LearnerState, ReferenceModel, Step
@@ -170,9 +170,18 @@ class Replica:
             self._call_learner(
                 partial(self._apply_step, item), partial(self._finish_step, item), now
             )
-        elif item.update.checkpoint.digest in self._files.digests:
-            self._load_checkpoint(item.update.checkpoint, item.id, now)
         else:
+            # A later restore makes this one unnecessary, and is the remedy if all copies are lost.
+            for later in map(
+                self._job_log.get_entry, range(index, self._log.public_head.index + 1)
+            ):
+                update = later.update
+                if (
+                    isinstance(update, RestoreUpdate)
+                    and update.checkpoint.digest in self._files.digests
+                ):
+                    self._load_checkpoint(update.checkpoint, later.id, now)
+                    return True
             return False
         return True
 
@@ -200,6 +209,11 @@ class Replica:
         def finish_load(is_loaded: bool) -> None:
             if not is_loaded:
                 self._files.delete_checkpoint(checkpoint.digest)
+                message = (
+                    f"checkpoint {checkpoint.digest.hex()} is damaged, so the worker fetches it "
+                    "again; if no worker has an intact copy, restore another round"
+                )
+                self._emit(Log("invalid_version", message, is_warning=True))
                 return
             self.entry = entry
             self._own = {key: own for key, own in self._own.items() if key.index < entry.index}
