@@ -68,7 +68,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
         )
         if (model := read_final_model(store, state)) is None:
             learner = create_worker_learner(
-                manifest, create_checked_trainer(manifest), _NoRows(), 0
+                manifest, create_checked_trainer(manifest), _NoRows(), 0, has_shard=False
             )
             replay_log(store, state, learner, state.committed.entry.index)
             model = learner.get_parameters()

@@ -19,8 +19,7 @@ from gradmesh.migration.gossip_logs import is_gossip_log, read_gossip_log
 from gradmesh.migration.memory_store import MemoryStore
 from gradmesh.migration.optimizer_states import split_root_state
 from gradmesh.migration.tree_logs import read_tree_log
-from gradmesh.migration.verification import needs_comparison
-from gradmesh.migration.versions import OldState, SignedVersion, Version
+from gradmesh.migration.versions import GossipVersion, OldState, SignedVersion, Version
 from gradmesh.protocol import (
     HardState,
     Location,
@@ -59,12 +58,12 @@ def upgrade_directory(
         )
     if old and (hard_state := _plan_hard_state(old, ReadOnlyStore(disk), context)):
         owner = msgspec.structs.replace(old.owner, parameter_count=len(create_model()))
-        # A worker may refuse the others' gossip versions, so the start must not need every vote.
-        is_trusted = needs_comparison(old.version, context) and not (counter.value or files.damage)
+        # A worker may refuse the others' gossip versions, so that start must not need every vote.
+        store = DiskStore(disk, counter)
+        may_be_old_copy = files.damage or (counter.value and not store.is_intact)
+        is_trusted = isinstance(old.version, GossipVersion) and not may_be_old_copy
         hard_state = msgspec.structs.replace(hard_state, owner=owner, is_trusted=is_trusted)
-        _write_log(
-            DiskStore(disk, counter if is_trusted else None), old.version, hard_state, context
-        )
+        _write_log(store, old.version, hard_state, context)
         events.append(Log("upgrade", f"converted an earlier release's log at round {old.round}"))
         events += [Log("upgrade", text, is_warning=True) for text in _list_warnings(old, context)]
     disk.write(MARKER_FILE_NAME, 0, files.fingerprint)

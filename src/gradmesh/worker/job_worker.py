@@ -164,9 +164,11 @@ def create_worker_learner(
     row_count: int,
     store: ValidationStore | None = None,
     initial_parameters: FloatVector | None = None,
+    *,
+    has_shard: bool = True,
 ) -> Learner:
     weight, training = manifest.compute_objective_weight(row_count), manifest.job.training
-    if training.validation_fraction:
+    if training.validation_fraction and has_shard:
         sampler = split_shard(manifest, cast(CountedSource, sampler), row_count, store)
     training = resolve_gradient_floor(training, manifest.row_counts, manifest.job.data.weighting)
     return create_learner(
