@@ -118,7 +118,8 @@ def test_a_conversion_survives_a_power_loss_at_any_write(workspace, name, releas
         disk.crash(lose_unsynced=True)
         outcomes.add(any(ReadOnlyStore(disk).iterate_records()))
 
-        assert upgrade_disk(disk, context, owner).hard_state == expected.hard_state
+        hard_state = upgrade_disk(disk, context, owner).hard_state
+        assert hard_state == replace(expected.hard_state, is_trusted=release == "0.3.0")
         for checkpoint in expected.head.plan.list_certified_checkpoints():
             assert read_checkpoint(ReadOnlyStore(disk), checkpoint).entry == checkpoint.entry
         for path, content in read_files("run/workers/0").items():

@@ -72,6 +72,7 @@ def test_a_quorum_resumes_without_the_models_of_a_quarantined_worker_and_a_forge
 
     assert_resumed(progresses)
     np.testing.assert_allclose(workspace.read_weights(), 1 / 20, rtol=0.02)
+    assert "no label rates" in " ".join(read_event_messages(Path("run/workers/0"), "upgrade"))
 
 
 @pytest.mark.parametrize("release", RELEASES)

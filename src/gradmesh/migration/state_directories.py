@@ -19,6 +19,7 @@ from gradmesh.migration.gossip_logs import is_gossip_log, read_gossip_log
 from gradmesh.migration.memory_store import MemoryStore
 from gradmesh.migration.optimizer_states import split_root_state
 from gradmesh.migration.tree_logs import read_tree_log
+from gradmesh.migration.verification import needs_comparison
 from gradmesh.migration.versions import GossipVersion, OldState, SignedVersion, Version
 from gradmesh.protocol import (
     HardState,
@@ -159,7 +160,11 @@ def _list_warnings(old: OldState, context: JobContext) -> list[str]:
             "the stored model, and a short job can end differently"
         )
     has_label_rates = any(m.label_deviation for m in context.membership.members.values())
-    if context.manifest.gossip_job and context.settings.positive_rate and not has_label_rates:
+    if (
+        needs_comparison(version, context)
+        and context.settings.positive_rate
+        and not has_label_rates
+    ):
         warnings.append(
             "the earlier release stored no label rates of the shards, so the clip hardly bounds "
             "an attacker on a shard with many positives; provision a new job to get that bound"

@@ -27,7 +27,7 @@ from gradmesh.protocol import (
 )
 
 _SIGNED_FIELD_COUNT = Header.__struct_fields__.index("signature")
-# How far two workers' gossip versions may differ, relative to their size: journal/migration.md.
+# The relative difference that two gossip versions may have: journal/start-checkpoints.md.
 _GOSSIP_TOLERANCE = 0.5
 _FINAL_GOSSIP_TOLERANCE = 1e-3
 
