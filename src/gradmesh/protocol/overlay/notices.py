@@ -5,6 +5,7 @@ One failed worker may only have a bad shard, so the others exit only if they can
 
 from collections.abc import Iterable
 from contextlib import suppress
+from typing import cast
 
 from gradmesh.errors import DivergenceError, InputError
 from gradmesh.protocol.consensus.roster import Roster
@@ -29,6 +30,7 @@ class NoticeBoard:
         self._signer = signer
         self._notices: dict[tuple[int, bool], tuple[Notice, Envelope]] = {}
         self._own_kind: NoticeKind = "restarted"
+        self._envelopes: frozenset[Envelope] = frozenset()
         self.revision = 0
 
     def announce_finding(self, sequence: int, message: str) -> None:
@@ -36,7 +38,8 @@ class NoticeBoard:
 
     def announce_state(self, kind: NoticeKind) -> None:
         self._own_kind, held = kind, self._notices.get((self._index, False))
-        self._add_own_notice(Notice(kind, held[0].sequence + 1 if held else 0))
+        if held is None or held[0].kind != kind:
+            self._add_own_notice(Notice(kind, held[0].sequence + 1 if held else 0))
 
     def receive_notices(self, envelopes: Iterable[Envelope]) -> None:
         for envelope in envelopes:
@@ -47,6 +50,7 @@ class NoticeBoard:
                 if held is None or notice.sequence > held[0].sequence:
                     verify_envelope(self._signer, envelope, Notice)
                     self._notices[key] = notice, envelope
+                    self._envelopes ^= {envelope, *(held[1:] if held else ())}
                     self.revision += 1
         if (own := self._notices.get((self._index, False))) and own[0].kind != self._own_kind:
             self.announce_state(self._own_kind)
@@ -55,9 +59,10 @@ class NoticeBoard:
         self.receive_notices([sign_statement(self._signer, self._index, notice)])
 
     def offer_notices(self, link: Link) -> None:
-        if self._notices and link.get_key("notices") != self.revision:
-            envelopes = tuple(envelope for _, envelope in self._notices.values())
-            link.offer_message("notices", self.revision, Notices(envelopes))
+        sent = cast(frozenset[Envelope], link.get_key("notices") or frozenset())
+        if sent is not self._envelopes and (unsent := self._envelopes - sent):
+            envelopes = tuple(sorted(unsent, key=lambda item: (item.index, item.content)))
+            link.offer_message("notices", self._envelopes, Notices(envelopes))
 
     def find_workers(self, kind: NoticeKind) -> int:
         return create_mask(

@@ -55,6 +55,6 @@ class Timeouts:
     def record_loss(self) -> None:
         self._lossy_round_count = 2 * _SAMPLE_COUNT
 
-    def record_leader_timeout(self) -> None:
+    def record_leader_timeout(self, extra_seconds: float) -> None:
         """Rounds may have become longer for good, so the next leader gets about twice the time."""
-        self._backoff_seconds = 2 * self.leader_seconds / _MAX_SLOWDOWN
+        self._backoff_seconds = 2 * (self.leader_seconds + extra_seconds) / _MAX_SLOWDOWN

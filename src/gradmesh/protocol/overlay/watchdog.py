@@ -93,7 +93,7 @@ class Watchdog:
         seconds = network.start_timeout_seconds + self._timeouts.leader_seconds
         # Only the agreement of several workers shows that the slow link is the leader's.
         if self._election.roster.view_change_count > 1 and now >= self._behind_at + seconds:
-            self._record_timeout()
+            self._record_timeout(network.start_timeout_seconds)
             self._election.request_view_change(present_mask)
 
     def must_resign(self, closed_at: float, now: float, *, can_certify: bool) -> bool:
@@ -104,7 +104,7 @@ class Watchdog:
             self._record_timeout()
         return is_stalled or now >= self._resign_at
 
-    def _record_timeout(self) -> None:
+    def _record_timeout(self, extra_seconds: float = 0.0) -> None:
         if not self._has_timed_out:
             self._has_timed_out = True
-            self._timeouts.record_leader_timeout()
+            self._timeouts.record_leader_timeout(extra_seconds)

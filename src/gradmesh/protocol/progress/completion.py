@@ -13,7 +13,6 @@ from gradmesh.protocol.wire.actions import ActionSink, Compute
 from gradmesh.protocol.wire.checkpoints import read_checkpoint
 from gradmesh.protocol.wire.entries import CheckpointId
 from gradmesh.protocol.wire.learning import LearnerState
-from gradmesh.protocol.wire.masks import pack_mask
 from gradmesh.protocol.wire.records import Store
 from gradmesh.protocol.wire.settings import NetworkConfig
 
@@ -22,7 +21,7 @@ _MIN_LINGER_TIMEOUTS = 1.5
 
 
 class Completion:
-    """`finished_mask` is not signed. So a worker that missed the last round also signs a notice."""
+    """`finished_mask` is not signed. So the workers of a defended job also sign notices."""
 
     def __init__(
         self,
@@ -42,7 +41,7 @@ class Completion:
         self._is_reading = False
         self._finished_at = math.inf
         self.final_model: FloatVector | None = None
-        self.finished_mask = self._absent_mask = 0
+        self.finished_mask = 0
 
     def read_result(self) -> None:
         """Call it once the committed plan is final, and the learner has followed it or hangs."""
@@ -63,11 +62,13 @@ class Completion:
         min_seconds = min(min_seconds, self._network.linger_seconds)
         if self.final_model is None or now < self._finished_at + min_seconds:
             return False
+        if roster.is_defended:
+            self._notices.announce_state("finished")
         served_at = max(self._files.served_at.values(), default=-math.inf)
         if now >= self._finished_at + self._network.linger_seconds:
             return now >= served_at + self._network.liveness_timeout_seconds
-        unproven_mask = self._absent_mask & ~self._notices.find_workers("finished")
-        finished_mask = self.finished_mask & ~(unproven_mask * roster.is_defended)
+        signed_mask = self._notices.find_workers("finished")
+        finished_mask = signed_mask if roster.is_defended else self.finished_mask
         return not roster.mask & ~finished_mask and all(
             link.is_acknowledged and link.is_finished for link in links.live_links
         )
@@ -84,8 +85,4 @@ class Completion:
             self._files.delete_checkpoint(checkpoint.digest)
         else:
             self.final_model, self._finished_at = model, now
-            ledger, index = self._job_log.committed_state.ledger, self._job_log.owner.index
-            self._absent_mask = pack_mask(ledger.workers["voted_round"] < ledger.round - 1)
-            self.finished_mask |= 1 << index
-            if self._absent_mask >> index & 1:
-                self._notices.announce_state("finished")
+            self.finished_mask |= 1 << self._job_log.owner.index
