@@ -12,7 +12,7 @@ from gradmesh.pytorch.batches import count_epoch_positions, start_epoch
 from gradmesh.training.pytorch.flat_module import FlatModule
 from tests.pytorch.single_loop import SingleLoop
 from tests.pytorch.test_batch_order import LOADERS
-from tests.pytorch.test_simulated_jobs import create_kill, run_job
+from tests.pytorch.test_simulated_jobs import create_kill, record_job
 
 ROUND_COUNT = 40
 
@@ -34,16 +34,16 @@ class Regression(nn.Module):
         return self.loss_scale * (outputs - features).square().mean()
 
 
-def compute_plain_model(loader_name, size, loss_scale):
+def compute_plain_model(loader_name, size, loss_scale, steps):
     def iterate_batches(index):
         loader = LOADERS[loader_name]()
         return chain.from_iterable(start_epoch(loader, index + 100 * i, i, 0) for i in count())
 
     module, streams = Regression(loss_scale), list(map(iterate_batches, range(size)))
-    for _ in range(ROUND_COUNT):
-        replicas = [copy.deepcopy(module) for _ in streams]
-        for replica, batches in zip(replicas, streams, strict=True):
-            replica(next(batches)).backward()
+    for _, contributors in steps:
+        replicas, size = [copy.deepcopy(module) for _ in contributors], len(contributors)
+        for replica, index in zip(replicas, contributors, strict=True):
+            replica(next(streams[index])).backward()
         for name, parameter in module.named_parameters():
             parameter.grad = sum(replica.get_parameter(name).grad for replica in replicas) / size
         for name, buffer in module.named_buffers():
@@ -61,9 +61,9 @@ def compare_with_pytorch(loader_name, size, loss_scale, faults):
         module, loader = Regression(loss_scale), LOADERS[loader_name]()
         return (loop := SingleLoop(module, module.optimizer, run_body))
 
-    model, round_count = run_job(create_learner, size, ROUND_COUNT, faults)
+    model, round_count, steps = record_job(create_learner, size, ROUND_COUNT, faults)
     assert not faults or round_count > ROUND_COUNT + 15
-    expected = compute_plain_model(loader_name, size, loss_scale)
+    expected = compute_plain_model(loader_name, size, loss_scale, steps)
     np.testing.assert_allclose(model, expected, rtol=2e-4, atol=2e-5)
 
 

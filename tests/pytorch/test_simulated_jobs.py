@@ -1,5 +1,7 @@
 """A simulated job gives the values of one process, across failovers, restarts and restores."""
 
+from unittest.mock import patch
+
 import msgspec
 import numpy as np
 import pytest
@@ -7,6 +9,8 @@ import torch
 from torch import nn
 from torch.optim.lr_scheduler import CosineAnnealingLR
 
+from gradmesh.protocol import decode_mask
+from gradmesh.protocol.progress import replica as core_replica
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import Scenario, Timing
 from gradmesh.simulation.simulator import Simulator
@@ -74,6 +78,25 @@ def run_job(*arguments, **options):
     return model, get_final_state(simulator).plan.round
 
 
+def record_job(create_learner, size, *arguments):
+    """As `run_job`, and return the position and the contributors of each step of the final model."""
+
+    def create_recorded_step(entry, item, owner):
+        if owner.index == 0:
+            mask = decode_mask(entry.header.round_sum.contributors)
+            contributors = [index for index in range(size) if mask >> index & 1]
+            steps[learners[0].replica.step_count :] = [(item.update.position, contributors)]
+        return create_step(entry, item, owner)
+
+    def create_recorded_learner(index):
+        learners[index] = create_learner(index)
+        return learners[index]
+
+    create_step, learners, steps = core_replica._create_step, {}, []
+    with patch.object(core_replica, "_create_step", create_recorded_step):
+        return *run_job(create_recorded_learner, size, *arguments), steps
+
+
 def bind_program(name, size):
     def create_learner(index):
         def run_body(_):
@@ -124,11 +147,12 @@ def bind_edits(scheduler_name, edit_groups):
 )
 def test_edits_of_a_loop_survive_new_leaders_a_restart_and_a_repeat(edit_groups, size):
     faults, plain = [create_kill(3, 0.2, 0.8)], edits.Loop("nested", edit_groups)
-    model, round_count = run_job(bind_edits("nested", edit_groups), size, 40, faults)
+    model, round_count, steps = record_job(bind_edits("nested", edit_groups), size, 40, faults)
     assert round_count > 55
-    del plain.sgd.step
     plain.compute_plain_steps(40)
-    np.testing.assert_allclose(model - 1, [item.item() - 1 for item in plain.module], rtol=2e-4)
+    rates = [[*plain.steps[position][::2], 0][:2] for position, _ in steps]
+    assert {position for position, _ in steps} == set(range(40))
+    np.testing.assert_allclose(1 - model, np.sum(rates, axis=0), rtol=2e-4)
 
 
 @pytest.mark.filterwarnings("ignore:.*optimizer.step")

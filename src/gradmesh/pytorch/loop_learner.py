@@ -228,9 +228,11 @@ class LoopLearner:
             self._schedule.edits.get(position, {}),
         )
         for _ in range(_CATCH_UP_COUNT):
-            result, *_ = yield from self._run_body(previous, self._seen_settings)
+            result, early_edits, _ = yield from self._run_body(previous, self._seen_settings)
         if result.is_loader_empty:
             return
+        if early_edits and min(self._schedule.edits) == position:
+            raise _create_counter_error(f"the restarted loop edits before round {position}", edits)
         settings = apply_difference(self._schedule.get_settings(self._schedule.position), replaced)
         # A counter would take the last probe for the round `index`, so that must have no edit.
         indexes = range(_CATCH_UP_COUNT + 2, _MAX_PROBE_COUNT - 1)
