@@ -44,6 +44,11 @@ rate is 3% to 7% low. Two fifths of that clipping was in the first rounds of a t
 The first plan had rounds of their own for the zero-label gradient and for the model. As an attachment of an ordinary push, they cost no round, where the old ones cost
 one in 32. No rule is needed for late totals, cursors, or workers that cannot compute one. The copy of the model is no longer refreshed between calibrations.
 
+## Cost
+
+The clip of 20 pushes takes 8.3 ms of CPU at 10,000 parameters, against 2.1 ms before, and 1.15 s against 0.60 s at 40 million, on an overloaded machine.
+An average has 20 kB and 149 kB. The fold's signs and additions are NumPy calls on each chunk, and belong in the decoding kernel.
+
 ## Wrong guesses
 
 - That 8 bits suffice for an average. Table rows are scaled by up to 32 before the fold, and share a block with the numeric weights.

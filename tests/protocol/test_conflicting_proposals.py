@@ -28,6 +28,7 @@ def test_a_fork_ends_in_one_final_model(position, other_count, has_restart):
     simulator = create_simulator(create_topology([20]), ROUND_COUNT)
     run_to_position(simulator, 2)
     leader, transmit, receivers = find_leader(simulator), simulator.transmit, set()
+    entries = []
 
     def fork_entries(message, receiver):
         if not (
@@ -35,14 +36,13 @@ def test_a_fork_ends_in_one_final_model(position, other_count, has_restart):
         ):
             return message
         receivers.add(receiver)
-        return (
-            Entries((sign_conflicting_entry(message.entries[0]),))
-            if receiver < other_count
-            else message
+        entries.append(message.entries[0])
+        return Entries(
+            (sign_conflicting_entry(entries[0]) if receiver < other_count else entries[0],)
         )
 
     def transmit_fork(sender, receiver, is_request, payload):
-        if sender == leader:
+        if receiver != leader:
             packet = decode_packet(payload)
             packet.messages = tuple(fork_entries(message, receiver) for message in packet.messages)
             payload = bytes(encode_packet(packet))
@@ -53,6 +53,7 @@ def test_a_fork_ends_in_one_final_model(position, other_count, has_restart):
     run_until(simulator, lambda: len(receivers) == 19)
     simulator.queue.run_for(0.1)
     simulator.inject_fault(Kill(workers=(leader,)))
+    simulator.transmit = transmit
     if has_restart:
         simulator.inject_fault(kill := Kill(workers=tuple(receivers)))
         simulator.remove_fault(kill)
