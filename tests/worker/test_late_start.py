@@ -9,6 +9,7 @@ import pytest
 import gradmesh
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import wait_for_status
+from tests.workspace import TRAIN
 
 LATE_INDEX, START_ROUND = 1, 1800
 LABELS = np.array([[key == 0 and row < 40 for row in range(50)] for key in range(10)])
@@ -31,17 +32,14 @@ def provision_merchant_job(workspace, worker_count):
     gradmesh.provision_job(job_path, workspace.path / "kits")
 
 
-def assert_equal_scores(workspace, worker_count):
-    model_name = f"state/{LATE_INDEX}/model.safetensors"
-    assert json.loads(workspace.read_metadata(model_name)["missing_workers"]) == []
+def compute_fraud_scores(workspace, model_name):
     workspace.run("predict", model_name, "shards", "--output", "scores.csv")
     scores = np.loadtxt(workspace.path / "scores.csv", skiprows=1)
-    fraud_scores = scores.reshape(worker_count, *LABELS.shape)[:, 0].mean(axis=1)
-    np.testing.assert_allclose(fraud_scores, fraud_scores[0], rtol=0.02)
+    return scores.reshape(-1, *LABELS.shape)[:, 0].mean(axis=1)
 
 
 @pytest.mark.parametrize("worker_count", [4, 6])
-def test_a_worker_that_starts_near_the_end_has_the_scores_of_the_others(workspace, worker_count):
+def test_a_worker_that_starts_near_the_end_has_the_fault_free_scores(workspace, worker_count):
     provision_merchant_job(workspace, worker_count)
     workers = [start_worker(workspace, i) for i in range(worker_count) if i != LATE_INDEX]
     wait_for_status(workspace, lambda status: (status.workers[0].round or 0) >= START_ROUND)
@@ -56,4 +54,9 @@ def test_a_worker_that_starts_near_the_end_has_the_scores_of_the_others(workspac
 
     for worker in (*workers, late_worker):
         workspace.finish(worker)
-    assert_equal_scores(workspace, worker_count)
+    model_name = f"state/{LATE_INDEX}/model.safetensors"
+    assert json.loads(workspace.read_metadata(model_name)["missing_workers"]) == []
+    # The workers validate on different rows, so their scores differ without a fault too.
+    workspace.run(*TRAIN)
+    expected = compute_fraud_scores(workspace, "run/model.safetensors")
+    np.testing.assert_allclose(compute_fraud_scores(workspace, model_name), expected, rtol=0.02)
