@@ -55,9 +55,9 @@ def compute_plain_model(name, size, step_count):
     return module[0].detach().numpy()
 
 
-def create_simulator(create_learner, size, round_count, faults=(), outbound_only=()):
+def create_simulator(create_learner, size, round_count, faults=(), outbound_only=(), **changes):
     settings = create_settings(round_count, 64, reroute_rounds=round_count // 5)
-    settings = msgspec.structs.replace(settings, local_steps=1)
+    settings = msgspec.structs.replace(settings, local_steps=1, **changes)
     topology, model = (
         create_topology([size], outbound_only=outbound_only),
         create_learner(0).get_parameters(),
@@ -79,7 +79,7 @@ def run_job(*arguments, **options):
 
 
 def record_job(create_learner, size, *arguments):
-    """As `run_job`, and return the position and the contributors of each step of the final model."""
+    """As `run_job`, and return the position and the contributors of each retained step."""
 
     def create_recorded_step(entry, item, owner):
         if owner.index == 0:
@@ -94,7 +94,8 @@ def record_job(create_learner, size, *arguments):
 
     create_step, learners, steps = core_replica._create_step, {}, []
     with patch.object(core_replica, "_create_step", create_recorded_step):
-        return *run_job(create_recorded_learner, size, *arguments), steps
+        # Plain PyTorch has no equivalent of a stale total.
+        return *run_job(create_recorded_learner, size, *arguments, max_total_age=0), steps
 
 
 def bind_program(name, size):
