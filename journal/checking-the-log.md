@@ -24,7 +24,7 @@ only rule that finds a planted bias in the decoded mean, which the old fuzzer fo
 
 ## Rules that changed with the promises
 
-- In 75 new seeds, 7 failed the old rule for weights, all with `--recovery`. The five that I traced to an unconverged model had an
+- In 75 new seeds, 7 failed the old rule for weights, all with `--recovery`. The six that I traced had an
   added worker, which now trains only from its addition on. The rule now requires each provisioned worker to have come as far as without faults.
 - A returned worker may be named once the repairs are as long as the longest absence.
 - Halves that start apart no longer wait for each other: the half with the lowest index starts after the start timeout.

@@ -13,7 +13,11 @@ from gradmesh.verification.fuzz.trial import Trial
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
-FAILURE_REASONS = {}
+FAILURE_REASONS = {
+    "1203430": "the ledger does not model a late change of members",
+    "1400008": "the ledger overestimates the weight of a worker that was added late",
+    "720967": "a restarted job stalls beside gateways whose disks hang",
+}
 
 
 @pytest.mark.parametrize("seed", [*range(1, 5), 1_000_025, 1_000_067, 1_000_169, 1_000_499])

@@ -9,7 +9,7 @@ from gradmesh.protocol import LearnerState, Node, RoundPlan
 from gradmesh.protocol.consensus import quorums, roster
 from gradmesh.protocol.consensus.committer import Committer
 from gradmesh.protocol.consensus.terms import Election
-from gradmesh.protocol.progress import ledger, participation, replica
+from gradmesh.protocol.progress import participation, replica, transitions
 from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.reduce import aggregator, proposals, summing
 from gradmesh.protocol.reduce.blocks import encode_vector
@@ -176,6 +176,8 @@ def test_restored_disk_that_counts_as_intact(monkeypatch):
         return {rule for rule, _ in check_trial(trial).violations}
 
     assert not list_violated_rules()
+    # The worker with the lost entries refuses the new log, so the job never ends.
+    monkeypatch.setattr("gradmesh.verification.fuzz.trial._MAX_EVENT_COUNT", 6000)
     monkeypatch.setattr(Recovery, "get_condition", lambda _, first: "new" if first else "intact")
     assert {"lost_entries", "round_monotonicity"} <= list_violated_rules()
 
@@ -214,7 +216,7 @@ def test_restore_that_keeps_the_data_positions(monkeypatch):
         original(builder, snapshot, replace(model, account_bytes=accounts.tobytes()))
 
     wrap_function(
-        monkeypatch, ledger._TransitionBuilder, "_load_checkpoint", load_with_current_cursors
+        monkeypatch, transitions._TransitionBuilder, "_load_checkpoint", load_with_current_cursors
     )
     assert "data_position" in run_trial(kill)[0]
 
