@@ -53,6 +53,11 @@ upgrades, the speedup, the bound on all repairs together, and more than 24 worke
 5. After six faults in a default job of six, two returned workers were named, although their losses
    were within 0.03% of the optimum.
 
+Four scenarios ran again at f04d5ae. Finding 1 is fixed. Finding 2 remains, with 0.91 for 0.99.
+The job of finding 3 still stalls with `gradients`, but a second restore now ends that. Ten faults with
+a new seed again left every row exact. The checker's report of doubled rows in the defended job was false:
+it compared 33 extension rounds with a step count that a clip had lowered to 32.95.
+
 ## The main job
 
 The data, job and faults are those of `benchmarks.accuracy.public_main_job adult --seed 7`: 24 workers
@@ -63,7 +68,7 @@ Every audit passed. The goal of 2% was met in every run.
 | Faults | Held-out loss | Above central | Wall time | Load average on 32 cores |
 |---|---|---|---|---|
 | None | 0.30851 | 1.19% | 14 s | 6 |
-| The benchmark's | 0.30854, 0.30837 | 1.20%, 1.15% | 19 s, 43 s | 6, 67 |
+| The benchmark's | 0.30853, 0.30854, 0.30837 | 1.20%, 1.20%, 1.15% | 16 s, 19 s, 43 s | 5, 6, 67 |
 | Those and the attacker | 0.31017, 0.31020, 0.31043 | 1.74%, 1.75%, 1.82% | 17 s, 18 s, 52 s | 5, 7, 91 |
 
 ## Wrong guesses
